@@ -1,0 +1,38 @@
+package io.phasegate.core.config;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.StoreKind;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The topology that nodes, applications and operators share.
+ *
+ * @param dataDirectory the parent of each node's directory, which is named after the node ID
+ * @param tlsDirectory the directory of the certificates; null only if every address is loopback
+ * @param stores the stores that exist; a cluster need not have every kind
+ */
+public record ClusterConfig(
+    String name,
+    Path dataDirectory,
+    @Nullable Path tlsDirectory,
+    CoordinatorConfig coordinator,
+    Map<StoreKind, StoreConfig> stores) {
+  public ClusterConfig {
+    stores = Collections.unmodifiableMap(new TreeMap<>(stores));
+  }
+
+  /** Returns the store of {@code kind}, or throws FAILED_PRECONDITION if the cluster has none. */
+  public StoreConfig getStore(StoreKind kind) {
+    StoreConfig store = stores.get(kind);
+    if (store == null) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION, "cluster=" + name + " has no store of kind=" + kind);
+    }
+    return store;
+  }
+}

@@ -1,0 +1,27 @@
+package io.phasegate.core.runtime;
+
+import java.time.Duration;
+
+/**
+ * The only source of time, randomness and threads for code that the simulator runs. Thread-safe.
+ */
+public interface Environment {
+  long getMonotonicNanos();
+
+  /** Returns the time since the Unix epoch. It can jump, so no safety property depends on it. */
+  long getWallClockMillis();
+
+  long nextRandomLong();
+
+  /** Runs {@code task} after {@code delay} on a shared timer thread. The task must not block. */
+  Cancellable schedule(Duration delay, Runnable task);
+
+  /** Creates a serial executor with its own thread. Its tasks may block on disk I/O. */
+  EventLoop createEventLoop(String name);
+
+  /** Creates a pool of up to {@code threadCount} threads, which exit while the pool is idle. */
+  WorkerPool createWorkerPool(String name, int threadCount);
+
+  /** Returns the number of processors, from which callers derive thread counts. */
+  int getProcessorCount();
+}

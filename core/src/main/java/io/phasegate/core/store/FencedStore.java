@@ -1,0 +1,91 @@
+package io.phasegate.core.store;
+
+import io.phasegate.protocol.AdmitProcessRequest;
+import io.phasegate.protocol.ConfirmProposalRequest;
+import io.phasegate.protocol.ConfirmProposalResponse;
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.ConvertResponse;
+import io.phasegate.protocol.CountVersionsRequest;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.InspectRecordRequest;
+import io.phasegate.protocol.InspectRecordResponse;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RepairRecordRequest;
+import io.phasegate.protocol.ScanRequest;
+import io.phasegate.protocol.ScanResponse;
+import io.phasegate.protocol.SplitRangeRequest;
+import io.phasegate.protocol.SplitRangeResponse;
+import io.phasegate.protocol.VersionCounts;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The operations that the coordinator and the backfill need from a table, queue or cache.
+ *
+ * <p>A shard is the unit that holds a fence: a Raft group, a database, or one cache replica.
+ * Methods are thread-safe and do not block. Each future completes within a bounded time, and fails
+ * with a {@code PhasegateException}. Every operation is safe to repeat.
+ */
+public interface FencedStore extends AutoCloseable {
+  int getShardCount();
+
+  /**
+   * Returns the IDs of the built-in nodes that hold {@code shard}; empty for an external server.
+   */
+  List<String> getNodeIds(int shard);
+
+  /**
+   * Returns whether a fence or a zero count on {@code shards} holds for the whole store: all shards
+   * of a table or queue, and a majority of each replica group of a cache.
+   */
+  default boolean isQuorum(Set<Integer> shards) {
+    return shards.size() == getShardCount();
+  }
+
+  /**
+   * Raises the fence to at least the request's state. After success no operation with a lower epoch
+   * takes effect, including one that is in flight, and including after a restart or failover.
+   */
+  CompletableFuture<Empty> raiseFence(RaiseFenceRequest request);
+
+  /** Counts a format's records by version. Zero is exact; a positive count may be an estimate. */
+  CompletableFuture<VersionCounts> countVersions(CountVersionsRequest request);
+
+  /** Atomically and durably applies {@link FenceRules#confirmProposal}. */
+  CompletableFuture<ConfirmProposalResponse> confirmProposal(ConfirmProposalRequest request);
+
+  /**
+   * Atomically and durably applies {@link FenceRules#admitProcess} and returns the fence. A store
+   * with no durable state refuses with FAILED_PRECONDITION.
+   */
+  CompletableFuture<FleetState> admitProcess(AdmitProcessRequest request);
+
+  /** Divides a range so that several workers can convert it. */
+  CompletableFuture<SplitRangeResponse> splitRange(SplitRangeRequest request);
+
+  /**
+   * Returns the next records that need conversion. Fenced. A response can be empty before the range
+   * is exhausted, and exceeds {@code max_bytes} by at most one record.
+   */
+  CompletableFuture<ScanResponse> scanRecords(ScanRequest request);
+
+  /**
+   * Replaces each record that still has its expected revision and version, and skips the others.
+   * Fenced like any write. Keeps the revision, message ID, order, attempt count and TTL.
+   */
+  CompletableFuture<ConvertResponse> convertRecords(ConvertRequest request);
+
+  /** Returns one record of any version, for an operator. */
+  CompletableFuture<InspectRecordResponse> inspectRecord(InspectRecordRequest request);
+
+  /**
+   * Replaces or discards a quarantined record. Fenced. A replaced row gets a new revision. Fails
+   * with CONFLICT if the record does not have the expected revision.
+   */
+  CompletableFuture<Empty> repairRecord(RepairRecordRequest request);
+
+  @Override
+  void close();
+}

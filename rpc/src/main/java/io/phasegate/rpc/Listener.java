@@ -1,0 +1,13 @@
+package io.phasegate.rpc;
+
+import io.phasegate.core.config.Address;
+
+/** A bound server socket. */
+public interface Listener extends AutoCloseable {
+  /** Returns the bound address, with the assigned port if port 0 was requested. */
+  Address getAddress();
+
+  /** Closes the socket and its accepted connections. */
+  @Override
+  void close();
+}

@@ -1,0 +1,23 @@
+package io.phasegate.rpc;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.runtime.Environment;
+import java.nio.file.Path;
+
+/**
+ * What the service of a node receives at start-up. The service registers its methods in {@code
+ * handlers}; the caller then listens on the node's address.
+ */
+public record NodeContext(
+    ClusterConfig cluster,
+    NodeConfig node,
+    Environment environment,
+    Transport transport,
+    RpcHandlers handlers,
+    MeterRegistry meterRegistry) {
+  public Path getDataDirectory() {
+    return cluster.dataDirectory().resolve(node.id());
+  }
+}

@@ -1,0 +1,14 @@
+package io.phasegate.rpc;
+
+import com.google.protobuf.MessageLite;
+
+/** The other end of one connection. Thread-safe; equal only to itself. */
+public interface Peer {
+  /** Sends a message with no response. It is dropped if the connection is closed or congested. */
+  <Q extends MessageLite> void send(RpcMethod<Q, ?> method, Q message);
+
+  boolean hasRole(Role role);
+
+  /** Runs {@code listener} once when the connection closes, or at once if it is closed. */
+  void addCloseListener(Runnable listener);
+}

@@ -1,0 +1,143 @@
+package io.phasegate.rpc;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.phasegate.core.runtime.Cancellable;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.core.runtime.WorkerPool;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The operating system's clocks and threads. All threads are daemon threads. */
+public final class SystemEnvironment implements Environment, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SystemEnvironment.class);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+  private static final ThreadLocal<@Nullable Pool> CURRENT_POOL = new ThreadLocal<>();
+
+  // Session IDs must differ between processes that start at the same instant.
+  private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+  private final EventLoop timer = createEventLoop("timer");
+
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public synchronized long nextRandomLong() {
+    return random.nextLong();
+  }
+
+  @Override
+  public Cancellable schedule(Duration delay, Runnable task) {
+    return timer.schedule(delay, task);
+  }
+
+  @Override
+  public EventLoop createEventLoop(String name) {
+    ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(1);
+    executor.setRemoveOnCancelPolicy(true);
+    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    return new Loop(name, executor);
+  }
+
+  @Override
+  public WorkerPool createWorkerPool(String name, int threadCount) {
+    ThreadPoolExecutor executor =
+        new ThreadPoolExecutor(
+            threadCount, threadCount, 5, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
+    executor.allowCoreThreadTimeOut(true);
+    return new Pool(name, executor);
+  }
+
+  @Override
+  public int getProcessorCount() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  /** Stops the shared timer. Loops and pools are closed by their creators. */
+  @Override
+  public void close() {
+    timer.close();
+  }
+
+  private static class Pool implements WorkerPool {
+    private final String name;
+    private final ThreadPoolExecutor executor;
+
+    Pool(String name, ThreadPoolExecutor executor) {
+      this.name = name;
+      this.executor = executor;
+      ThreadFactory factory = new DefaultThreadFactory("phasegate-" + name, true);
+      executor.setThreadFactory(
+          worker ->
+              factory.newThread(
+                  () -> {
+                    CURRENT_POOL.set(this);
+                    worker.run();
+                  }));
+      executor.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      executor.execute(() -> runTask(task));
+    }
+
+    final void runTask(Runnable task) {
+      try {
+        if (!executor.isShutdown()) {
+          task.run();
+        }
+      } catch (RuntimeException | Error e) {
+        LOGGER.error("Task failed on executor={}", name, e);
+      }
+    }
+
+    @Override
+    public void close() {
+      // No interrupt: it would close any FileChannel that the running task uses.
+      executor.shutdown();
+      try {
+        if (!equals(CURRENT_POOL.get())
+            && !executor.awaitTermination(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+          LOGGER.warn(
+              "A task of executor={} still runs after closeTimeout={}", name, CLOSE_TIMEOUT);
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private static final class Loop extends Pool implements EventLoop {
+    private final ScheduledThreadPoolExecutor scheduler;
+
+    Loop(String name, ScheduledThreadPoolExecutor scheduler) {
+      super(name, scheduler);
+      this.scheduler = scheduler;
+    }
+
+    @Override
+    public Cancellable schedule(Duration delay, Runnable task) {
+      Future<?> future =
+          scheduler.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+      return () -> future.cancel(false);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package io.phasegate.rpc;
+
+import io.phasegate.core.config.Address;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** The network access of one process. Thread-safe; several sessions may share one. */
+public interface Transport extends AutoCloseable {
+  /** Creates a channel with its own connection. {@code pushHandlers} serve {@link Peer#send}. */
+  RpcChannel openChannel(Address address, RpcHandlers pushHandlers);
+
+  default RpcChannel openChannel(Address address) {
+    return openChannel(address, new RpcHandlers());
+  }
+
+  /** Serves {@code handlers}. An address other than loopback requires mutual TLS. */
+  Listener listen(Address address, RpcHandlers handlers);
+
+  /** Opens a probe port, with a large accept backlog, that answers with {@code sessionId}. */
+  Listener listenForProbes(Address address, long sessionId);
+
+  /** Connects to a probe port. The future never fails. */
+  CompletableFuture<ProbeResult> probe(Address address, Duration timeout);
+
+  @Override
+  void close();
+}
