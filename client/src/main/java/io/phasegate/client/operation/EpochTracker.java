@@ -1,0 +1,118 @@
+package io.phasegate.client.operation;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.Failure;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RequestHeader;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the state that a session's operations use, and counts the attempts in flight in each epoch.
+ * Thread-safe; starting and finishing an attempt take no lock.
+ */
+public final class EpochTracker {
+  private final long sessionId;
+  private final AtomicLong completedEpoch = new AtomicLong();
+  private volatile EpochReference current;
+  private volatile @Nullable Failure refusal;
+  private CompletableFuture<Void> olderEpochsDrained = CompletableFuture.allOf();
+
+  /** Creates a tracker at epoch 0, which has no formats. */
+  public EpochTracker(long sessionId) {
+    this.sessionId = sessionId;
+    this.current = new EpochReference(FleetState.getDefaultInstance(), sessionId);
+  }
+
+  /**
+   * Makes later attempts use {@code state}, unless they already use its epoch or a higher one.
+   *
+   * @return a future that completes when no attempt of a lower epoch is in flight
+   */
+  public CompletableFuture<Void> adoptState(FleetState state) {
+    EpochReference previous;
+    CompletableFuture<Void> drained;
+    synchronized (this) {
+      previous = current;
+      if (state.getEpoch() <= previous.attempt.state().getEpoch()) {
+        return olderEpochsDrained;
+      }
+      current = new EpochReference(state, sessionId);
+      drained = CompletableFuture.allOf(olderEpochsDrained, previous.drained);
+      olderEpochsDrained = drained;
+    }
+    previous.release();
+    return drained;
+  }
+
+  public FleetState getState() {
+    return current.attempt.state();
+  }
+
+  /** Records that the step of {@code epoch} is complete. A lower value is ignored. */
+  public void raiseCompletedEpoch(long epoch) {
+    completedEpoch.accumulateAndGet(epoch, Math::max);
+  }
+
+  /** Returns the highest epoch whose step is known to be complete. */
+  public long getCompletedEpoch() {
+    return completedEpoch.get();
+  }
+
+  /** Makes every later attempt fail with {@code failure}, until {@link #clearRefusal}. */
+  public void refuseOperations(Failure failure) {
+    refusal = failure;
+  }
+
+  public void clearRefusal() {
+    refusal = null;
+  }
+
+  /** Returns why operations are refused, or empty if the session is admitted. */
+  public Optional<Failure> findRefusal() {
+    return Optional.ofNullable(refusal);
+  }
+
+  /** Starts an attempt, or throws the refusal. The caller releases the result exactly once. */
+  EpochReference acquireEpoch() {
+    Failure failure = refusal;
+    if (failure != null) {
+      throw new PhasegateException(failure);
+    }
+    while (true) {
+      EpochReference reference = current;
+      reference.referenceCount.incrementAndGet();
+      // If adoptState ran before the increment, the epoch may already be reported as drained.
+      if (reference == current) {
+        return reference;
+      }
+      reference.release();
+    }
+  }
+
+  /** One epoch. Its count includes one reference for as long as it is the current epoch. */
+  static final class EpochReference {
+    final Attempt attempt;
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+    private final CompletableFuture<Void> drained = new CompletableFuture<>();
+
+    private EpochReference(FleetState state, long sessionId) {
+      attempt =
+          new Attempt(
+              state,
+              RequestHeader.newBuilder()
+                  .setEpoch(state.getEpoch())
+                  .setSessionId(sessionId)
+                  .build());
+    }
+
+    void release() {
+      if (referenceCount.decrementAndGet() == 0) {
+        drained.complete(null);
+      }
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.phasegate.client.operation;
+
+import io.phasegate.client.operation.EpochTracker.EpochReference;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Runs the store operations of one session, and repeats each one that a fence refuses, so that no
+ * phase change reaches the application. Thread-safe.
+ */
+public final class OperationRunner {
+  private static final int MAX_ATTEMPT_COUNT = 1500;
+  private static final Duration UNCHANGED_STATE_BACKOFF = Duration.ofMillis(20);
+
+  private final Environment environment;
+  private final EpochTracker epochs;
+  private final FenceHandler fenceHandler;
+  private final ClientMetrics metrics;
+
+  public OperationRunner(
+      Environment environment,
+      EpochTracker epochs,
+      FenceHandler fenceHandler,
+      ClientMetrics metrics) {
+    this.environment = environment;
+    this.epochs = epochs;
+    this.fenceHandler = fenceHandler;
+    this.metrics = metrics;
+  }
+
+  /**
+   * Calls {@code operation} with the current state, and again with a newer state each time it fails
+   * with STALE_EPOCH or STALE_REPLICA_MAP. It must therefore encode its records in each call, and
+   * must not fail with those codes after an effect that it cannot repeat.
+   *
+   * @return a future that fails only with a {@code PhasegateException}; with NOT_ADMITTED, and
+   *     without a call of {@code operation}, if the build is no longer capable
+   */
+  public <R> CompletableFuture<R> run(Function<Attempt, CompletableFuture<R>> operation) {
+    Execution<R> execution = new Execution<>(operation);
+    execution.startAttempt();
+    return execution.result;
+  }
+
+  /** Like {@link #run(Function)}, and records the latency as foreground latency of {@code type}. */
+  public <R> CompletableFuture<R> run(
+      OperationType type, Function<Attempt, CompletableFuture<R>> operation) {
+    return metrics.measureLatency(type, () -> run(operation));
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  public ClientMetrics getMetrics() {
+    return metrics;
+  }
+
+  /** Returns the current state. A request takes its state from an {@link Attempt} instead. */
+  public FleetState getState() {
+    return epochs.getState();
+  }
+
+  /** Returns the highest epoch whose step is known to be complete. */
+  public long getCompletedEpoch() {
+    return epochs.getCompletedEpoch();
+  }
+
+  /** Returns false while every operation is refused. */
+  public boolean isAdmitted() {
+    return epochs.findRefusal().isEmpty();
+  }
+
+  private final class Execution<R> {
+    final CompletableFuture<R> result = new CompletableFuture<>();
+    private final Function<Attempt, CompletableFuture<R>> operation;
+    private int attemptCount;
+    private boolean outcomeUnknown;
+
+    Execution(Function<Attempt, CompletableFuture<R>> operation) {
+      this.operation = operation;
+    }
+
+    void startAttempt() {
+      EpochReference reference;
+      try {
+        reference = epochs.acquireEpoch();
+      } catch (PhasegateException refusal) {
+        fail(refusal);
+        return;
+      }
+      invokeOperation(reference.attempt)
+          .whenComplete(
+              (value, error) -> {
+                reference.release();
+                if (error == null) {
+                  result.complete(value);
+                } else {
+                  handleFailure(reference.attempt, PhasegateException.from(error));
+                }
+              });
+    }
+
+    private CompletableFuture<R> invokeOperation(Attempt attempt) {
+      try {
+        return operation.apply(attempt);
+      } catch (RuntimeException | Error e) {
+        // An epoch reference that is never released would delay every later step.
+        return CompletableFuture.failedFuture(e);
+      }
+    }
+
+    private void handleFailure(Attempt attempt, PhasegateException failure) {
+      boolean stale =
+          failure.getCode() == ErrorCode.STALE_EPOCH
+              || failure.getCode() == ErrorCode.STALE_REPLICA_MAP;
+      if (!stale || ++attemptCount >= MAX_ATTEMPT_COUNT) {
+        fail(failure);
+        return;
+      }
+      outcomeUnknown |= failure.isOutcomeUnknown();
+      FleetState fence = failure.getFailure().getFence();
+      if (fence.getEpoch() > getState().getEpoch()) {
+        fenceHandler.handleFence(fence).whenComplete((unused, error) -> retryAttempt(attempt));
+      } else {
+        retryAttempt(attempt);
+      }
+    }
+
+    private void retryAttempt(Attempt refusedAttempt) {
+      if (!isAdmitted() || getState().getEpoch() > refusedAttempt.state().getEpoch()) {
+        startAttempt();
+      } else {
+        // A sealed cache replica map refuses operations until the next step replaces it.
+        environment.schedule(UNCHANGED_STATE_BACKOFF, this::startAttempt);
+      }
+    }
+
+    private void fail(PhasegateException failure) {
+      result.completeExceptionally(outcomeUnknown ? failure.withUnknownOutcome() : failure);
+    }
+  }
+}

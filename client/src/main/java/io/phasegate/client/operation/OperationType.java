@@ -1,0 +1,17 @@
+package io.phasegate.client.operation;
+
+import java.util.Locale;
+
+/** A class of foreground operations whose latency is reported together. */
+public enum OperationType {
+  TABLE_READ,
+  TABLE_WRITE,
+  CACHE_READ,
+  CACHE_WRITE,
+  QUEUE_ENQUEUE;
+
+  /** Returns the name in metrics and heartbeats, such as {@code table-read}. */
+  public String getLabel() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,5 @@
+/** The typed outcomes of reads and writes. */
+@NullMarked
+package io.phasegate.client.result;
+
+import org.jspecify.annotations.NullMarked;
