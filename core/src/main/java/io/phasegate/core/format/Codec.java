@@ -1,0 +1,23 @@
+package io.phasegate.core.format;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.Map;
+
+/**
+ * Serializes one version of a format. Implementations are thread-safe.
+ *
+ * <p>A codec other than {@link JsonCodec} and {@link ProtobufCodec} is opaque: the library cannot
+ * see its fields, so a change from or to it needs a merge function or {@link
+ * Converter#declareLossless}.
+ */
+public interface Codec<T> {
+  ByteString encode(T value) throws IOException;
+
+  T decode(ByteString payload) throws IOException;
+
+  /** Returns a map from field path to type description, from which the fingerprint is computed. */
+  default Map<String, String> describeLayout() {
+    return Map.of();
+  }
+}

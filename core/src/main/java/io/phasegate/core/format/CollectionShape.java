@@ -1,0 +1,107 @@
+package io.phasegate.core.format;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A type with any number of elements of one shape. */
+sealed interface CollectionShape extends Shape {
+  Shape element();
+
+  /** Returns whether elements have an identity. Otherwise the collection is restored as a unit. */
+  boolean isKeyed();
+
+  /** Returns a new map from path segment to element, in iteration order. Requires a key. */
+  Map<String, Object> toEntries(Object collection);
+
+  Object fromEntries(Map<String, Object> entries);
+
+  /** A JSON object with arbitrary property names. */
+  record MapShape(
+      Codec<Object> codec,
+      Shape element,
+      Function<Object, String> keyEncoder,
+      Function<Map<String, Object>, Object> factory)
+      implements CollectionShape {
+    @Override
+    public boolean isKeyed() {
+      return true;
+    }
+
+    @Override
+    public Map<String, Object> toEntries(Object collection) {
+      Map<String, Object> entries = new LinkedHashMap<>();
+      ((Map<?, ?>) collection).forEach((key, value) -> entries.put(keyEncoder.apply(key), value));
+      return entries;
+    }
+
+    @Override
+    public Object fromEntries(Map<String, Object> entries) {
+      return factory.apply(entries);
+    }
+  }
+
+  /** A list, set, array or repeated field, whose elements are identified by {@code key}. */
+  record ListShape(
+      Codec<Object> codec,
+      Shape element,
+      @Nullable String key,
+      Function<List<Object>, Object> factory)
+      implements CollectionShape {
+    @Override
+    public boolean isKeyed() {
+      return key != null;
+    }
+
+    @Override
+    public Map<String, Object> toEntries(Object collection) {
+      StructShape.Field keyField =
+          Objects.requireNonNull(((StructShape) element).findField(Objects.requireNonNull(key)));
+      Map<String, Object> entries = new LinkedHashMap<>();
+      Map<String, Integer> duplicateCounts = new HashMap<>();
+      for (Object value :
+          collection instanceof Object[] array
+              ? Arrays.asList(array)
+              : (Collection<?>) collection) {
+        String segment = hashKey(keyField, value);
+        if (entries.containsKey(segment)) {
+          segment += "." + duplicateCounts.merge(segment, 1, Integer::sum);
+        }
+        entries.put(segment, value);
+      }
+      return entries;
+    }
+
+    @Override
+    public Object fromEntries(Map<String, Object> entries) {
+      return factory.apply(new ArrayList<>(entries.values()));
+    }
+
+    /** Both versions have the key, so a residual must not keep it after the element is erased. */
+    private static String hashKey(StructShape.Field keyField, @Nullable Object element) {
+      Object key = element == null ? null : keyField.getter().apply(element);
+      if (key == null) {
+        return "null";
+      }
+      try {
+        String text =
+            key instanceof String || key instanceof Number
+                ? key.toString()
+                : keyField.shape().codec().encode(key).toString(StandardCharsets.ISO_8859_1);
+        return Long.toHexString(Layouts.hashText(text));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}

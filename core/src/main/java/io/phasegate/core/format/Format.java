@@ -1,0 +1,277 @@
+package io.phasegate.core.format;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.Limits;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
+import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.FormatState;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A named record type with the versions that this build knows. Immutable and thread-safe.
+ *
+ * <pre>{@code
+ * Format<Cart> format =
+ *     Format.define("cart", 1, JsonCodec.of(CartV1.class))
+ *         .addVersion(2, JsonCodec.of(Cart.class), Cart::fromV1, Cart::toV1);
+ * }</pre>
+ *
+ * <p>Methods throw a {@link PhasegateException}: CONVERSION_FAILED if a codec or converter fails,
+ * UNREADABLE_VERSION for an envelope of an unknown version, NOT_ADMITTED for an unknown write
+ * version, and LIMIT_EXCEEDED if the resulting envelope is too large.
+ *
+ * @param <T> the type of the newest version, which is the only one that application code sees
+ */
+public final class Format<T> {
+  private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+
+  private final String name;
+  private final List<Version> versions;
+  private final List<Integer> versionNumbers;
+
+  /** Element i converts from element i to element i + 1 of {@code versions}. */
+  private final List<Conversion> upConversions;
+
+  private final FormatCapability capability;
+
+  private Format(String name, List<Version> versions, List<Conversion> upConversions) {
+    this.name = name;
+    this.versions = versions;
+    this.versionNumbers = versions.stream().map(Version::number).toList();
+    this.upConversions = upConversions;
+    FormatCapability.Builder builder = FormatCapability.newBuilder().setFormat(name);
+    for (Version version : versions) {
+      builder.addVersions(Layouts.createLayout(version.number(), version.codec().describeLayout()));
+    }
+    this.capability = builder.build();
+  }
+
+  /** Defines a format by the oldest version that this build supports. */
+  public static <T> Format<T> define(String name, int version, Codec<T> codec) {
+    if (!NAME_PATTERN.matcher(name).matches()) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT, "format=" + name + " does not match " + NAME_PATTERN);
+    }
+    checkVersionAbove(name, version, 0);
+    return new Format<>(name, List.of(Version.create(version, codec)), List.of());
+  }
+
+  /**
+   * Returns this format with a newer version, whose number need not be consecutive. Throws
+   * INVALID_ARGUMENT if the change can lose fields that no merge could restore.
+   */
+  public <N> Format<N> addVersion(
+      int version, Codec<N> codec, Function<T, N> up, Function<N, T> down) {
+    return addVersion(version, codec, Converter.of(up), Converter.of(down));
+  }
+
+  /** Adds a version whose converters have a merge function or are declared lossless. */
+  @SuppressWarnings("unchecked") // The signature ties each converter to the types of its versions.
+  public <N> Format<N> addVersion(
+      int version, Codec<N> codec, Converter<T, N> up, Converter<N, T> down) {
+    checkVersionAbove(name, version, getNewestVersion());
+    Version added = Version.create(version, codec);
+    Conversion conversion =
+        new Conversion(
+            versions.get(getNewestIndex()),
+            added,
+            (Converter<Object, Object>) up,
+            (Converter<Object, Object>) down);
+    MergeValidator.checkMergeable(name, conversion.reverse());
+    MergeValidator.checkMergeable(name, conversion);
+    return new Format<>(
+        name, appendElement(versions, added), appendElement(upConversions, conversion));
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Returns the versions that this build decodes and encodes, in ascending order. */
+  public List<Integer> getVersions() {
+    return versionNumbers;
+  }
+
+  public int getNewestVersion() {
+    return versionNumbers.get(getNewestIndex());
+  }
+
+  public FormatCapability getCapability() {
+    return capability;
+  }
+
+  /**
+   * Returns whether a write must pass the stored record to {@link #encode}, because a live version
+   * may have fields that {@code T} lacks. Otherwise the write may skip the read, on condition that
+   * the stored record carries no residual: a newer build can add one in any state.
+   */
+  public boolean isReadRequired(FormatState state) {
+    return getOldestLiveVersion(state) < getNewestVersion();
+  }
+
+  /** Returns the record in the newest version, with the residuals of newer versions merged in. */
+  @SuppressWarnings("unchecked") // The last conversion or codec yields T.
+  public T decode(Envelope envelope) {
+    int storedIndex = getIndex(envelope.getVersion(), ErrorCode.UNREADABLE_VERSION);
+    try {
+      Object value = decodePayload(storedIndex, envelope);
+      Residuals residuals = new Residuals(envelope.getResidualsList(), envelope.getVersion());
+      for (int index = storedIndex; index < getNewestIndex(); index++) {
+        value = residuals.convertAndMerge(upConversions.get(index), value);
+      }
+      return (T) value;
+    } catch (IOException | RuntimeException | StackOverflowError e) {
+      throw createFailure(envelope.getVersion(), getNewestVersion(), e);
+    }
+  }
+
+  /**
+   * Encodes {@code value} in the write version of {@code state}.
+   *
+   * @param previous the record being replaced, of which the result keeps every field that {@code T}
+   *     cannot represent; null if there is none
+   */
+  public Envelope encode(T value, FormatState state, @Nullable Envelope previous) {
+    int writeIndex = getIndex(state.getWriteVersion(), ErrorCode.NOT_ADMITTED);
+    int newestIndex = getNewestIndex();
+    int previousIndex =
+        previous == null
+            ? newestIndex
+            : getIndex(previous.getVersion(), ErrorCode.UNREADABLE_VERSION);
+    Residuals residuals =
+        new Residuals(
+            previous == null ? List.of() : previous.getResidualsList(),
+            getOldestLiveVersion(state));
+    ByteString payload;
+    try {
+      Objects.requireNonNull(value, "value is null");
+      if (previous != null && previousIndex < newestIndex) {
+        convertValue(decodePayload(previousIndex, previous), previousIndex, newestIndex, residuals);
+      }
+      Object written = convertValue(value, newestIndex, writeIndex, residuals);
+      refreshOlderResiduals(written, writeIndex, residuals);
+      payload = versions.get(writeIndex).codec().encode(written);
+    } catch (IOException | RuntimeException | StackOverflowError e) {
+      throw createFailure(getNewestVersion(), state.getWriteVersion(), e);
+    }
+    return createEnvelope(state, payload, residuals);
+  }
+
+  /**
+   * Converts a stored record to the write version of {@code state} without losing a field, and
+   * removes the residuals of contracted versions.
+   */
+  public Envelope convert(Envelope envelope, FormatState state) {
+    int storedIndex = getIndex(envelope.getVersion(), ErrorCode.UNREADABLE_VERSION);
+    int writeIndex = getIndex(state.getWriteVersion(), ErrorCode.NOT_ADMITTED);
+    Residuals residuals = new Residuals(envelope.getResidualsList(), getOldestLiveVersion(state));
+    ByteString payload = envelope.getPayload();
+    if (storedIndex != writeIndex) {
+      try {
+        Object value =
+            convertValue(decodePayload(storedIndex, envelope), storedIndex, writeIndex, residuals);
+        payload = versions.get(writeIndex).codec().encode(value);
+      } catch (IOException | RuntimeException | StackOverflowError e) {
+        throw createFailure(envelope.getVersion(), state.getWriteVersion(), e);
+      }
+    }
+    return createEnvelope(state, payload, residuals);
+  }
+
+  @Override
+  public String toString() {
+    return name + versionNumbers;
+  }
+
+  private Object convertValue(Object value, int sourceIndex, int targetIndex, Residuals residuals)
+      throws IOException {
+    Object current = value;
+    int step = Integer.signum(targetIndex - sourceIndex);
+    for (int index = sourceIndex; index != targetIndex; index += step) {
+      Conversion conversion =
+          step > 0 ? upConversions.get(index) : upConversions.get(index - 1).reverse();
+      Object converted = residuals.convertAndMerge(conversion, current);
+      residuals.recordLoss(conversion, current, converted);
+      current = converted;
+    }
+    return current;
+  }
+
+  /** Removes the fields that {@code written} overrides from the residuals of older versions. */
+  private void refreshOlderResiduals(Object written, int writeIndex, Residuals residuals)
+      throws IOException {
+    Object newer = written;
+    for (int index = writeIndex;
+        index > 0 && residuals.hasVersionBelow(versionNumbers.get(index));
+        index--) {
+      Conversion up = upConversions.get(index - 1);
+      Object older = residuals.convertAndMerge(up.reverse(), newer);
+      residuals.recordLoss(up, older, newer);
+      newer = older;
+    }
+  }
+
+  private Object decodePayload(int index, Envelope envelope) throws IOException {
+    return Objects.requireNonNull(
+        versions.get(index).codec().decode(envelope.getPayload()), "the payload decodes to null");
+  }
+
+  private static Envelope createEnvelope(
+      FormatState state, ByteString payload, Residuals residuals) {
+    Envelope.Builder builder =
+        Envelope.newBuilder().setVersion(state.getWriteVersion()).setPayload(payload);
+    residuals.toList().forEach(builder::addResiduals);
+    Envelope envelope = builder.build();
+    Limits.checkEnvelope(envelope);
+    return envelope;
+  }
+
+  private int getNewestIndex() {
+    return versions.size() - 1;
+  }
+
+  private int getIndex(int version, ErrorCode codeIfUnknown) {
+    int index = versionNumbers.indexOf(version);
+    if (index < 0) {
+      throw new PhasegateException(
+          codeIfUnknown,
+          "this build has no codec for version=%d of format=%s, only for versions=%s"
+              .formatted(version, name, versionNumbers));
+    }
+    return index;
+  }
+
+  private PhasegateException createFailure(int sourceVersion, int targetVersion, Throwable cause) {
+    String message =
+        "format=%s failed to convert from version=%d to version=%d: %s"
+            .formatted(name, sourceVersion, targetVersion, cause);
+    return new PhasegateException(
+        Failure.newBuilder().setCode(ErrorCode.CONVERSION_FAILED).setMessage(message).build(),
+        cause);
+  }
+
+  private static int getOldestLiveVersion(FormatState state) {
+    return state.getLiveVersionsCount() == 0 ? state.getWriteVersion() : state.getLiveVersions(0);
+  }
+
+  private static void checkVersionAbove(String name, int version, int lowerBound) {
+    if (version <= lowerBound) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "version=%d of format=%s must be above %d".formatted(version, name, lowerBound));
+    }
+  }
+
+  private static <E> List<E> appendElement(List<E> list, E element) {
+    return Stream.concat(list.stream(), Stream.of(element)).toList();
+  }
+}

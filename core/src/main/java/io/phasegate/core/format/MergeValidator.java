@@ -1,0 +1,99 @@
+package io.phasegate.core.format;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Refuses a change whose losses the built-in merge could not restore after an edit. */
+final class MergeValidator {
+  private static final Map<String, String> WIDER_TYPES =
+      Map.of(
+          "int", "long", "Integer", "Long", "float", "double", "Float", "Double", "int32", "int64",
+          "uint32", "uint64");
+
+  private MergeValidator() {}
+
+  /** Throws INVALID_ARGUMENT unless a residual of the conversion's source version can be merged. */
+  static void checkMergeable(String format, Conversion conversion) {
+    if (conversion.forward().lossless || conversion.backward().merge != null) {
+      return;
+    }
+    if (!(conversion.source().codec() instanceof StructuredCodec<?> source)) {
+      throw createRefusal(format, conversion, "the codec is opaque; use");
+    }
+    if (!(conversion.target().codec() instanceof StructuredCodec<?> target)) {
+      throw createRefusal(format, conversion, "the target's codec is opaque; use");
+    }
+    source
+        .getLists()
+        .forEach(
+            (path, list) -> {
+              if (!list.isKeyed() && canLoseElementFields(source, path, target)) {
+                throw createRefusal(
+                    format,
+                    conversion,
+                    "the elements of list="
+                        + path
+                        + " change and have no key; use withListKey on the codec,");
+              }
+            });
+  }
+
+  /**
+   * A list that the target version lacks is restored whole, and one whose elements keep their
+   * fields loses nothing. A renamed list is recognized by the field names that its elements share.
+   */
+  private static boolean canLoseElementFields(
+      StructuredCodec<?> source, String path, StructuredCodec<?> target) {
+    Map<String, String> fields = getElementLayout(source, path);
+    List<String> counterparts =
+        target.getLists().containsKey(path)
+            ? List.of(path)
+            : target.getLists().keySet().stream()
+                .filter(other -> !source.getLists().containsKey(other))
+                .filter(
+                    other ->
+                        getElementLayout(target, other).keySet().stream()
+                            .anyMatch(name -> !name.isEmpty() && fields.containsKey(name)))
+                .toList();
+    return !counterparts.isEmpty()
+        && counterparts.stream()
+            .noneMatch(other -> canRepresent(getElementLayout(target, other), fields));
+  }
+
+  private static boolean canRepresent(
+      Map<String, String> targetFields, Map<String, String> sourceFields) {
+    return sourceFields.entrySet().stream()
+        .allMatch(
+            field ->
+                isSameOrWider(targetFields.getOrDefault(field.getKey(), ""), field.getValue()));
+  }
+
+  private static boolean isSameOrWider(String targetDescription, String sourceDescription) {
+    String targetType = targetDescription.replaceFirst("^#\\d+ ", "");
+    String sourceType = sourceDescription.replaceFirst("^#\\d+ ", "");
+    if (sourceType.contains("enum(")) {
+      return List.of(targetType.split("[(,)]")).containsAll(List.of(sourceType.split("[(,)]")));
+    }
+    return targetType.equals(sourceType) || targetType.equals(WIDER_TYPES.get(sourceType));
+  }
+
+  private static Map<String, String> getElementLayout(StructuredCodec<?> codec, String listPath) {
+    String prefix = listPath + StructuredCodec.ELEMENT_SUFFIX;
+    return codec.describeLayout().entrySet().stream()
+        .filter(field -> field.getKey().startsWith(prefix))
+        .collect(
+            Collectors.toMap(
+                field -> field.getKey().substring(prefix.length()), Map.Entry::getValue));
+  }
+
+  private static PhasegateException createRefusal(
+      String format, Conversion conversion, String reason) {
+    return new PhasegateException(
+        ErrorCode.INVALID_ARGUMENT,
+        "format=%s cannot merge what the conversion from version=%d to version=%d loses: %s withMerge on the opposite converter, or declareLossless on this one"
+            .formatted(format, conversion.source().number(), conversion.target().number(), reason));
+  }
+}

@@ -1,0 +1,39 @@
+package io.phasegate.core.format;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.util.Map;
+
+/** Serializes a Protobuf message in its binary encoding. Immutable. */
+public final class ProtobufCodec<T extends Message> extends StructuredCodec<T> {
+  private final T defaultInstance;
+  private final ProtobufShapes shapes;
+
+  private ProtobufCodec(T defaultInstance, ProtobufShapes shapes) {
+    super(shapes.getShape(defaultInstance));
+    this.defaultInstance = defaultInstance;
+    this.shapes = shapes;
+  }
+
+  public static <T extends Message> ProtobufCodec<T> of(T defaultInstance) {
+    return new ProtobufCodec<>(defaultInstance, new ProtobufShapes(Map.of()));
+  }
+
+  /** Declares the key of a repeated field, as {@link JsonCodec#withListKey} does for a list. */
+  public ProtobufCodec<T> withListKey(String listPath, String keyField) {
+    return new ProtobufCodec<>(
+        defaultInstance, shapes.withKey(getKeyedElement(listPath, keyField), keyField));
+  }
+
+  @Override
+  public ByteString encode(T value) {
+    return value.toByteString();
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The parser of a message returns that message's class.
+  public T decode(ByteString payload) throws IOException {
+    return (T) defaultInstance.getParserForType().parseFrom(payload);
+  }
+}

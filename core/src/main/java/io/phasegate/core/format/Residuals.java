@@ -1,0 +1,66 @@
+package io.phasegate.core.format;
+
+import io.phasegate.protocol.Residual;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The residuals of one envelope while it is rewritten, in ascending version order. */
+final class Residuals {
+  private final List<Residual> residuals = new ArrayList<>();
+  private final int oldestLiveVersion;
+
+  /** Omits the residuals of versions below {@code oldestLiveVersion}, which are contracted. */
+  Residuals(List<Residual> stored, int oldestLiveVersion) {
+    this.oldestLiveVersion = oldestLiveVersion;
+    for (Residual residual : stored) {
+      if (residual.getVersion() >= oldestLiveVersion) {
+        residuals.add(residual);
+      }
+    }
+  }
+
+  boolean hasVersionBelow(int version) {
+    return !residuals.isEmpty() && residuals.get(0).getVersion() < version;
+  }
+
+  private @Nullable Residual findResidual(int version) {
+    for (Residual residual : residuals) {
+      if (residual.getVersion() == version) {
+        return residual;
+      }
+    }
+    return null;
+  }
+
+  /** Converts {@code sourceValue}, and consumes the residual of the target version. */
+  Object convertAndMerge(Conversion conversion, Object sourceValue) throws IOException {
+    Residual residual = findResidual(conversion.target().number());
+    residuals.remove(residual);
+    return conversion.convertAndMerge(sourceValue, residual);
+  }
+
+  /**
+   * Replaces the source version's residual by what {@code targetValue} lacks of {@code
+   * sourceValue}.
+   */
+  void recordLoss(Conversion conversion, Object sourceValue, Object targetValue)
+      throws IOException {
+    int version = conversion.source().number();
+    if (version < oldestLiveVersion) {
+      return;
+    }
+    residuals.remove(findResidual(version));
+    Residual residual = conversion.computeResidual(sourceValue, targetValue);
+    if (residual != null) {
+      residuals.add(residual);
+      residuals.sort(Comparator.comparingInt(Residual::getVersion));
+    }
+  }
+
+  List<Residual> toList() {
+    return residuals;
+  }
+}
