@@ -1,0 +1,50 @@
+package io.phasegate.consensus;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.runtime.Disk;
+import io.phasegate.rpc.NodeContext;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The Raft groups of one node, which keep their files under {@code raft/} in its data directory.
+ * Call {@link #open}, {@link #addGroup} for every group, then {@link #start}.
+ */
+public interface RaftHost extends AutoCloseable {
+  /**
+   * Marks {@code dataDirectory} as that of a founding node of a new cluster. Without the mark, a
+   * node with an empty directory waits to copy its groups from their other replicas.
+   */
+  static void bootstrapNode(Disk disk, Path dataDirectory) {
+    disk.replaceFile(dataDirectory.resolve("raft").resolve("bootstrap"), ByteString.EMPTY);
+  }
+
+  /** Reads the node's log and registers the replication methods in {@code context.handlers()}. */
+  @SuppressWarnings("DoNotCallSuggester")
+  static RaftHost open(NodeContext context, Disk disk) {
+    throw new UnsupportedOperationException("replication is not implemented yet");
+  }
+
+  /**
+   * Adds the local replica of a group.
+   *
+   * @param replicas the group's nodes, this one included, with the preferred leader first
+   */
+  <R> RaftGroup<R> addGroup(
+      int groupId,
+      List<NodeConfig> replicas,
+      StateMachine<R> stateMachine,
+      LeadershipListener listener);
+
+  /** Starts every group. Does not wait for an election. */
+  void start();
+
+  /** Returns the unready reason of the first group that has one. */
+  Optional<String> findUnreadyReason();
+
+  /** Stops every group. Afterwards no state machine is called, so the caller may close them. */
+  @Override
+  void close();
+}

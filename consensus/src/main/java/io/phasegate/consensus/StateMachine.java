@@ -1,0 +1,45 @@
+package io.phasegate.consensus;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The replicated state of one group, with results of type {@code R}. It stores the index of its
+ * last entry atomically with its state and needs no write-ahead log: after a restart, the later
+ * entries are applied again. An exception from any method stops the replica.
+ */
+public interface StateMachine<R> {
+  /**
+   * Returns the index of the last entry in the stored state, or 0 if there is none. Called once,
+   * before any other method. Corrupt state should be discarded; it is then copied from a peer.
+   */
+  long loadAppliedIndex();
+
+  /**
+   * Applies one committed entry atomically, on the group's loop, and returns one result for each
+   * command. Must be deterministic; a refusal is a result. Indexes ascend, with gaps.
+   */
+  List<R> applyEntry(long index, List<ByteString> commands);
+
+  /**
+   * Called on the group's loop. Returns a task that makes at least the entries applied so far
+   * durable. The task runs on a background thread while further entries are applied.
+   */
+  Runnable prepareFlush();
+
+  /**
+   * Called on the group's loop when a peer needs a copy. Returns a background task that creates
+   * {@code directory}, whose parent exists, with files (no subdirectories) that hold a consistent
+   * state with at least the entries applied so far.
+   */
+  Runnable prepareSnapshot(Path directory);
+
+  /**
+   * Durably replaces the state with a peer's snapshot, and returns the snapshot's applied index.
+   * May move the files. A crash must leave the old state, the new state or none. Runs on a
+   * background thread of a replica that is not serving, while no other method or task of this
+   * interface runs.
+   */
+  long restoreSnapshot(Path directory);
+}
