@@ -1,0 +1,119 @@
+package io.phasegate.core.store;
+
+import io.phasegate.core.Limits;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.AwaitMessagesRequest;
+import io.phasegate.protocol.EnqueueRequest;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.ListDeadLettersRequest;
+import io.phasegate.protocol.ProducerId;
+import io.phasegate.protocol.ReceiveRequest;
+import io.phasegate.protocol.ReplayDeadLettersRequest;
+import io.phasegate.protocol.SettleRequest;
+import io.phasegate.protocol.Settlement;
+import java.time.Duration;
+import java.util.regex.Pattern;
+
+/** The limits, argument checks and message ID syntax that every {@link QueueStore} shares. */
+public final class QueueRules {
+  public static final int MAX_ENQUEUE_COUNT = 10_000;
+
+  /** The limit of messages in one receive, settlement, listing or replay. */
+  public static final int MAX_PAGE_COUNT = 1_000;
+
+  public static final int MAX_UNSETTLED_COUNT = 4_096;
+  public static final int MAX_REASON_LENGTH = 1_024;
+  public static final int MAX_AWAIT_MILLIS = 10_000;
+  public static final long MAX_DELAY_MILLIS = Duration.ofDays(3_650).toMillis();
+
+  /** Bounds the deduplication history of an assigned producer. */
+  public static final int MAX_MESSAGES_PER_PRODUCER = 1 << 16;
+
+  /** The reason of a dead letter whose last delivery ended without a settlement. */
+  public static final String ATTEMPTS_EXHAUSTED_REASON = "attemptCount reached maxAttempts";
+
+  private static final Pattern QUEUE_NAME = Pattern.compile("[A-Za-z0-9._-]{1,128}");
+
+  private QueueRules() {}
+
+  /** Returns the text form of a message ID, which is unique in the store. */
+  public static String formatMessageId(int shard, ProducerId producer, long producerSequence) {
+    String source =
+        producer.hasOutboxShard()
+            ? "o" + producer.getOutboxShard()
+            : "p" + producer.getAssignedId();
+    return shard + "-" + source + "-" + producerSequence;
+  }
+
+  public static void checkQueueName(String queue) {
+    if (!QUEUE_NAME.matcher(queue).matches()) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT, "queue=\"" + queue + "\" must match " + QUEUE_NAME);
+    }
+  }
+
+  public static void checkDelay(long delayMillis) {
+    checkRange("delayMillis", delayMillis, 0, MAX_DELAY_MILLIS);
+  }
+
+  public static void checkRequest(EnqueueRequest request) {
+    checkQueueName(request.getPartition().getQueue());
+    checkDelay(request.getDelayMillis());
+    checkRange("messageCount", request.getEnvelopesCount(), 1, MAX_ENQUEUE_COUNT);
+    long sequenceLimit =
+        request.getProducer().hasOutboxShard() ? Long.MAX_VALUE : MAX_MESSAGES_PER_PRODUCER;
+    checkRange(
+        "firstProducerSequence",
+        request.getFirstProducerSequence(),
+        0,
+        sequenceLimit - request.getEnvelopesCount());
+    long batchBytes = 0;
+    for (Envelope envelope : request.getEnvelopesList()) {
+      Limits.checkEnvelope(envelope);
+      batchBytes += envelope.getSerializedSize();
+    }
+    Limits.checkSize("batchBytes", batchBytes, Limits.MAX_BATCH_BYTES);
+  }
+
+  public static void checkRequest(AwaitMessagesRequest request) {
+    checkRange("timeoutMillis", request.getTimeoutMillis(), 0, MAX_AWAIT_MILLIS);
+  }
+
+  public static void checkRequest(ReceiveRequest request) {
+    checkRange("maxCount", request.getMaxCount(), 1, MAX_PAGE_COUNT);
+    checkRange("maxAttempts", request.getMaxAttempts(), 1, Integer.MAX_VALUE);
+    checkRange(
+        "visibilityTimeoutMillis", request.getVisibilityTimeoutMillis(), 1, MAX_DELAY_MILLIS);
+  }
+
+  public static void checkRequest(SettleRequest request) {
+    checkRange("settlementCount", request.getSettlementsCount(), 1, MAX_PAGE_COUNT);
+    for (Settlement settlement : request.getSettlementsList()) {
+      checkRange(
+          "action",
+          settlement.getActionValue(),
+          Settlement.Action.ACKNOWLEDGE_VALUE,
+          Settlement.Action.DEAD_LETTER_VALUE);
+      checkDelay(settlement.getDelayMillis());
+      Limits.checkSize("reasonLength", settlement.getReason().length(), MAX_REASON_LENGTH);
+    }
+  }
+
+  public static void checkRequest(ListDeadLettersRequest request) {
+    checkRange("maxCount", request.getMaxCount(), 1, MAX_PAGE_COUNT);
+  }
+
+  public static void checkRequest(ReplayDeadLettersRequest request) {
+    checkRange("sequenceCount", request.getSequencesCount(), 1, MAX_PAGE_COUNT);
+  }
+
+  /** Throws INVALID_ARGUMENT, naming {@code parameter}, unless {@code min <= value <= max}. */
+  public static void checkRange(String parameter, long value, long min, long max) {
+    if (value < min || value > max) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          parameter + "=" + value + " must be between " + min + " and " + max);
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.phasegate.core.store;
+
+import io.phasegate.protocol.AwaitMessagesRequest;
+import io.phasegate.protocol.AwaitMessagesResponse;
+import io.phasegate.protocol.DescribeQueuesRequest;
+import io.phasegate.protocol.DescribeQueuesResponse;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.EnqueueRequest;
+import io.phasegate.protocol.ListDeadLettersRequest;
+import io.phasegate.protocol.ListDeadLettersResponse;
+import io.phasegate.protocol.OpenProducerRequest;
+import io.phasegate.protocol.ProducerId;
+import io.phasegate.protocol.ReceiveRequest;
+import io.phasegate.protocol.ReceiveResponse;
+import io.phasegate.protocol.ReplayDeadLettersRequest;
+import io.phasegate.protocol.SettleRequest;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Durable named queues with at-least-once delivery. Each queue has one partition in every shard,
+ * which its first message creates.
+ *
+ * <p>Counts, scans and conversions cover ready, delayed, in-flight and dead-lettered messages.
+ * Every implementation validates requests with {@link QueueRules}. Clocks only decide when a
+ * message is ready.
+ */
+public interface QueueStore extends FencedStore {
+  /** Returns a producer ID that the shard has never returned before. */
+  CompletableFuture<ProducerId> openProducer(OpenProducerRequest request);
+
+  /**
+   * Atomically and durably adds the messages whose IDs the shard has not accepted before, even if
+   * those were acknowledged since. Fenced, unless every message is a duplicate. Fails with
+   * HISTORY_EXPIRED if the shard no longer has the producer's deduplication history.
+   */
+  CompletableFuture<Empty> enqueueMessages(EnqueueRequest request);
+
+  /**
+   * Completes when the partition may have a ready message, or after the request's timeout. The
+   * response is a hint, and the call changes nothing.
+   */
+  CompletableFuture<AwaitMessagesResponse> awaitMessages(AwaitMessagesRequest request);
+
+  /**
+   * Leases ready messages, in the order in which they became ready, until the visibility timeout.
+   * Fenced. A message whose version is not readable uses no attempt and blocks no other message.
+   * The messages of a lost response are delivered again after the visibility timeout.
+   */
+  CompletableFuture<ReceiveResponse> receiveMessages(ReceiveRequest request);
+
+  /** Ends deliveries. Fenced. Ignores a message that no longer exists. */
+  CompletableFuture<Empty> settleMessages(SettleRequest request);
+
+  /** Lists dead letters without their payloads, so the caller needs no codec. */
+  CompletableFuture<ListDeadLettersResponse> listDeadLetters(ListDeadLettersRequest request);
+
+  /**
+   * Makes dead letters ready, with their ID and sequence and an attempt count of zero. Ignores a
+   * sequence that is not a dead letter.
+   */
+  CompletableFuture<Empty> replayDeadLetters(ReplayDeadLettersRequest request);
+
+  /** Returns the counts and the settled watermark of each partition in a shard. */
+  CompletableFuture<DescribeQueuesResponse> describeQueues(DescribeQueuesRequest request);
+}
