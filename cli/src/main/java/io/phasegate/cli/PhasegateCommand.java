@@ -1,0 +1,55 @@
+package io.phasegate.cli;
+
+import io.phasegate.core.config.Durations;
+import java.time.Duration;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+
+/** The entry point of {@code bin/phasegate}. */
+@Command(
+    name = "phasegate",
+    description = "Carries data format changes through expand, migrate and contract.",
+    version = "phasegate 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    usageHelpWidth = 100,
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:Success",
+      "1:A check failed, or an unexpected error occurred",
+      "2:Invalid argument or input file",
+      "3:Refused in the current state",
+      "4:Timeout",
+      "5:The cluster is unavailable",
+      "6:Permission denied"
+    },
+    subcommands = {
+      HelpCommand.class,
+    })
+public final class PhasegateCommand {
+  private PhasegateCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new PhasegateCommand())
+        .registerConverter(Duration.class, PhasegateCommand::parseDuration)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((error, arguments) -> ErrorPrinter.printUsageError(error))
+        .setExecutionExceptionHandler(
+            (error, command, parseResult) -> ErrorPrinter.printExecutionError(error, command));
+  }
+
+  private static Duration parseDuration(String text) {
+    try {
+      return Durations.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
+  }
+}
