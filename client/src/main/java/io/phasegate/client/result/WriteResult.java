@@ -10,8 +10,10 @@ public sealed interface WriteResult {
    * The write took effect.
    *
    * @param revision the revision of the written record, or 0 if the store assigns none
+   * @param epoch the epoch of the request that the store accepted
+   * @param storedVersion the format version that was written; 0 unless exactly one record was
    */
-  record Acknowledged(long revision) implements WriteResult {}
+  record Acknowledged(long revision, long epoch, int storedVersion) implements WriteResult {}
 
   /** The write had no effect and never will. A failed condition has the code CONFLICT. */
   record Refused(ErrorCode code, String message) implements WriteResult {}
