@@ -1,0 +1,60 @@
+package io.phasegate.harness.checker;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The result of a run. docs/workloads.md defines each field. */
+public record Report(
+    Map<Promise, Long> violationCounts,
+    Map<Promise, List<String>> violationExamples,
+    long operationCount,
+    long applicationErrorCount,
+    long sessionCount,
+    long faultCount,
+    long staleWriteAttemptCount,
+    long staleWriteAcceptedCount,
+    List<Change> changes,
+    List<Latency> latencies,
+    boolean latencyConditionHeld,
+    double cacheHitRatioDrop,
+    boolean hitRatioConditionHeld,
+    double conversionCpuSeconds,
+    int machineCount,
+    Map<String, Long> counters) {
+
+  /** How a change ended. */
+  public enum ChangeOutcome {
+    CONTRACTED,
+    ROLLED_BACK,
+    BLOCKED
+  }
+
+  /** One attempt to move {@code format} to {@code version}. A part that did not end is null. */
+  public record Change(
+      String format,
+      int version,
+      ChangeOutcome outcome,
+      @Nullable Double switchDelayMillis,
+      @Nullable Double conversionMillis,
+      long convertedRecordCount,
+      @Nullable Double contractMillis,
+      @Nullable Double upgradeMillis,
+      @Nullable Double rollbackMillis) {}
+
+  /** The latency of one operation type in one phase, from the scheduled send time. */
+  public record Latency(
+      String operation,
+      String phase,
+      long operationCount,
+      double durationSeconds,
+      double p50Millis,
+      double p99Millis,
+      @Nullable Double baselineP99Millis,
+      double maxMillis) {}
+
+  /** Returns whether a promise was broken. An application error is a violation of P8. */
+  public boolean hasViolations() {
+    return violationCounts.values().stream().anyMatch(count -> count > 0);
+  }
+}

@@ -1,0 +1,115 @@
+package io.phasegate.harness.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One line of an event log. Each host logs its own processes and CPU time, and all stages, faults
+ * and phases. Only the host that issues a command logs it.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface Event {
+  /** Returns the time on the {@link HarnessClock}. */
+  long timeMicros();
+
+  /** The part of a run. Latency and hit ratio in CHANGE are compared with BASELINE. */
+  enum Stage {
+    SETUP,
+    BASELINE,
+    CHANGE,
+    VERIFICATION
+  }
+
+  /** The kind of an injected fault. */
+  enum FaultKind {
+    KILL,
+    PAUSE,
+    PARTITION,
+    /** An operator's eviction of a running process. */
+    EVICTION,
+    CLOCK_JUMP,
+    DISK
+  }
+
+  /** An operator command that moves a change. */
+  enum CommandKind {
+    START,
+    /** Releases the hold before expand or before backfill. */
+    PROMOTE,
+    CONTRACT,
+    ROLLBACK
+  }
+
+  /** Begins a stage, which lasts until the next one. */
+  record StageStarted(long timeMicros, Stage stage) implements Event {}
+
+  /**
+   * Logged before the fault is injected.
+   *
+   * @param faultId the same on every host
+   * @param targets the node IDs and application process names that are hit. A partition lists only
+   *     the application processes that lose a store's quorum.
+   * @param quorumLost whether some shard has no serving quorum, so that no process is healthy
+   * @param cacheAffected whether a cache replica can lose entries or miss writes
+   */
+  record FaultStarted(
+      long timeMicros,
+      int faultId,
+      FaultKind kind,
+      List<String> targets,
+      boolean quorumLost,
+      boolean cacheAffected)
+      implements Event {}
+
+  /** Logged once the fault is fully in effect. P6 and P7 count from here. */
+  record FaultInjected(long timeMicros, int faultId) implements Event {}
+
+  /** Logged before a heal or SIGCONT, and after a killed node has restarted. */
+  record FaultEnded(long timeMicros, int faultId) implements Event {}
+
+  /**
+   * Logged before the command is sent, once per format.
+   *
+   * @param version the new version of the change, also for a rollback
+   */
+  record CommandIssued(long timeMicros, CommandKind kind, String format, int version)
+      implements Event {}
+
+  /**
+   * Logged after a status response that differs from the previous one for {@code format}.
+   *
+   * @param phase the name that status shows, such as EXPANDED, MIGRATING, MIGRATED or STABLE
+   * @param completedEpoch the epoch of the last complete step
+   */
+  record PhaseObserved(long timeMicros, String format, String phase, long completedEpoch)
+      implements Event {}
+
+  /** The cumulative CPU time of all processes of the host, including those that have exited. */
+  record CpuSampled(long timeMicros, double cpuSeconds) implements Event {}
+
+  /**
+   * Logged by an application process when it starts.
+   *
+   * @param datasets history entries refer to a dataset by its index in this list
+   * @param capabilities format to the versions that the build has codecs for
+   */
+  record ProcessStarted(
+      long timeMicros,
+      String process,
+      String service,
+      String build,
+      List<DatasetInfo> datasets,
+      Map<String, List<Integer>> capabilities)
+      implements Event {}
+
+  /** Logged by an application process when the first of its sessions adopts {@code epoch}. */
+  record StateReceived(long timeMicros, long epoch, Map<String, Versions> formats)
+      implements Event {}
+
+  /** A dataset and the format of its records. */
+  record DatasetInfo(String name, String format) {}
+
+  /** The state of one format. */
+  record Versions(List<Integer> liveVersions, int writeVersion) {}
+}

@@ -1,0 +1,26 @@
+package io.phasegate.harness.history;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Reads and writes launch specifications, events and reports. */
+public final class HarnessJson {
+  static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .registerSubtypes(Event.class.getPermittedSubclasses())
+          .build()
+          .setDefaultPropertyInclusion(JsonInclude.Include.NON_NULL);
+
+  private HarnessJson() {}
+
+  public static void writeFile(Path file, Object value) throws IOException {
+    MAPPER.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), value);
+  }
+
+  public static <T> T readFile(Path file, Class<T> type) throws IOException {
+    return MAPPER.readValue(file.toFile(), type);
+  }
+}
