@@ -11,4 +11,10 @@ public interface Peer {
 
   /** Runs {@code listener} once when the connection closes, or at once if it is closed. */
   void addCloseListener(Runnable listener);
+
+  /**
+   * Returns whether the remote process ended the connection with a FIN. False while the connection
+   * is open, and after a reset or a timeout, which a firewall can cause.
+   */
+  boolean isClosedByRemoteProcess();
 }

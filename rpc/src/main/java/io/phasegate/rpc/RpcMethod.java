@@ -1,8 +1,13 @@
 package io.phasegate.rpc;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A remote operation with request type {@code Q} and response type {@code R}.
@@ -16,4 +21,15 @@ public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
     Parser<Q> requestParser,
     Parser<R> responseParser,
     Priority priority,
-    Set<Role> allowedRoles) {}
+    Set<Role> allowedRoles) {
+  /** Completes {@code call} with the response in {@code body}, for use by transports. */
+  public void completeCall(CompletableFuture<R> call, CodedInputStream body) {
+    try {
+      call.complete(responseParser.parseFrom(body));
+    } catch (InvalidProtocolBufferException e) {
+      call.completeExceptionally(
+          PhasegateException.createUnknownOutcome(
+              ErrorCode.INTERNAL, "malformed response to method=" + name + ": " + e.getMessage()));
+    }
+  }
+}

@@ -4,7 +4,10 @@ import io.phasegate.core.config.Address;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/** The network access of one process. Thread-safe; several sessions may share one. */
+/**
+ * The network access of one process. Thread-safe; several sessions may share one. The methods that
+ * open a port block briefly, so an I/O thread must not call them.
+ */
 public interface Transport extends AutoCloseable {
   /** Creates a channel with its own connection. {@code pushHandlers} serve {@link Peer#send}. */
   RpcChannel openChannel(Address address, RpcHandlers pushHandlers);

@@ -1,0 +1,147 @@
+package io.phasegate.rpc.config;
+
+import static io.phasegate.rpc.config.YamlFiles.requireSetting;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.protocol.StoreKind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The YAML form of a {@link ClusterConfig}. docs/configuration.md lists the settings. */
+public final class ClusterFile {
+  private static final int DEFAULT_SHARDS_PER_NODE = 4;
+  private static final int DEFAULT_REPLICA_COUNT = 3;
+
+  private ClusterFile() {}
+
+  /** Reads and validates {@code file}. Relative paths are resolved against the file's directory. */
+  public static ClusterConfig load(Path file) {
+    Document document = YamlFiles.readFile(file, Document.class);
+    try {
+      ClusterConfig cluster = document.toConfig(file.toAbsolutePath());
+      ClusterValidator.validateCluster(cluster);
+      return cluster;
+    } catch (IllegalArgumentException e) {
+      throw YamlFiles.createError(file, e.getMessage());
+    }
+  }
+
+  /** Writes a file from which {@link #load} returns {@code cluster}, with absolute paths. */
+  public static void save(Path file, ClusterConfig cluster) throws IOException {
+    CoordinatorConfig coordinator = cluster.coordinator();
+    Path tlsDirectory = cluster.tlsDirectory();
+    YamlFiles.writeFile(
+        file,
+        new Document(
+            cluster.name(),
+            cluster.dataDirectory().toAbsolutePath().toString(),
+            tlsDirectory == null ? null : tlsDirectory.toAbsolutePath().toString(),
+            new CoordinatorSection(
+                coordinator.sessionTimeout(),
+                coordinator.probeEviction(),
+                coordinator.hookCommand(),
+                coordinator.hookUrl(),
+                coordinator.nodes()),
+            toSection(cluster.stores().get(StoreKind.TABLE)),
+            toSection(cluster.stores().get(StoreKind.QUEUE)),
+            toSection(cluster.stores().get(StoreKind.CACHE))));
+  }
+
+  private static @Nullable StoreSection toSection(@Nullable StoreConfig store) {
+    return store == null
+        ? null
+        : new StoreSection(
+            store.type(),
+            store.shardCount(),
+            store.replicaCount(),
+            (ObjectNode) store.options(),
+            store.nodes());
+  }
+
+  private record Document(
+      @Nullable String name,
+      @Nullable String dataDirectory,
+      @Nullable String tlsDirectory,
+      @Nullable CoordinatorSection coordinator,
+      @Nullable StoreSection table,
+      @Nullable StoreSection queue,
+      @Nullable StoreSection cache) {
+    ClusterConfig toConfig(Path file) {
+      Map<StoreKind, StoreConfig> stores = new EnumMap<>(StoreKind.class);
+      if (table != null) {
+        stores.put(StoreKind.TABLE, table.toConfig(StoreKind.TABLE));
+      }
+      if (queue != null) {
+        stores.put(StoreKind.QUEUE, queue.toConfig(StoreKind.QUEUE));
+      }
+      if (cache != null) {
+        stores.put(StoreKind.CACHE, cache.toConfig(StoreKind.CACHE));
+      }
+      return new ClusterConfig(
+          requireNonNullElse(name, "phasegate"),
+          file.resolveSibling(requireNonNullElse(dataDirectory, "data")).normalize(),
+          tlsDirectory == null ? null : file.resolveSibling(tlsDirectory).normalize(),
+          requireSetting("coordinator", coordinator).toConfig(),
+          stores);
+    }
+  }
+
+  private record CoordinatorSection(
+      @Nullable Duration sessionTimeout,
+      @Nullable Boolean probeEviction,
+      @Nullable List<String> hookCommand,
+      @Nullable String hookUrl,
+      @Nullable List<NodeConfig> nodes) {
+    CoordinatorConfig toConfig() {
+      return new CoordinatorConfig(
+          getItems("nodes", nodes),
+          requireNonNullElse(sessionTimeout, CoordinatorConfig.DEFAULT_SESSION_TIMEOUT),
+          requireNonNullElse(probeEviction, true),
+          getItems("hookCommand", hookCommand),
+          hookUrl);
+    }
+  }
+
+  private record StoreSection(
+      @Nullable String type,
+      @Nullable Integer shards,
+      @Nullable Integer replicas,
+      @Nullable ObjectNode options,
+      @Nullable List<NodeConfig> nodes) {
+    StoreConfig toConfig(StoreKind kind) {
+      List<NodeConfig> storeNodes = getItems("nodes", nodes);
+      int nodeCount = Math.max(1, storeNodes.size());
+      int replicaCount = requireNonNullElse(replicas, nodeCount == 1 ? 1 : DEFAULT_REPLICA_COUNT);
+      // A cache shard is one replica group; it has no log that a finer division would parallelize.
+      int defaultShardCount =
+          kind == StoreKind.CACHE
+              ? nodeCount / Math.max(1, replicaCount)
+              : storeNodes.size() * DEFAULT_SHARDS_PER_NODE;
+      return new StoreConfig(
+          requireNonNullElse(type, StoreConfig.BUILT_IN),
+          requireNonNullElse(shards, Math.max(1, defaultShardCount)),
+          replicaCount,
+          storeNodes,
+          requireNonNullElse(options, JsonNodeFactory.instance.objectNode()));
+    }
+  }
+
+  private static <T> List<T> getItems(String name, @Nullable List<T> items) {
+    return items == null
+        ? List.of()
+        : items.stream()
+            .map(item -> requireSetting("a value for each item of " + name, item))
+            .toList();
+  }
+}

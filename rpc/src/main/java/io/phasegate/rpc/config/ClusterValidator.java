@@ -1,0 +1,137 @@
+package io.phasegate.rpc.config;
+
+import static io.phasegate.rpc.config.YamlFiles.requireSetting;
+
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.Loopback;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** Checks the values of a cluster file. Store options are checked by the store's implementation. */
+final class ClusterValidator {
+  private static final int MAX_SHARD_COUNT = 16_384;
+  private static final Duration MIN_SESSION_TIMEOUT = Duration.ofMillis(500);
+
+  private ClusterValidator() {}
+
+  static void validateCluster(ClusterConfig cluster) {
+    CoordinatorConfig coordinator = cluster.coordinator();
+    List<NodeConfig> nodes = new ArrayList<>(coordinator.nodes());
+    checkReplicaCount("the number of coordinator.nodes", nodes.size());
+    checkSetting(
+        coordinator.sessionTimeout().compareTo(MIN_SESSION_TIMEOUT) >= 0,
+        "coordinator.sessionTimeout="
+            + coordinator.sessionTimeout().toMillis()
+            + "ms is below "
+            + MIN_SESSION_TIMEOUT.toMillis()
+            + "ms");
+    checkSetting(
+        coordinator.hookCommand().isEmpty() || coordinator.hookUrl() == null,
+        "coordinator.hookCommand and coordinator.hookUrl exclude each other");
+    cluster.stores().values().forEach(store -> nodes.addAll(store.nodes()));
+    validateNodes(nodes, cluster.tlsDirectory() != null);
+    cluster.stores().forEach(ClusterValidator::validateStore);
+  }
+
+  private static void validateNodes(List<NodeConfig> nodes, boolean usesTls) {
+    Set<String> nodeIds = new HashSet<>();
+    Set<Address> addresses = new HashSet<>();
+    for (NodeConfig node : nodes) {
+      String id = requireSetting("id of the node with address=" + node.address(), node.id());
+      Address address = requireSetting("address of node=" + id, node.address());
+      checkSetting(
+          id.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}"),
+          "node id=\""
+              + id
+              + "\" must be 1 to 64 letters, digits, '_', '.' or '-', starting with a letter or digit");
+      checkSetting(nodeIds.add(id), "node id=" + id + " is used twice");
+      checkSetting(
+          address.port() > 0, "address=" + address + " of node=" + id + " needs a port above 0");
+      checkSetting(
+          addresses.add(address), "address=" + address + " of node=" + id + " is used twice");
+      checkSetting(
+          node.httpPort() >= 0 && node.httpPort() <= 65535,
+          "httpPort=" + node.httpPort() + " of node=" + id + " must be from 0 to 65535");
+      checkSetting(
+          node.httpPort() == 0 || addresses.add(new Address(address.host(), node.httpPort())),
+          "httpPort=" + node.httpPort() + " of node=" + id + " is used twice");
+      checkSetting(
+          usesTls || Loopback.isLoopback(address),
+          "address="
+              + address
+              + " of node="
+              + id
+              + " is not a loopback address, so tlsDirectory is required");
+    }
+  }
+
+  private static void validateStore(StoreKind kind, StoreConfig store) {
+    String section = kind.name().toLowerCase(Locale.ROOT);
+    int nodeCount = store.nodes().size();
+    if (!store.type().equals(StoreConfig.BUILT_IN)) {
+      checkSetting(
+          nodeCount == 0,
+          section
+              + ".nodes is not valid for type="
+              + store.type()
+              + "; its servers belong in "
+              + section
+              + ".options");
+      return;
+    }
+    checkReplicaCount(section + ".replicas", store.replicaCount());
+    checkSetting(
+        nodeCount >= store.replicaCount(),
+        section
+            + ".nodes has "
+            + nodeCount
+            + " items, fewer than replicas="
+            + store.replicaCount());
+    checkSetting(
+        store.shardCount() >= 1 && store.shardCount() <= MAX_SHARD_COUNT,
+        section + ".shards=" + store.shardCount() + " must be from 1 to " + MAX_SHARD_COUNT);
+    checkSetting(
+        kind != StoreKind.CACHE || nodeCount == store.shardCount() * store.replicaCount(),
+        "cache.nodes has "
+            + nodeCount
+            + " items, but must have replicas="
+            + store.replicaCount()
+            + " for each of shards="
+            + store.shardCount());
+    if (countHosts(store.nodes()) >= store.replicaCount()) {
+      for (int shard = 0; shard < store.shardCount(); shard++) {
+        List<NodeConfig> replicas = store.getReplicas(shard);
+        checkSetting(
+            countHosts(replicas) == store.replicaCount(),
+            section
+                + " nodes "
+                + replicas.stream().map(NodeConfig::id).toList()
+                + " hold replicas of one shard and share a host; list the nodes so that neighbours are on different hosts");
+      }
+    }
+  }
+
+  private static long countHosts(List<NodeConfig> nodes) {
+    return nodes.stream().map(node -> node.address().host()).distinct().count();
+  }
+
+  private static void checkReplicaCount(String name, int count) {
+    checkSetting(
+        count == 1 || count == 3 || count == 5, name + " is " + count + ", but must be 1, 3 or 5");
+  }
+
+  private static void checkSetting(boolean valid, String problem) {
+    if (!valid) {
+      throw new IllegalArgumentException(problem);
+    }
+  }
+}

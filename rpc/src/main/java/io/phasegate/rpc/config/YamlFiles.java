@@ -1,0 +1,143 @@
+package io.phasegate.rpc.config;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.exc.InvalidFormatException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import com.fasterxml.jackson.databind.util.StdConverter;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.Durations;
+import io.phasegate.protocol.ErrorCode;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.yaml.snakeyaml.reader.UnicodeReader;
+
+/**
+ * Maps YAML files to records strictly, with errors that name the file, the setting and the cause.
+ */
+public final class YamlFiles {
+  private static final ObjectMapper MAPPER =
+      YAMLMapper.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .defaultPropertyInclusion(
+              JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
+          .addModule(
+              new SimpleModule()
+                  .addDeserializer(Duration.class, createDeserializer(Durations::parse))
+                  .addSerializer(
+                      Duration.class, new StdDelegatingSerializer(new DurationFormatter()))
+                  .addDeserializer(Address.class, createDeserializer(Address::parse))
+                  .addSerializer(Address.class, ToStringSerializer.instance))
+          .build();
+
+  private YamlFiles() {}
+
+  /**
+   * Reads {@code file}. A record's constructor rejects a value with an IllegalArgumentException.
+   */
+  public static <T> T readFile(Path file, Class<T> type) {
+    try (Reader reader = new UnicodeReader(Files.newInputStream(file));
+        JsonParser parser = MAPPER.createParser(reader)) {
+      T value = parser.nextToken() == null ? null : MAPPER.readValue(parser, type);
+      if (value == null) {
+        throw createError(file, "the file has no settings");
+      }
+      return value;
+    } catch (JsonProcessingException e) {
+      throw createError(file, describeError(e));
+    } catch (NoSuchFileException e) {
+      throw createError(file, "the file does not exist");
+    } catch (IOException e) {
+      throw createError(file, e.toString());
+    }
+  }
+
+  public static void writeFile(Path file, Object value) throws IOException {
+    MAPPER.writeValue(file.toFile(), value);
+  }
+
+  /** Returns {@code value}, or throws an IllegalArgumentException if the file omitted it. */
+  public static <T> T requireSetting(String name, @Nullable T value) {
+    if (value == null) {
+      throw new IllegalArgumentException(name + " is required");
+    }
+    return value;
+  }
+
+  /** Creates the INVALID_ARGUMENT error for a problem in {@code file}. */
+  public static PhasegateException createError(Path file, @Nullable String problem) {
+    return new PhasegateException(ErrorCode.INVALID_ARGUMENT, file + ": " + problem);
+  }
+
+  private static String describeError(JsonProcessingException error) {
+    String problem = error.getOriginalMessage();
+    if (error instanceof UnrecognizedPropertyException unknown) {
+      problem =
+          "unknown setting; expected one of "
+              + unknown.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList();
+    } else if (error instanceof InvalidFormatException invalid) {
+      Class<?> type = invalid.getTargetType();
+      problem =
+          "value=\""
+              + invalid.getValue()
+              + "\" is not "
+              + (type.isEnum()
+                  ? "one of " + Arrays.toString(type.getEnumConstants())
+                  : "of type " + type.getSimpleName());
+    } else if (error.getCause() instanceof IllegalArgumentException cause) {
+      problem = String.valueOf(cause.getMessage());
+    }
+    if (error instanceof JsonMappingException mapping && !mapping.getPath().isEmpty()) {
+      String setting =
+          mapping.getPath().stream()
+              .map(
+                  step ->
+                      step.getFieldName() == null
+                          ? "[" + step.getIndex() + "]"
+                          : "." + step.getFieldName())
+              .collect(Collectors.joining());
+      return setting.substring(1) + ": " + problem;
+    }
+    return problem;
+  }
+
+  private static <T> JsonDeserializer<T> createDeserializer(Function<String, T> parseText) {
+    return new JsonDeserializer<>() {
+      @Override
+      public T deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+        return parseText.apply(parser.getText());
+      }
+    };
+  }
+
+  private static final class DurationFormatter extends StdConverter<Duration, String> {
+    @Override
+    public String convert(Duration duration) {
+      return duration.toMillisPart() == 0 ? duration.toSeconds() + "s" : duration.toMillis() + "ms";
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.phasegate.rpc.netty;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
+import io.phasegate.rpc.RpcHandlers;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** The connecting end of a connection: matches responses to calls. Confined to the event loop. */
+final class ClientConnection extends Connection {
+  private final Address address;
+  private final Map<Integer, PendingCall<?>> pendingCalls = new HashMap<>();
+  private int lastCallId;
+  private boolean established;
+
+  ClientConnection(
+      Channel channel,
+      Address address,
+      RpcHandlers pushHandlers,
+      AdmissionControl admissionControl) {
+    super(channel, pushHandlers, admissionControl);
+    this.address = address;
+    getCloseReason().thenAccept(this::failPendingCalls);
+  }
+
+  boolean wasEstablished() {
+    return established;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    established = true;
+    writer.flush();
+  }
+
+  void startCall(PendingCall<?> call, MessageLite request, Duration timeout) {
+    if (!channel.isWritable()) {
+      call.failCall(
+          createUnavailable(
+              address,
+              channel.isOpen()
+                  ? "unsent data exceeds maxUnsentBytes=" + FrameWriter.MAX_UNSENT_BYTES
+                  : "the socket is closed"));
+      return;
+    }
+    lastCallId = lastCallId % Integer.MAX_VALUE + 1;
+    int callId = lastCallId;
+    pendingCalls.put(callId, call);
+    call.timer =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> {
+                  pendingCalls.remove(callId);
+                  call.failCall(
+                      PhasegateException.createUnknownOutcome(
+                          ErrorCode.TIMEOUT,
+                          "method="
+                              + call.method.name()
+                              + " got no response from address="
+                              + address
+                              + " within timeoutMillis="
+                              + timeout.toMillis()));
+                },
+                timeout.toNanos(),
+                TimeUnit.NANOSECONDS);
+    writer.writeFrame(new Frame(Frame.REQUEST, call.method.id(), callId, request));
+  }
+
+  @Override
+  void handleResponse(Frame.Header header, CodedInputStream body) {
+    PhasegateException failure = header.type() == Frame.FAILURE ? parseFailure(body) : null;
+    PendingCall<?> call = pendingCalls.remove(header.callId());
+    if (call == null) {
+      if (failure != null && header.callId() == Frame.NO_CALL_ID) {
+        closeWithError(failure);
+      }
+    } else if (failure == null) {
+      call.completeCall(body);
+    } else {
+      call.failCall(failure);
+    }
+  }
+
+  private static PhasegateException parseFailure(CodedInputStream body) {
+    try {
+      return new PhasegateException(Failure.parser().parseFrom(body));
+    } catch (InvalidProtocolBufferException e) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT, "malformed failure frame: " + e.getMessage());
+    }
+  }
+
+  private void failPendingCalls(String reason) {
+    PhasegateException failure = createUnavailable(address, reason);
+    List<PendingCall<?>> calls = List.copyOf(pendingCalls.values());
+    pendingCalls.clear();
+    calls.forEach(call -> call.failCall(established ? failure.withUnknownOutcome() : failure));
+  }
+
+  static PhasegateException createUnavailable(Address address, String reason) {
+    return new PhasegateException(
+        ErrorCode.UNAVAILABLE, "no connection to address=" + address + ": " + reason);
+  }
+}

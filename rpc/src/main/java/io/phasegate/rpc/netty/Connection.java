@@ -1,0 +1,220 @@
+package io.phasegate.rpc.netty;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.rpc.Peer;
+import io.phasegate.rpc.Role;
+import io.phasegate.rpc.RpcHandlers;
+import io.phasegate.rpc.RpcMethod;
+import io.phasegate.rpc.tls.TlsCredentials;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One end of a TCP connection: decodes frames and serves the requests among them. */
+class Connection extends ByteToMessageDecoder implements Peer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+
+  final Channel channel;
+  final FrameWriter writer;
+  private final RpcHandlers handlers;
+  private final AdmissionControl admissionControl;
+  private final ReadThrottle readThrottle;
+  private final CompletableFuture<String> closeReason = new CompletableFuture<>();
+  private volatile Set<Role> roles;
+  private volatile @Nullable String localCloseReason;
+
+  Connection(Channel channel, RpcHandlers handlers, AdmissionControl admissionControl) {
+    this.channel = channel;
+    this.handlers = handlers;
+    this.admissionControl = admissionControl;
+    this.writer = new FrameWriter(channel);
+    this.readThrottle = new ReadThrottle(channel, () -> decodeFrames(internalBuffer()));
+    this.roles =
+        channel.pipeline().get(SslHandler.class) == null ? EnumSet.allOf(Role.class) : Set.of();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event)
+      throws SSLPeerUnverifiedException {
+    if (event instanceof SslHandshakeCompletionEvent handshake) {
+      if (handshake.isSuccess()) {
+        roles =
+            EnumSet.of(
+                TlsCredentials.getPeerRole(
+                    channel.pipeline().get(SslHandler.class).engine().getSession()));
+      } else {
+        closeWithError(handshake.cause());
+      }
+    }
+  }
+
+  @Override
+  protected final void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    decodeFrames(input);
+  }
+
+  private void decodeFrames(ByteBuf input) {
+    try {
+      while (localCloseReason == null
+          && readThrottle.isReading()
+          && input.readableBytes() >= Frame.HEADER_BYTES) {
+        Frame.Header header = Frame.Header.parse(input);
+        if (input.readableBytes() < Frame.HEADER_BYTES + header.bodyBytes()) {
+          return;
+        }
+        CodedInputStream body =
+            CodedInputStream.newInstance(
+                input.nioBuffer(input.readerIndex() + Frame.HEADER_BYTES, header.bodyBytes()));
+        input.skipBytes(Frame.HEADER_BYTES + header.bodyBytes());
+        if (header.type() == Frame.REQUEST || header.type() == Frame.ONE_WAY) {
+          handleRequest(header, body);
+        } else {
+          handleResponse(header, body);
+        }
+      }
+    } catch (PhasegateException e) {
+      LOGGER.warn(
+          "Closing the connection to address={}: {}", channel.remoteAddress(), e.getMessage());
+      writer.writeFrame(new Frame(Frame.FAILURE, 0, Frame.NO_CALL_ID, e.getFailure()));
+      writer.flush();
+      closeWithError(e);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    // The superclass would request more input even while the throttle has stopped reading.
+    discardSomeReadBytes();
+  }
+
+  /** Handles a RESPONSE or FAILURE frame, which only a client can receive. */
+  void handleResponse(Frame.Header header, CodedInputStream body) {
+    throw new PhasegateException(
+        ErrorCode.INVALID_ARGUMENT,
+        "malformed frame: a server does not accept frameType=" + header.type());
+  }
+
+  private void handleRequest(Frame.Header header, CodedInputStream body) {
+    try {
+      RpcHandlers.Binding<?, ?> binding = handlers.getAuthorizedBinding(header.methodId(), this);
+      Runnable releaseMemory =
+          admissionControl.admitRequest(binding.method().priority(), header.bodyBytes());
+      binding
+          .invokeHandler(this, body)
+          .whenComplete(
+              (response, error) ->
+                  runInEventLoop(
+                      () -> {
+                        releaseMemory.run();
+                        if (error == null) {
+                          sendReply(header, Frame.RESPONSE, response);
+                        } else {
+                          sendFailure(header, PhasegateException.from(error));
+                        }
+                      }));
+    } catch (PhasegateException e) {
+      sendFailure(header, e);
+    }
+  }
+
+  private void sendFailure(Frame.Header header, PhasegateException failure) {
+    if (failure.getCode() == ErrorCode.INTERNAL) {
+      LOGGER.error("The handler of methodId={} failed", header.methodId(), failure);
+    } else if (failure.getCode() == ErrorCode.STALE_EPOCH) {
+      readThrottle.recordStaleRequest();
+    }
+    sendReply(header, Frame.FAILURE, failure.getFailure());
+  }
+
+  private void sendReply(Frame.Header header, byte type, MessageLite body) {
+    if (header.type() == Frame.REQUEST && channel.isActive()) {
+      writer.writeFrame(new Frame(type, header.methodId(), header.callId(), body));
+    }
+  }
+
+  @Override
+  public <Q extends MessageLite> void send(RpcMethod<Q, ?> method, Q message) {
+    runInEventLoop(
+        () -> {
+          if (channel.isWritable()) {
+            writer.writeFrame(new Frame(Frame.ONE_WAY, method.id(), Frame.NO_CALL_ID, message));
+          }
+        });
+  }
+
+  private void runInEventLoop(Runnable task) {
+    if (channel.eventLoop().inEventLoop()) {
+      task.run();
+    } else {
+      NettyTransport.submitTask(channel.eventLoop(), task);
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    readThrottle.updateReading();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    closeWithError(error);
+  }
+
+  /** Closes the connection of {@code operation} if that operation failed. */
+  static void reportError(ChannelFuture operation) {
+    Connection connection =
+        operation.isSuccess() ? null : operation.channel().pipeline().get(Connection.class);
+    if (connection != null) {
+      connection.closeWithError(operation.cause());
+    }
+  }
+
+  final void closeWithError(Throwable error) {
+    if (localCloseReason == null && !closeReason.isDone()) {
+      localCloseReason = Objects.requireNonNullElse(error.getMessage(), error.toString());
+      LOGGER.debug("The connection to address={} failed", channel.remoteAddress(), error);
+    }
+    channel.close();
+  }
+
+  @Override
+  public void channelUnregistered(ChannelHandlerContext context) {
+    closeReason.complete(
+        Objects.requireNonNullElse(localCloseReason, "closed by the remote process"));
+  }
+
+  final CompletableFuture<String> getCloseReason() {
+    return closeReason;
+  }
+
+  @Override
+  public boolean hasRole(Role role) {
+    return roles.contains(role);
+  }
+
+  @Override
+  public void addCloseListener(Runnable listener) {
+    closeReason.thenRun(listener);
+  }
+
+  @Override
+  public boolean isClosedByRemoteProcess() {
+    return closeReason.isDone() && localCloseReason == null;
+  }
+}

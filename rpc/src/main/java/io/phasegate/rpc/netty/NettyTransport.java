@@ -1,0 +1,248 @@
+package io.phasegate.rpc.netty;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.rpc.Listener;
+import io.phasegate.rpc.Loopback;
+import io.phasegate.rpc.ProbeResult;
+import io.phasegate.rpc.Role;
+import io.phasegate.rpc.RpcChannel;
+import io.phasegate.rpc.RpcHandlers;
+import io.phasegate.rpc.Transport;
+import io.phasegate.rpc.tls.TlsCredentials;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The transport over TCP, with mutual TLS if it has credentials. */
+public final class NettyTransport implements Transport {
+  static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+  /**
+   * How long sent data may stay unacknowledged by the remote kernel. Without this limit, TCP's
+   * retransmission backoff would keep a connection stalled long after a partition has ended.
+   */
+  private static final int TCP_USER_TIMEOUT_MILLIS = 6_000;
+
+  private static final int CLOSE_TIMEOUT_SECONDS = 5;
+  private static final boolean EPOLL = Epoll.isAvailable();
+
+  private final EventLoopGroup eventLoops;
+  private final @Nullable TlsCredentials credentials;
+
+  /** Creates a plaintext transport, which can listen only on loopback addresses. */
+  public NettyTransport(int threadCount) {
+    this(threadCount, null);
+  }
+
+  /** Creates a transport whose {@code threadCount} I/O threads start on first use. */
+  public NettyTransport(int threadCount, @Nullable TlsCredentials credentials) {
+    this.credentials = credentials;
+    this.eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory("phasegate-io", true),
+            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /** Creates a transport with the certificate of {@code role}, if {@code cluster} uses TLS. */
+  public static NettyTransport create(ClusterConfig cluster, Role role, int threadCount) {
+    Path tlsDirectory = cluster.tlsDirectory();
+    return new NettyTransport(
+        threadCount, tlsDirectory == null ? null : TlsCredentials.load(tlsDirectory, role));
+  }
+
+  @Override
+  public RpcChannel openChannel(Address address, RpcHandlers pushHandlers) {
+    return new ReconnectingChannel(this, eventLoops.next(), address, pushHandlers);
+  }
+
+  @Override
+  public Listener listen(Address address, RpcHandlers handlers) {
+    AdmissionControl admissionControl = new AdmissionControl();
+    return bindSocket(
+        address,
+        channel -> {
+          if (credentials != null) {
+            channel.pipeline().addLast(credentials.createServerHandler(channel.alloc()));
+          }
+          channel.pipeline().addLast(new Connection(channel, handlers, admissionControl));
+        });
+  }
+
+  @Override
+  public Listener listenForProbes(Address address, long sessionId) {
+    return bindSocket(
+        address,
+        channel ->
+            channel
+                .writeAndFlush(Unpooled.copyLong(sessionId))
+                .addListener(ChannelFutureListener.CLOSE));
+  }
+
+  @Override
+  public CompletableFuture<ProbeResult> probe(Address address, Duration timeout) {
+    CompletableFuture<ProbeResult> result = new CompletableFuture<>();
+    EventLoop eventLoop = eventLoops.next();
+    if (eventLoop.isShuttingDown()) {
+      return CompletableFuture.completedFuture(new ProbeResult.Unreachable());
+    }
+    ChannelFuture attempt =
+        connectSocket(
+            eventLoop,
+            address,
+            timeout,
+            channel -> channel.pipeline().addLast(new ProbeHandler(result)));
+    attempt.addListener(
+        unused -> {
+          if (attempt.isSuccess()) {
+            eventLoop.schedule(
+                () -> result.complete(new ProbeResult.Silent()),
+                timeout.toNanos(),
+                TimeUnit.NANOSECONDS);
+            result.thenRun(attempt.channel()::close);
+          } else {
+            boolean refused =
+                attempt.cause() instanceof ConnectException
+                    && !(attempt.cause() instanceof ConnectTimeoutException);
+            result.complete(refused ? new ProbeResult.Refused() : new ProbeResult.Unreachable());
+          }
+        });
+    return result;
+  }
+
+  void addClientTls(Channel channel) {
+    if (credentials != null) {
+      channel.pipeline().addLast(credentials.createClientHandler(channel.alloc()));
+    }
+  }
+
+  ChannelFuture connectSocket(
+      EventLoop eventLoop, Address address, Duration timeout, Consumer<Channel> initializer) {
+    return new Bootstrap()
+        .group(eventLoop)
+        .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) Math.max(1, timeout.toMillis()))
+        .handler(createInitializer(initializer))
+        .connect(address.host(), address.port());
+  }
+
+  private Listener bindSocket(Address address, Consumer<Channel> initializer) {
+    if (credentials == null && !Loopback.isLoopback(address)) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "address="
+              + address
+              + " is not a loopback address, so it requires mutual TLS; set tlsDirectory in the cluster file");
+    }
+    ChannelGroup sockets = new DefaultChannelGroup(eventLoops.next(), true);
+    ChannelFuture attempt =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            // The kernel lowers the backlog to its own maximum.
+            .option(ChannelOption.SO_BACKLOG, 65535)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(createInitializer(initializer.andThen(sockets::add)))
+            .bind(address.host(), address.port())
+            .awaitUninterruptibly();
+    if (!attempt.isSuccess()) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE, "cannot listen on address=" + address + ": " + attempt.cause());
+    }
+    sockets.add(attempt.channel());
+    Address boundAddress =
+        new Address(
+            address.host(), ((InetSocketAddress) attempt.channel().localAddress()).getPort());
+    return new Listener() {
+      @Override
+      public Address getAddress() {
+        return boundAddress;
+      }
+
+      @Override
+      public void close() {
+        awaitOutsideEventLoop(sockets.close());
+      }
+    };
+  }
+
+  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel
+            .config()
+            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, 256 << 10))
+            .setWriteBufferWaterMark(
+                new WriteBufferWaterMark(
+                    FrameWriter.MAX_UNSENT_BYTES / 2, FrameWriter.MAX_UNSENT_BYTES));
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        if (EPOLL) {
+          channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS);
+        }
+        initializer.accept(channel);
+      }
+    };
+  }
+
+  /** Queues {@code task}, and returns false if the transport is closed. */
+  static boolean submitTask(EventLoop eventLoop, Runnable task) {
+    try {
+      eventLoop.execute(task);
+      return true;
+    } catch (RejectedExecutionException e) {
+      return false;
+    }
+  }
+
+  private void awaitOutsideEventLoop(Future<?> future) {
+    for (EventExecutor eventLoop : eventLoops) {
+      if (eventLoop.inEventLoop()) {
+        return;
+      }
+    }
+    future.awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void close() {
+    awaitOutsideEventLoop(
+        eventLoops.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+  }
+}

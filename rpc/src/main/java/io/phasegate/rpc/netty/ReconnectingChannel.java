@@ -1,0 +1,139 @@
+package io.phasegate.rpc.netty;
+
+import com.google.protobuf.MessageLite;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import io.phasegate.core.Limits;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
+import io.phasegate.rpc.RpcChannel;
+import io.phasegate.rpc.RpcHandlers;
+import io.phasegate.rpc.RpcMethod;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Opens a connection on demand. All state is confined to one event loop. */
+final class ReconnectingChannel implements RpcChannel {
+  /** How long calls fail at once after a failed connection attempt. */
+  private static final long RECONNECT_DELAY_NANOS = 50_000_000;
+
+  private final NettyTransport transport;
+  private final EventLoop eventLoop;
+  private final Address address;
+  private final RpcHandlers pushHandlers;
+  private final List<Runnable> disconnectListeners = new CopyOnWriteArrayList<>();
+  private @Nullable ClientConnection connection;
+  private String failureReason = "";
+  private long nextConnectNanos = System.nanoTime();
+  private boolean closed;
+
+  ReconnectingChannel(
+      NettyTransport transport, EventLoop eventLoop, Address address, RpcHandlers pushHandlers) {
+    this.transport = transport;
+    this.eventLoop = eventLoop;
+    this.address = address;
+    this.pushHandlers = pushHandlers;
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      RpcMethod<Q, R> method, Q request, Duration timeout) {
+    try {
+      Limits.checkSize("frameBytes", request.getSerializedSize(), Limits.MAX_FRAME_BYTES);
+    } catch (PhasegateException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    PendingCall<R> call = new PendingCall<>(method);
+    boolean submitted =
+        NettyTransport.submitTask(
+            eventLoop,
+            () -> {
+              ClientConnection current = getConnection();
+              if (current == null) {
+                call.failCall(ClientConnection.createUnavailable(address, failureReason));
+              } else {
+                current.startCall(call, request, timeout);
+              }
+            });
+    if (!submitted) {
+      call.failCall(ClientConnection.createUnavailable(address, "the transport is closed"));
+    }
+    return call.result;
+  }
+
+  @Override
+  public <Q extends MessageLite> void send(RpcMethod<Q, ?> method, Q message) {
+    Limits.checkSize("frameBytes", message.getSerializedSize(), Limits.MAX_FRAME_BYTES);
+    NettyTransport.submitTask(
+        eventLoop,
+        () -> {
+          ClientConnection current = getConnection();
+          if (current != null) {
+            current.send(method, message);
+          }
+        });
+  }
+
+  private @Nullable ClientConnection getConnection() {
+    if (connection == null
+        && !closed
+        && !eventLoop.isShuttingDown()
+        && System.nanoTime() - nextConnectNanos >= 0) {
+      // On the event loop, Netty runs the initializer before connect returns.
+      ChannelFuture attempt =
+          transport.connectSocket(
+              eventLoop, address, NettyTransport.CONNECT_TIMEOUT, this::initializeConnection);
+      attempt.addListener(
+          unused -> {
+            if (!attempt.isSuccess()) {
+              failureReason = String.valueOf(attempt.cause().getMessage());
+              nextConnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+              Connection.reportError(attempt);
+            }
+          });
+    }
+    return connection;
+  }
+
+  private void initializeConnection(Channel channel) {
+    transport.addClientTls(channel);
+    ClientConnection created =
+        new ClientConnection(channel, address, pushHandlers, new AdmissionControl());
+    channel.pipeline().addLast(created);
+    connection = created;
+    channel
+        .closeFuture()
+        .addListener(
+            unused -> {
+              connection = null;
+              if (created.wasEstablished() && !closed) {
+                disconnectListeners.forEach(Runnable::run);
+              }
+            });
+  }
+
+  @Override
+  public void addDisconnectListener(Runnable listener) {
+    disconnectListeners.add(listener);
+  }
+
+  @Override
+  public void close() {
+    NettyTransport.submitTask(
+        eventLoop,
+        () -> {
+          closed = true;
+          failureReason = "the channel is closed";
+          ClientConnection current = connection;
+          if (current != null) {
+            current.writer.flush();
+            current.closeWithError(new IOException(failureReason));
+          }
+        });
+  }
+}
