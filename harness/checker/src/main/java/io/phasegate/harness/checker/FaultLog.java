@@ -1,0 +1,97 @@
+package io.phasegate.harness.checker;
+
+import io.phasegate.harness.history.Event;
+import io.phasegate.harness.history.Event.FaultKind;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The injected faults, and which processes they make unhealthy. */
+final class FaultLog {
+  /** How long after a fault's end its target may still be reconnecting or registering again. */
+  static final long RECOVERY_MICROS = 2_000_000;
+
+  /**
+   * One fault. It may be in effect from its start, and is certainly in effect from {@code
+   * injectedMicros} until {@code endMicros}. A time that was never logged is the maximum value.
+   */
+  record Fault(Event.FaultStarted start, long injectedMicros, long endMicros) {
+    boolean isInEffect(long fromMicros, long toMicros) {
+      return injectedMicros < fromMicros && toMicros < endMicros;
+    }
+
+    boolean mayAffect(long fromMicros, long toMicros) {
+      return start.timeMicros() <= toMicros && fromMicros - RECOVERY_MICROS <= endMicros;
+    }
+  }
+
+  private final List<Fault> faults;
+
+  /** Where several hosts logged a fault, it is in effect only while it is on all of them. */
+  FaultLog(Timeline timeline) {
+    Map<Integer, Event.FaultStarted> starts = new LinkedHashMap<>();
+    Map<Integer, Long> injections = new HashMap<>();
+    Map<Integer, Long> ends = new HashMap<>();
+    timeline
+        .getEvents(Event.FaultStarted.class)
+        .forEach(event -> starts.putIfAbsent(event.faultId(), event));
+    timeline
+        .getEvents(Event.FaultInjected.class)
+        .forEach(event -> injections.put(event.faultId(), event.timeMicros()));
+    timeline
+        .getEvents(Event.FaultEnded.class)
+        .forEach(event -> ends.putIfAbsent(event.faultId(), event.timeMicros()));
+    faults =
+        starts.values().stream()
+            .map(
+                start ->
+                    new Fault(
+                        start,
+                        injections.getOrDefault(start.faultId(), Long.MAX_VALUE),
+                        ends.getOrDefault(start.faultId(), Long.MAX_VALUE)))
+            .toList();
+  }
+
+  int getFaultCount() {
+    return faults.size();
+  }
+
+  List<Fault> getPartitions() {
+    return faults.stream().filter(fault -> fault.start.kind() == FaultKind.PARTITION).toList();
+  }
+
+  List<Fault> getFaults(String process, FaultKind... kinds) {
+    return faults.stream()
+        .filter(
+            fault ->
+                fault.start.targets().contains(process)
+                    && List.of(kinds).contains(fault.start.kind()))
+        .toList();
+  }
+
+  /** Returns the faults during which {@code process} is not healthy. */
+  List<Fault> getImpairments(String process) {
+    return faults.stream()
+        .filter(
+            fault ->
+                fault.start.quorumLost()
+                    || (fault.start.targets().contains(process)
+                        && fault.start.kind() != FaultKind.CLOCK_JUMP))
+        .toList();
+  }
+
+  static boolean mayAffect(List<Fault> faults, long fromMicros, long toMicros) {
+    for (Fault fault : faults) {
+      if (fault.mayAffect(fromMicros, toMicros)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the faults that can make the cache lose an entry. */
+  List<Fault> getCacheFaults() {
+    return faults.stream().filter(fault -> fault.start.cacheAffected()).toList();
+  }
+}

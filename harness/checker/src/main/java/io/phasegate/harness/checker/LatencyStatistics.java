@@ -1,0 +1,103 @@
+package io.phasegate.harness.checker;
+
+import io.phasegate.harness.checker.HostReport.LatencyHistogram;
+import io.phasegate.harness.history.HistoryEntry;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.DataFormatException;
+import org.HdrHistogram.Histogram;
+
+/** Latency histograms by operation type and phase. */
+final class LatencyStatistics {
+  private static final double MINIMUM_WINDOW_SECONDS = 10;
+  private static final double ALLOWED_P99_RATIO = 1.2;
+  private static final double ALLOWED_P99_INCREASE_MILLIS = 1;
+  private static final int SIGNIFICANT_DIGITS = 2;
+
+  private record Series(String operation, String phase) {}
+
+  private final Map<Series, Histogram> histograms = new LinkedHashMap<>();
+  private final Map<String, Long> durationMicrosByPhase = new HashMap<>();
+
+  void addEntry(HistoryEntry entry, PhaseWindows windows) {
+    String phase = windows.findPhase(entry.getInvokedMicros());
+    if (phase != null) {
+      durationMicrosByPhase.computeIfAbsent(phase, windows::getDurationMicros);
+      getHistogram(entry.getOperation().name(), phase).recordValue(entry.getLatencyMicros());
+    }
+  }
+
+  void addHistograms(List<LatencyHistogram> encodedHistograms) {
+    for (LatencyHistogram encoded : encodedHistograms) {
+      durationMicrosByPhase.merge(encoded.phase(), encoded.durationMicros(), Math::max);
+      try {
+        getHistogram(encoded.operation(), encoded.phase())
+            .add(Histogram.fromString(encoded.histogram()));
+      } catch (DataFormatException e) {
+        throw new IllegalArgumentException(
+            "the histogram of operation="
+                + encoded.operation()
+                + " in phase="
+                + encoded.phase()
+                + " is malformed",
+            e);
+      }
+    }
+  }
+
+  List<LatencyHistogram> encodeHistograms() {
+    return histograms.entrySet().stream()
+        .map(entry -> encodeHistogram(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  List<Report.Latency> summarizeLatencies() {
+    return histograms.entrySet().stream()
+        .map(entry -> summarizeSeries(entry.getKey(), entry.getValue()))
+        .sorted(Comparator.comparing(Report.Latency::operation))
+        .toList();
+  }
+
+  /** Returns whether p99 is within its limit. A phase of under 10 s has no limit. */
+  static boolean isWithinLimit(Report.Latency latency) {
+    Double baseline = latency.baselineP99Millis();
+    return baseline == null
+        || latency.durationSeconds() < MINIMUM_WINDOW_SECONDS
+        || latency.p99Millis()
+            <= Math.max(ALLOWED_P99_RATIO * baseline, baseline + ALLOWED_P99_INCREASE_MILLIS);
+  }
+
+  private Report.Latency summarizeSeries(Series series, Histogram histogram) {
+    Histogram baseline = histograms.get(new Series(series.operation, PhaseWindows.BASELINE));
+    return new Report.Latency(
+        series.operation,
+        series.phase,
+        histogram.getTotalCount(),
+        durationMicrosByPhase.getOrDefault(series.phase, 0L) / 1e6,
+        histogram.getValueAtPercentile(50) / 1e3,
+        histogram.getValueAtPercentile(99) / 1e3,
+        baseline == null ? null : baseline.getValueAtPercentile(99) / 1e3,
+        histogram.getMaxValue() / 1e3);
+  }
+
+  private LatencyHistogram encodeHistogram(Series series, Histogram histogram) {
+    byte[] bytes = new byte[histogram.getNeededByteBufferCapacity()];
+    int length = histogram.encodeIntoCompressedByteBuffer(ByteBuffer.wrap(bytes));
+    return new LatencyHistogram(
+        series.operation,
+        series.phase,
+        durationMicrosByPhase.getOrDefault(series.phase, 0L),
+        Base64.getEncoder().encodeToString(Arrays.copyOf(bytes, length)));
+  }
+
+  private Histogram getHistogram(String operation, String phase) {
+    return histograms.computeIfAbsent(
+        new Series(operation, phase), unused -> new Histogram(SIGNIFICANT_DIGITS));
+  }
+}

@@ -1,0 +1,64 @@
+package io.phasegate.harness.checker;
+
+import io.phasegate.harness.history.Event;
+import io.phasegate.harness.history.Event.Stage;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Names the phase that each instant of a run belongs to, for the latency figures. */
+final class PhaseWindows {
+  static final String BASELINE = "BASELINE";
+  static final String MIGRATED = "MIGRATED";
+  private static final String MIGRATING = "MIGRATING";
+  private static final String ROLLOUT = "ROLLOUT";
+
+  private final NavigableMap<Long, @Nullable String> phasesByStartMicros = new TreeMap<>();
+  private final Map<String, Long> durationMicrosByPhase = new HashMap<>();
+
+  PhaseWindows(Timeline timeline) {
+    Map<String, String> phasesByFormat = new HashMap<>();
+    Stage stage = Stage.SETUP;
+    String latestPhase = ROLLOUT;
+    for (Event event : timeline.events()) {
+      if (event instanceof Event.StageStarted started) {
+        stage = started.stage();
+        latestPhase = ROLLOUT;
+      } else if (event instanceof Event.PhaseObserved observed) {
+        if (!observed.phase().equals(phasesByFormat.put(observed.format(), observed.phase()))) {
+          latestPhase = observed.phase();
+        }
+      } else {
+        continue;
+      }
+      // The backfill of one format loads the whole cluster, whatever the phase of the others.
+      startWindow(
+          event.timeMicros(),
+          switch (stage) {
+            case BASELINE -> BASELINE;
+            case CHANGE -> phasesByFormat.containsValue(MIGRATING) ? MIGRATING : latestPhase;
+            case SETUP, VERIFICATION -> null;
+          });
+    }
+  }
+
+  /** Returns the phase at {@code micros}, or null if that time is not measured. */
+  @Nullable String findPhase(long micros) {
+    Map.Entry<Long, @Nullable String> window = phasesByStartMicros.floorEntry(micros);
+    return window == null ? null : window.getValue();
+  }
+
+  long getDurationMicros(String phase) {
+    return durationMicrosByPhase.getOrDefault(phase, 0L);
+  }
+
+  private void startWindow(long micros, @Nullable String phase) {
+    Map.Entry<Long, @Nullable String> previous = phasesByStartMicros.lastEntry();
+    if (previous != null && previous.getValue() != null) {
+      durationMicrosByPhase.merge(previous.getValue(), micros - previous.getKey(), Long::sum);
+    }
+    phasesByStartMicros.put(micros, phase);
+  }
+}
