@@ -1,0 +1,79 @@
+package io.phasegate.membership;
+
+import com.google.protobuf.MessageLite;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.AdminResult;
+import io.phasegate.protocol.AuditHistory;
+import io.phasegate.protocol.CanDeployResponse;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.FleetStatus;
+import io.phasegate.protocol.HistoryRequest;
+import io.phasegate.protocol.MemberList;
+import io.phasegate.protocol.ServiceBuild;
+import io.phasegate.protocol.StatusRequest;
+import io.phasegate.rpc.ChannelPool;
+import io.phasegate.rpc.LeaderClient;
+import io.phasegate.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends operator commands and linearizable queries to the coordinator's leader. Thread-safe. */
+public final class AdminClient {
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+
+  private final Environment environment;
+  private final LeaderClient leader;
+  private final String operator;
+  private final Duration timeout;
+
+  /**
+   * Creates a client of the coordinator of {@code cluster}.
+   *
+   * @param operator the name that the audit log records
+   * @param timeout the limit of each call, retries included
+   */
+  public AdminClient(
+      Environment environment,
+      ChannelPool channelPool,
+      ClusterConfig cluster,
+      String operator,
+      Duration timeout) {
+    this.environment = environment;
+    this.leader = new LeaderClient(environment, channelPool, cluster.coordinator().nodes());
+    this.operator = operator;
+    this.timeout = timeout;
+  }
+
+  /** Completes when the command is in the log, which can be before its steps have run. */
+  public CompletableFuture<AdminResult> executeCommand(AdminCommand.Builder command) {
+    return call(
+        AdminMethods.EXECUTE,
+        command.setRequestId(environment.nextRandomLong()).setOperator(operator).build());
+  }
+
+  /** Returns the fleet's status with the changes of {@code format}, or all if it is empty. */
+  public CompletableFuture<FleetStatus> getStatus(String format) {
+    return call(AdminMethods.GET_STATUS, StatusRequest.newBuilder().setFormat(format).build());
+  }
+
+  public CompletableFuture<MemberList> listMembers() {
+    return call(AdminMethods.LIST_MEMBERS, Empty.getDefaultInstance());
+  }
+
+  public CompletableFuture<AuditHistory> getHistory(HistoryRequest request) {
+    return call(AdminMethods.GET_HISTORY, request);
+  }
+
+  /** Returns whether {@code build} would be admitted now. Changes nothing. */
+  public CompletableFuture<CanDeployResponse> checkDeployment(ServiceBuild build) {
+    return call(AdminMethods.CAN_DEPLOY, build);
+  }
+
+  /** Calls any idempotent method of the leader. */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      RpcMethod<Q, R> method, Q request) {
+    return leader.call(method, request, ATTEMPT_TIMEOUT, timeout);
+  }
+}
