@@ -1,0 +1,180 @@
+package io.phasegate.client.backfill;
+
+import io.phasegate.client.operation.OperationRunner;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.runtime.WorkerPool;
+import io.phasegate.core.store.FencedStore;
+import io.phasegate.membership.backfill.BackfillMethods;
+import io.phasegate.protocol.AcquireTaskRequest;
+import io.phasegate.protocol.BackfillTask;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.RangeLease;
+import io.phasegate.protocol.RepairReport;
+import io.phasegate.protocol.RepairTask;
+import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.LeaderClient;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks the coordinator for tasks and runs them. Thread-safe; it has no thread while it is idle. */
+public final class BackfillWorker implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackfillWorker.class);
+  private static final Duration ACQUIRE_TIMEOUT = BackfillMethods.ACQUIRE_HOLD_TIME.plusSeconds(2);
+  private static final Duration FAILURE_BACKOFF = Duration.ofMillis(200);
+
+  /** A lease mostly waits for a store or for the budget, so one thread serves many. */
+  private static final int LEASES_PER_THREAD = 8;
+
+  private final WorkerContext context;
+  private final Map<StoreKind, ? extends FencedStore> stores;
+  private final Map<String, Format<?>> formats = new TreeMap<>();
+  private final AcquireTaskRequest request;
+  private final int maxTaskCount;
+  private int taskCount;
+  private int backoffCount;
+  private boolean acquiring;
+
+  private BackfillWorker(
+      WorkerContext context,
+      Map<StoreKind, ? extends FencedStore> stores,
+      Collection<Format<?>> formats,
+      int threadCount) {
+    this.context = context;
+    this.stores = stores;
+    this.maxTaskCount = threadCount * LEASES_PER_THREAD;
+    AcquireTaskRequest.Builder builder =
+        AcquireTaskRequest.newBuilder().addAllStores(new TreeSet<>(stores.keySet()));
+    for (Format<?> format : formats) {
+      this.formats.put(format.getName(), format);
+      builder.addFormatsBuilder().setFormat(format.getName()).addAllVersions(format.getVersions());
+    }
+    this.request = builder.build();
+  }
+
+  /**
+   * Starts a worker that runs converters of {@code formats} on up to {@code threadCount} threads.
+   */
+  public static BackfillWorker start(
+      OperationRunner runner,
+      LeaderClient coordinator,
+      Map<StoreKind, ? extends FencedStore> stores,
+      Collection<Format<?>> formats,
+      int threadCount) {
+    if (threadCount < 1) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT, "threadCount=" + threadCount + " must be positive");
+    }
+    Environment environment = runner.getEnvironment();
+    WorkerPool executor = environment.createWorkerPool("backfill-control", 1);
+    WorkerContext context =
+        new WorkerContext(
+            runner, coordinator, executor, new ConverterPool(environment, executor, threadCount));
+    BackfillWorker worker = new BackfillWorker(context, stores, formats, threadCount);
+    executor.execute(worker::acquireTask);
+    return worker;
+  }
+
+  /** Stops converting. The coordinator leases the unfinished ranges to other workers. */
+  @Override
+  public void close() {
+    context.executor().close();
+    context.converters().close();
+  }
+
+  /** One request is outstanding at a time, so the coordinator spreads leases over all workers. */
+  private void acquireTask() {
+    if (acquiring || backoffCount > 0 || taskCount >= maxTaskCount) {
+      return;
+    }
+    if (!context.runner().isAdmitted() || context.converters().isExhausted()) {
+      startBackoff();
+      return;
+    }
+    acquiring = true;
+    context
+        .coordinator()
+        .call(BackfillMethods.ACQUIRE_TASK, request, ACQUIRE_TIMEOUT, ACQUIRE_TIMEOUT)
+        .whenCompleteAsync(
+            (task, error) -> {
+              acquiring = false;
+              if (error != null) {
+                startBackoff();
+              } else if (task.getTaskCase() != BackfillTask.TaskCase.TASK_NOT_SET) {
+                taskCount++;
+                CompletableFuture.completedFuture(task)
+                    .thenCompose(this::runTask)
+                    .whenCompleteAsync(
+                        (unused, failure) -> finishTask(failure), context.executor());
+              }
+              acquireTask();
+            },
+            context.executor());
+  }
+
+  private CompletableFuture<Empty> runTask(BackfillTask task) {
+    if (task.hasRepair()) {
+      return runRepair(task.getRepair());
+    }
+    RangeLease lease = task.getLease();
+    FencedStore store = Objects.requireNonNull(stores.get(lease.getStore()));
+    return new LeaseExecution(
+            context,
+            lease,
+            new ShardAccess(context.runner(), store, getFormat(lease.getFormat()), lease))
+        .start();
+  }
+
+  private CompletableFuture<Empty> runRepair(RepairTask task) {
+    ScannedRecord record = ScannedRecord.newBuilder().setEnvelope(task.getEnvelope()).build();
+    return context
+        .converters()
+        .convertBatch(
+            new BatchConversion(getFormat(task.getFormat()), task.getState(), List.of(record)))
+        .thenCompose(
+            result -> {
+              RepairReport.Builder report = RepairReport.newBuilder().setTaskId(task.getTaskId());
+              if (result.failures().isEmpty()) {
+                report.setEnvelope(result.records().get(0).getEnvelope());
+              } else {
+                report.setFailureMessage(result.failures().get(0).getReason());
+              }
+              return context.callCoordinator(BackfillMethods.REPORT_REPAIR, report.build());
+            });
+  }
+
+  private Format<?> getFormat(String name) {
+    return Objects.requireNonNull(formats.get(name));
+  }
+
+  private void finishTask(@Nullable Throwable error) {
+    taskCount--;
+    if (error != null) {
+      LOGGER.debug("A backfill task failed", error);
+      startBackoff();
+    }
+    acquireTask();
+  }
+
+  private void startBackoff() {
+    backoffCount++;
+    context.schedule(
+        FAILURE_BACKOFF,
+        () -> {
+          backoffCount--;
+          acquireTask();
+        });
+  }
+}

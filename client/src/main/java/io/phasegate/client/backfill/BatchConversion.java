@@ -1,0 +1,121 @@
+package io.phasegate.client.backfill;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
+import io.phasegate.protocol.ConvertedRecord;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.QuarantinedRecord;
+import io.phasegate.protocol.Residual;
+import io.phasegate.protocol.ScannedRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts a batch of records on one thread, from which another thread can take over if a converter
+ * hangs. Thread-safe.
+ */
+final class BatchConversion {
+  private static final int MAX_REASON_LENGTH = 400;
+
+  private final Format<?> format;
+  private final FormatState state;
+  private final List<ScannedRecord> records;
+  private final Result result;
+  private final CompletableFuture<Result> completion = new CompletableFuture<>();
+  private @Nullable Thread owner;
+  private int index;
+  private int checkedIndex = -1;
+  private int stalledCheckCount;
+
+  record Result(List<ConvertedRecord> records, List<QuarantinedRecord> failures) {}
+
+  BatchConversion(Format<?> format, FormatState state, List<ScannedRecord> records) {
+    this.format = format;
+    this.state = state;
+    this.records = records;
+    this.result = new Result(new ArrayList<>(records.size()), new ArrayList<>());
+  }
+
+  CompletableFuture<Result> getCompletion() {
+    return completion;
+  }
+
+  /** Converts the remaining records. Returns false if this thread was abandoned meanwhile. */
+  boolean convertRemaining() {
+    int firstIndex;
+    synchronized (this) {
+      owner = Thread.currentThread();
+      firstIndex = index;
+    }
+    for (ScannedRecord record : records.subList(firstIndex, records.size())) {
+      if (!convertRecord(record)) {
+        return false;
+      }
+    }
+    completion.complete(result);
+    return true;
+  }
+
+  /** Returns the number of consecutive calls that found the same record in progress. */
+  synchronized int countStalledChecks() {
+    boolean stalled = owner != null && index < records.size() && index == checkedIndex;
+    stalledCheckCount = stalled ? stalledCheckCount + 1 : 0;
+    checkedIndex = index;
+    return stalledCheckCount;
+  }
+
+  /**
+   * Fails the record that the last check found, if it is still in progress, and interrupts its
+   * thread.
+   */
+  synchronized boolean abandonStalledRecord(String reason) {
+    if (owner == null || index != checkedIndex || index == records.size()) {
+      return false;
+    }
+    owner.interrupt();
+    owner = null;
+    result.failures().add(describeFailure(records.get(index++), reason));
+    return true;
+  }
+
+  private boolean convertRecord(ScannedRecord record) {
+    Envelope stored = record.getEnvelope();
+    ConvertedRecord.Builder converted = ConvertedRecord.newBuilder();
+    try {
+      converted.setEnvelope(format.convert(stored, state));
+    } catch (RuntimeException | Error e) {
+      return addOutcome(
+          result.failures(),
+          describeFailure(record, String.valueOf(PhasegateException.from(e).getMessage())));
+    }
+    converted
+        .setLocator(record.getLocator())
+        .setExpectedRevision(record.getRevision())
+        .setExpectedVersion(stored.getVersion());
+    for (Residual residual : stored.getResidualsList()) {
+      converted.addExpectedResidualVersions(residual.getVersion());
+    }
+    return addOutcome(result.records(), converted.build());
+  }
+
+  private synchronized <T> boolean addOutcome(List<T> outcomes, T outcome) {
+    if (!Thread.currentThread().equals(owner)) {
+      return false;
+    }
+    outcomes.add(outcome);
+    index++;
+    return true;
+  }
+
+  private static QuarantinedRecord describeFailure(ScannedRecord record, String reason) {
+    return QuarantinedRecord.newBuilder()
+        .setLocator(record.getLocator())
+        .setRevision(record.getRevision())
+        .setVersion(record.getEnvelope().getVersion())
+        .setReason(reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)))
+        .build();
+  }
+}

@@ -1,0 +1,197 @@
+package io.phasegate.client.backfill;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.Locators;
+import io.phasegate.membership.backfill.BackfillMethods;
+import io.phasegate.protocol.ConvertResponse;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.LeaseReport;
+import io.phasegate.protocol.LeaseTerms;
+import io.phasegate.protocol.QuarantinedRecord;
+import io.phasegate.protocol.RangeLease;
+import io.phasegate.protocol.ScanResponse;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Converts one leased range. Scans are sequential; the conversion and the write of a batch overlap
+ * with later scans. Confined to the worker's executor.
+ */
+final class LeaseExecution {
+  private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final double RATE_LIMITED_BATCH_SECONDS = 0.25;
+  private static final int MAX_UNREPORTED_FAILURES = 1000;
+
+  private final WorkerContext context;
+  private final ShardAccess shard;
+  private final CompletableFuture<Empty> completion = new CompletableFuture<>();
+  private final LeaseReport.Builder report;
+
+  /** The start locators of the batches that are not yet written, in scan order. */
+  private final Deque<ByteString> unwrittenStarts = new ArrayDeque<>();
+
+  private LeaseTerms terms;
+  private ByteString cursor;
+  private boolean exhausted;
+  private boolean scanning;
+  private boolean reporting;
+  private int busySlotCount;
+  private int meanRecordBytes = 1;
+
+  LeaseExecution(WorkerContext context, RangeLease lease, ShardAccess shard) {
+    this.context = context;
+    this.shard = shard;
+    this.report = LeaseReport.newBuilder().setLeaseId(lease.getLeaseId());
+    this.terms = lease.getTerms();
+    this.cursor = lease.getStart();
+  }
+
+  /** Returns a future that completes when the lease has ended. */
+  CompletableFuture<Empty> start() {
+    scheduleReport();
+    advancePipeline();
+    return completion;
+  }
+
+  private boolean isRunning() {
+    return report.getStatus() == LeaseReport.Status.RUNNING && !completion.isDone();
+  }
+
+  private void advancePipeline() {
+    if (!isRunning()) {
+      return;
+    }
+    if (exhausted || !Locators.isBeforeEnd(cursor, terms.getEnd())) {
+      if (unwrittenStarts.isEmpty()) {
+        report.setStatus(LeaseReport.Status.FINISHED);
+        sendReport();
+      }
+    } else if (!scanning
+        && busySlotCount < terms.getConcurrency()
+        && report.getQuarantinedRecordsCount() < MAX_UNREPORTED_FAILURES) {
+      startBatch();
+    }
+  }
+
+  private void startBatch() {
+    ByteString start = cursor;
+    long startNanos = context.getNowNanos();
+    scanning = true;
+    busySlotCount++;
+    unwrittenStarts.add(start);
+    shard
+        .scanRecords(start, terms.getEnd(), getBatchBytes())
+        .thenComposeAsync(this::processBatch, context.executor())
+        .whenCompleteAsync(
+            (result, error) -> {
+              if (error == null) {
+                finishBatch(start, result, context.getNowNanos() - startNanos);
+              } else if (isRunning()) {
+                report
+                    .setStatus(LeaseReport.Status.FAILED)
+                    .setFailureMessage(String.valueOf(PhasegateException.from(error).getMessage()));
+                sendReport();
+              }
+            },
+            context.executor());
+  }
+
+  private int getBatchBytes() {
+    double rate = terms.getMaxRecordsPerSecond();
+    return rate == 0
+        ? terms.getBatchBytes()
+        : (int)
+            Math.min(
+                terms.getBatchBytes(), 1 + rate * RATE_LIMITED_BATCH_SECONDS * meanRecordBytes);
+  }
+
+  private CompletableFuture<BatchResult> processBatch(ScanResponse scan) {
+    exhausted = scan.getNextStart().isEmpty();
+    if (!exhausted) {
+      cursor = scan.getNextStart();
+    }
+    ByteString scanToken = scan.getScanToken();
+    CompletableFuture<BatchResult> result =
+        context
+            .converters()
+            .convertBatch(shard.createConversion(scan))
+            .thenCompose(
+                converted ->
+                    shard
+                        .writeRecords(scanToken, converted.records())
+                        .thenApply(response -> new BatchResult(response, converted.failures())));
+    long scanDelayNanos = 0;
+    if (terms.getMaxRecordsPerSecond() > 0 && scan.getRecordsCount() > 0) {
+      meanRecordBytes = scan.getSerializedSize() / scan.getRecordsCount();
+      scanDelayNanos = (long) (scan.getRecordsCount() * 1e9 / terms.getMaxRecordsPerSecond());
+    }
+    advanceAfter(scanDelayNanos, () -> scanning = false);
+    return result;
+  }
+
+  private void finishBatch(ByteString start, BatchResult result, long elapsedNanos) {
+    unwrittenStarts.remove(start);
+    report
+        .setConvertedCount(report.getConvertedCount() + result.response().getConvertedCount())
+        .setLagMillis(Math.max(report.getLagMillis(), result.response().getLagMillis()))
+        .addAllQuarantinedRecords(result.failures());
+    // Idle time in proportion to the batch's duration slows the backfill as soon as a store slows.
+    double idleRatio = Math.ceil(terms.getConcurrency()) / terms.getConcurrency() - 1;
+    advanceAfter(
+        Math.min(MAX_IDLE_NANOS, (long) (elapsedNanos * idleRatio)), () -> busySlotCount--);
+    advancePipeline();
+  }
+
+  private void advanceAfter(long delayNanos, Runnable stateChange) {
+    if (delayNanos > 0) {
+      context.schedule(Duration.ofNanos(delayNanos), () -> advanceAfter(0, stateChange));
+    } else {
+      stateChange.run();
+      advancePipeline();
+    }
+  }
+
+  private void scheduleReport() {
+    context.schedule(Duration.ofMillis(terms.getReportIntervalMillis()), this::sendReport);
+  }
+
+  private void sendReport() {
+    if (reporting || completion.isDone()) {
+      return;
+    }
+    reporting = true;
+    LeaseReport sent =
+        report.setNextStart(Objects.requireNonNullElse(unwrittenStarts.peek(), cursor)).build();
+    report.clearQuarantinedRecords().clearLagMillis();
+    context
+        .callCoordinator(BackfillMethods.REPORT_LEASE, sent)
+        .whenCompleteAsync(
+            (newTerms, error) -> {
+              reporting = false;
+              if (error != null) {
+                completion.completeExceptionally(error);
+              } else if (sent.getStatus() == LeaseReport.Status.FAILED) {
+                completion.completeExceptionally(
+                    new PhasegateException(ErrorCode.UNAVAILABLE, sent.getFailureMessage()));
+              } else if (newTerms.getRevoked()) {
+                completion.complete(Empty.getDefaultInstance());
+              } else if (isRunning()) {
+                terms = newTerms;
+                scheduleReport();
+                advancePipeline();
+              } else {
+                sendReport();
+              }
+            },
+            context.executor());
+  }
+
+  private record BatchResult(ConvertResponse response, List<QuarantinedRecord> failures) {}
+}

@@ -1,0 +1,126 @@
+package io.phasegate.client.backfill;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.client.operation.Attempt;
+import io.phasegate.client.operation.OperationRunner;
+import io.phasegate.core.Limits;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.store.FencedStore;
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.ConvertResponse;
+import io.phasegate.protocol.ConvertedRecord;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.LocatorRange;
+import io.phasegate.protocol.RangeLease;
+import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.ScanRequest;
+import io.phasegate.protocol.ScanResponse;
+import io.phasegate.protocol.ScannedRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** The fenced store requests of one lease. Thread-safe. */
+final class ShardAccess {
+  private final OperationRunner runner;
+  private final FencedStore store;
+  private final Format<?> format;
+  private final RangeLease lease;
+  private final Map<ByteString, Long> quarantinedRevisions = new HashMap<>();
+
+  ShardAccess(OperationRunner runner, FencedStore store, Format<?> format, RangeLease lease) {
+    this.runner = runner;
+    this.store = store;
+    this.format = format;
+    this.lease = lease;
+    lease
+        .getQuarantinedRecordsList()
+        .forEach(record -> quarantinedRevisions.put(record.getLocator(), record.getRevision()));
+  }
+
+  CompletableFuture<ScanResponse> scanRecords(ByteString start, ByteString end, int maxBytes) {
+    return runner.run(
+        attempt ->
+            store.scanRecords(
+                ScanRequest.newBuilder()
+                    .setHeader(getCheckedHeader(attempt))
+                    .setShard(lease.getShard())
+                    .setFormat(format.getName())
+                    .setRange(LocatorRange.newBuilder().setStart(start).setEnd(end))
+                    .setTargetVersion(lease.getExpectedState().getWriteVersion())
+                    .setMinResidualVersion(lease.getExpectedState().getLiveVersions(0))
+                    .setMaxBytes(maxBytes)
+                    .addAllReadableVersions(format.getVersions())
+                    .build()));
+  }
+
+  /** Returns the conversion of the scanned records that are not quarantined. */
+  BatchConversion createConversion(ScanResponse scan) {
+    List<ScannedRecord> records = scan.getRecordsList();
+    if (!quarantinedRevisions.isEmpty()) {
+      records =
+          records.stream()
+              .filter(
+                  record ->
+                      !Objects.equals(
+                          quarantinedRevisions.get(record.getLocator()), record.getRevision()))
+              .toList();
+    }
+    return new BatchConversion(format, lease.getExpectedState(), records);
+  }
+
+  /** Stores {@code records}, in several requests if conversion has made them too large for one. */
+  CompletableFuture<ConvertResponse> writeRecords(
+      ByteString scanToken, List<ConvertedRecord> records) {
+    if (records.isEmpty()) {
+      return CompletableFuture.completedFuture(ConvertResponse.getDefaultInstance());
+    }
+    if (records.stream().mapToLong(ConvertedRecord::getSerializedSize).sum()
+        > Limits.MAX_BATCH_BYTES / 2) {
+      int middle = records.size() / 2;
+      return writeRecords(scanToken, records.subList(0, middle))
+          .thenCompose(
+              first ->
+                  writeRecords(scanToken, records.subList(middle, records.size()))
+                      .thenApply(
+                          second ->
+                              second.toBuilder()
+                                  .setConvertedCount(
+                                      first.getConvertedCount() + second.getConvertedCount())
+                                  .build()));
+    }
+    return runner.run(
+        attempt ->
+            store.convertRecords(
+                ConvertRequest.newBuilder()
+                    .setHeader(getCheckedHeader(attempt))
+                    .setShard(lease.getShard())
+                    .setFormat(format.getName())
+                    .setScanToken(scanToken)
+                    .addAllRecords(records)
+                    .build()));
+  }
+
+  /**
+   * Records are encoded for the lease's versions, so only the epoch of a state with exactly those
+   * versions may accompany them. Otherwise a batch converted before a rollback would pass the fence
+   * with the rollback's epoch, after its version was counted as zero.
+   */
+  private RequestHeader getCheckedHeader(Attempt attempt) {
+    FormatState state = attempt.getFormatState(format.getName());
+    if (!state.equals(lease.getExpectedState())) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "the worker has writeVersion=%d and liveVersions=%s at epoch=%d, unlike its lease"
+              .formatted(
+                  state.getWriteVersion(),
+                  state.getLiveVersionsList(),
+                  attempt.state().getEpoch()));
+    }
+    return attempt.header();
+  }
+}

@@ -1,0 +1,61 @@
+package io.phasegate.membership.backfill;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.phasegate.protocol.AcquireTaskRequest;
+import io.phasegate.protocol.BackfillStatus;
+import io.phasegate.protocol.BackfillTask;
+import io.phasegate.protocol.ControlBackfillRequest;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.LeaseReport;
+import io.phasegate.protocol.LeaseTerms;
+import io.phasegate.protocol.ListQuarantineRequest;
+import io.phasegate.protocol.ListQuarantineResponse;
+import io.phasegate.protocol.QuarantineRequest;
+import io.phasegate.protocol.QuarantineResponse;
+import io.phasegate.protocol.RepairReport;
+import io.phasegate.rpc.Priority;
+import io.phasegate.rpc.Role;
+import io.phasegate.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.Set;
+
+/** The RPC methods of the backfill, which the coordinator's leader serves. */
+public final class BackfillMethods {
+  /** The longest time for which the coordinator holds {@link #ACQUIRE_TASK} without a task. */
+  public static final Duration ACQUIRE_HOLD_TIME = Duration.ofSeconds(5);
+
+  public static final RpcMethod<AcquireTaskRequest, BackfillTask> ACQUIRE_TASK =
+      createMethod(
+          250, "acquireTask", AcquireTaskRequest.parser(), BackfillTask.parser(), Role.APPLICATION);
+  public static final RpcMethod<LeaseReport, LeaseTerms> REPORT_LEASE =
+      createMethod(251, "reportLease", LeaseReport.parser(), LeaseTerms.parser(), Role.APPLICATION);
+  public static final RpcMethod<RepairReport, Empty> REPORT_REPAIR =
+      createMethod(252, "reportRepair", RepairReport.parser(), Empty.parser(), Role.APPLICATION);
+  public static final RpcMethod<ControlBackfillRequest, BackfillStatus> CONTROL_BACKFILL =
+      createMethod(
+          260, "control", ControlBackfillRequest.parser(), BackfillStatus.parser(), Role.OPERATOR);
+  public static final RpcMethod<ListQuarantineRequest, ListQuarantineResponse> LIST_QUARANTINE =
+      createMethod(
+          261,
+          "listQuarantine",
+          ListQuarantineRequest.parser(),
+          ListQuarantineResponse.parser(),
+          Role.OPERATOR);
+  public static final RpcMethod<QuarantineRequest, QuarantineResponse> MANAGE_QUARANTINE =
+      createMethod(
+          262,
+          "manageQuarantine",
+          QuarantineRequest.parser(),
+          QuarantineResponse.parser(),
+          Role.OPERATOR);
+
+  private BackfillMethods() {}
+
+  private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> createMethod(
+      int id, String name, Parser<Q> requestParser, Parser<R> responseParser, Role role) {
+    // Thousands of held requests must not displace heartbeats, and exceed the background limit.
+    return new RpcMethod<>(
+        id, "backfill." + name, requestParser, responseParser, Priority.FOREGROUND, Set.of(role));
+  }
+}
