@@ -3,9 +3,7 @@ package io.phasegate.membership.backfill;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.phasegate.protocol.AcquireTaskRequest;
-import io.phasegate.protocol.BackfillStatus;
 import io.phasegate.protocol.BackfillTask;
-import io.phasegate.protocol.ControlBackfillRequest;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.LeaseReport;
 import io.phasegate.protocol.LeaseTerms;
@@ -32,9 +30,6 @@ public final class BackfillMethods {
       createMethod(251, "reportLease", LeaseReport.parser(), LeaseTerms.parser(), Role.APPLICATION);
   public static final RpcMethod<RepairReport, Empty> REPORT_REPAIR =
       createMethod(252, "reportRepair", RepairReport.parser(), Empty.parser(), Role.APPLICATION);
-  public static final RpcMethod<ControlBackfillRequest, BackfillStatus> CONTROL_BACKFILL =
-      createMethod(
-          260, "control", ControlBackfillRequest.parser(), BackfillStatus.parser(), Role.OPERATOR);
   public static final RpcMethod<ListQuarantineRequest, ListQuarantineResponse> LIST_QUARANTINE =
       createMethod(
           261,
