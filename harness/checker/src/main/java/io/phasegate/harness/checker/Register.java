@@ -24,8 +24,8 @@ final class Register {
   private final Map<Long, Write> writesById = new HashMap<>(4);
   private long lastAcknowledgedMicros;
   private long lastReadMicros;
-  private @Nullable WriteIndex byApplication;
-  private @Nullable WriteIndex byAcknowledgement;
+  private @Nullable SuccessorIndex byApplication;
+  private @Nullable SuccessorIndex byAcknowledgement;
   private @Nullable WriteIndex byInvocation;
   private @Nullable WriteIndex deletesByInvocation;
 
@@ -79,23 +79,17 @@ final class Register {
   /** Returns a write that replaced {@code source} and took effect before {@code micros}. */
   @Nullable Write findAppliedSuccessor(Write source, long micros) {
     if (byApplication == null) {
-      byApplication =
-          new WriteIndex(
-              writes.stream(), write -> write.appliedByMicros, write -> write.currentAfterMicros);
+      byApplication = new SuccessorIndex(writes, write -> write.appliedByMicros);
     }
-    return findSuccessor(byApplication, source, micros);
+    return byApplication.findSuccessor(source, micros);
   }
 
   /** Returns a write that replaced {@code source} and was acknowledged before {@code micros}. */
   @Nullable Write findAcknowledgedSuccessor(Write source, long micros) {
     if (byAcknowledgement == null) {
-      byAcknowledgement =
-          new WriteIndex(
-              writes.stream(),
-              write -> write.acknowledgedMicros,
-              write -> write.currentAfterMicros);
+      byAcknowledgement = new SuccessorIndex(writes, write -> write.acknowledgedMicros);
     }
-    return findSuccessor(byAcknowledgement, source, micros);
+    return byAcknowledgement.findSuccessor(source, micros);
   }
 
   /**
@@ -114,12 +108,5 @@ final class Register {
     }
     Write previous = byInvocation.findHighest(read.getCompletedMicros(), last);
     return previous == null || previous.acknowledgedMicros < last.invokedMicros ? last : null;
-  }
-
-  private static @Nullable Write findSuccessor(WriteIndex index, Write source, long micros) {
-    Write candidate = index.findHighest(micros, source);
-    return candidate != null && source.appliedByMicros < candidate.currentAfterMicros
-        ? candidate
-        : null;
   }
 }

@@ -1,0 +1,70 @@
+package io.phasegate.harness.checker;
+
+import static io.phasegate.harness.history.Operation.CACHED_READ;
+import static io.phasegate.harness.history.Operation.CACHE_DELETE;
+import static io.phasegate.harness.history.Operation.CACHE_READ;
+import static io.phasegate.harness.history.Operation.CACHE_WRITE;
+import static io.phasegate.harness.history.Operation.TABLE_READ;
+import static io.phasegate.harness.history.Operation.TABLE_WRITE;
+import static io.phasegate.harness.history.WriteIds.ABSENT;
+import static io.phasegate.harness.history.WriteIds.BULK_LOAD;
+
+import io.phasegate.harness.history.Event.FaultKind;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CacheCheckTest extends CheckerTestBase {
+  @BeforeEach
+  void loadRecords() {
+    oldProcess.recordLoad(10);
+  }
+
+  @Test
+  void reportsCachedValueReplacedByAcknowledgedWrite() throws IOException {
+    oldProcess.recordSuccess(TABLE_WRITE, 100, 10, 20);
+    newProcess.recordSuccess(CACHED_READ, BULK_LOAD, 21, 22);
+    run.assertViolations(Promise.P5);
+  }
+
+  @Test
+  void acceptsOldCachedValueBetweenCommitAndAcknowledgement() throws IOException {
+    oldProcess.recordSuccess(TABLE_WRITE, 100, 10, 20);
+    newProcess.recordSuccess(TABLE_READ, 100, 11, 12);
+    newProcess.recordSuccess(CACHED_READ, BULK_LOAD, 20, 22);
+    run.assertNoViolation();
+  }
+
+  @Test
+  void reportsSetThatUndoesLaterDelete() throws IOException {
+    oldProcess.recordSuccess(CACHE_WRITE, 100, 10, 20);
+    oldProcess.recordSuccess(CACHE_DELETE, ABSENT, 30, 40);
+    newProcess.recordSuccess(CACHE_READ, ABSENT, 41, 42);
+    newProcess.recordSuccess(CACHE_READ, 100, 50, 60);
+    run.assertViolations(Promise.P2);
+  }
+
+  @Test
+  void reportsLostCacheOnlyEntries() throws IOException {
+    oldProcess.recordSuccess(CACHE_WRITE, 100, 10, 20);
+    newProcess.recordSuccess(CACHE_READ, ABSENT, 50, 60);
+    newProcess.setKey(8).recordSuccess(CACHE_READ, ABSENT, 50, 60);
+    run.assertViolations(Promise.P2, Promise.P2);
+  }
+
+  @Test
+  void acceptsMissDuringSetAndAfterConcurrentSets() throws IOException {
+    oldProcess.recordSuccess(CACHE_WRITE, 100, 10, 20);
+    newProcess.recordSuccess(CACHE_READ, ABSENT, 11, 12);
+    newProcess.recordSuccess(CACHE_WRITE, 200, 15, 25);
+    newProcess.recordSuccess(CACHE_READ, ABSENT, 50, 60);
+    run.assertNoViolation();
+  }
+
+  @Test
+  void acceptsMissAfterCacheFault() throws IOException {
+    run.logFault(FaultKind.KILL, "cache-1", 30, 40);
+    newProcess.recordSuccess(CACHE_READ, ABSENT, 50_000, 50_001);
+    run.assertNoViolation();
+  }
+}

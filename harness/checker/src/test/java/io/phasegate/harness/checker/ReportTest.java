@@ -1,0 +1,117 @@
+package io.phasegate.harness.checker;
+
+import static io.phasegate.harness.history.Operation.CACHED_READ;
+import static io.phasegate.harness.history.Operation.CONVERT;
+import static io.phasegate.harness.history.WriteIds.ABSENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
+
+import io.phasegate.harness.checker.Report.ChangeOutcome;
+import io.phasegate.harness.history.Event.CommandKind;
+import io.phasegate.harness.history.Event.Stage;
+import io.phasegate.harness.history.HistoryEntry;
+import io.phasegate.harness.spec.KeySlice;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReportTest extends CheckerTestBase {
+  @Test
+  void leavesRolloutAndHoldsOutOfUpgradeTime() throws IOException {
+    recordSwitch();
+    run.logCommand(5_000, CommandKind.PROMOTE);
+    run.logCpuTime(4_000, 10);
+    newProcess.setKey(1_000).recordSuccess(CONVERT, 0, 6_000, 6_001).setEpoch(3);
+    run.logPhase(7_000, "MIGRATED", 3);
+    run.logCpuTime(8_000, 50);
+    run.logCommand(20_000, CommandKind.CONTRACT);
+    run.logState(20_010, 4, 2, List.of(2));
+    run.logPhase(20_030, "STABLE", 4);
+
+    Report report = run.assertNoViolation();
+    assertThat(report.changes())
+        .containsExactly(
+            new Report.Change(
+                "listing", 2, ChangeOutcome.CONTRACTED, 80.0, 2_000.0, 1_000, 30.0, 2_110.0, null));
+    assertThat(report.conversionCpuSeconds()).isEqualTo(20);
+  }
+
+  @Test
+  void measuresRollbackUntilOldBuildIsAdmitted() throws IOException {
+    recordSwitch();
+    run.logCommand(3_000, CommandKind.ROLLBACK);
+    run.logState(3_010, 4, 1, List.of(1, 2));
+    run.logState(3_500, 5, 1, List.of(1));
+    run.logPhase(3_600, "STABLE", 5);
+    oldProcess.setKey(8).recordAdmission(5, 3_700);
+    run.logCommand(4_000, CommandKind.START);
+    run.logCommand(4_100, CommandKind.ROLLBACK);
+    run.logCommand(5_000, CommandKind.START);
+    run.logCommand(5_100, CommandKind.START);
+
+    assertThat(run.assertNoViolation().changes())
+        .extracting(Report.Change::outcome, Report.Change::rollbackMillis)
+        .containsExactly(
+            tuple(ChangeOutcome.ROLLED_BACK, 700.0),
+            tuple(ChangeOutcome.ROLLED_BACK, 0.0),
+            tuple(ChangeOutcome.BLOCKED, null));
+  }
+
+  @Test
+  void acceptsSteadyLatencyAndHitRatio() throws IOException {
+    recordCacheReads(run, newProcess, 0, 0);
+    Report report = run.createReport();
+    assertThat(report.latencyConditionHeld()).isTrue();
+    assertThat(report.hitRatioConditionHeld()).isTrue();
+  }
+
+  @Test
+  void mergesLatencyFromScheduledTimeAndHitRatioOfTwoHosts(@TempDir Path directory)
+      throws IOException {
+    RecordedRun otherHost = new RecordedRun(directory, new KeySlice(1, 2));
+    recordCacheReads(run, newProcess, 0, 0);
+    recordCacheReads(otherHost, otherHost.startProcess("other", 1), 4, 1);
+
+    Report report = Checker.mergeReports(List.of(run.checkHost(), otherHost.checkHost()));
+    assertThat(report.operationCount()).isEqualTo(600);
+    assertThat(report.latencies())
+        .extracting(Report.Latency::phase)
+        .containsExactly("BASELINE", "MIGRATING");
+    assertThat(report.latencies().get(1).baselineP99Millis()).isCloseTo(1, within(0.01));
+    assertThat(report.latencies().get(1).p99Millis()).isCloseTo(5, within(0.05));
+    assertThat(report.latencyConditionHeld()).isFalse();
+    assertThat(report.cacheHitRatioDrop()).isEqualTo(5);
+    assertThat(report.hitRatioConditionHeld()).isFalse();
+  }
+
+  private void recordSwitch() {
+    run.logState(1, 1, 1, List.of(1));
+    oldProcess.recordAdmission(1, 10);
+    newProcess.recordAdmission(1, 10);
+    run.logCommand(100, CommandKind.START);
+    oldProcess.recordExit(1_000);
+    run.logState(1_020, 2, 1, List.of(1, 2));
+    run.logState(1_050, 3, 2, List.of(1, 2));
+    newProcess.recordAdoption(3, 1_080);
+    run.logPhase(1_100, "MIGRATING", 3);
+  }
+
+  /** Records 10 s of baseline and 20 s of migration, which begins with seconds of misses. */
+  private static void recordCacheReads(
+      RecordedRun host, RecordedProcess process, int sendDelayMillis, int missSeconds) {
+    host.logStage(10_000, Stage.BASELINE);
+    host.logStage(20_000, Stage.CHANGE);
+    host.logPhase(20_000, "MIGRATING", 3);
+    host.logStage(40_000, Stage.VERIFICATION);
+    for (long millis = 10_000; millis < 40_000; millis += 100) {
+      HistoryEntry read = process.recordSuccess(CACHED_READ, ABSENT, millis, millis + 1);
+      read.setScheduledMicros(1000 * (millis < 20_000 ? millis : millis - sendDelayMillis));
+      if (millis < 20_000 || millis >= 20_000 + 1000L * missSeconds) {
+        read.markCacheHit();
+      }
+    }
+  }
+}
