@@ -13,7 +13,12 @@
   <dependencies>
     <dependency>
       <groupId>io.phasegate</groupId>
-      <artifactId>phasegate-core</artifactId>
+      <artifactId>phasegate-consensus</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-simulator-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -72,6 +72,20 @@ public final class FenceRules {
     }
   }
 
+  /** Throws UNREADABLE_VERSION unless the caller of a read decodes {@code version}. */
+  public static void checkReadable(String format, int version, List<Integer> readableVersions) {
+    if (!readableVersions.contains(version)) {
+      throw new PhasegateException(
+          ErrorCode.UNREADABLE_VERSION,
+          "a record of format="
+              + format
+              + " has version="
+              + version
+              + ", which is not in readableVersions="
+              + readableVersions);
+    }
+  }
+
   /** Returns why a build with {@code capabilities} cannot run in {@code state}, if it cannot. */
   public static Optional<String> findMissingCodec(
       FleetState state, List<FormatCapability> capabilities) {

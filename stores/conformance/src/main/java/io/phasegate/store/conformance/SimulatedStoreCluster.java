@@ -1,0 +1,128 @@
+package io.phasegate.store.conformance;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.phasegate.consensus.RaftHost;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.runtime.Disk;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.NodeContext;
+import io.phasegate.rpc.NodeService;
+import io.phasegate.rpc.RpcHandlers;
+import io.phasegate.simulator.SimulatedProcess;
+import io.phasegate.simulator.Simulation;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Three nodes of a table or queue on a simulated network, with no coordinator running. */
+public final class SimulatedStoreCluster implements AutoCloseable {
+  private static final int NODE_COUNT = 3;
+
+  private final Simulation simulation;
+  private final StoreConfig store;
+  private final ClusterConfig cluster;
+  private final BiFunction<NodeContext, Disk, NodeService> nodeFactory;
+  private final Map<NodeConfig, Disk> disks = new HashMap<>();
+  private final Map<NodeConfig, RunningNode> runningNodes = new LinkedHashMap<>();
+
+  private record RunningNode(SimulatedProcess process, NodeService service) {}
+
+  /** Bootstraps and starts the nodes, each on a disk from {@code diskFactory}. */
+  public SimulatedStoreCluster(
+      Simulation simulation,
+      StoreKind kind,
+      int shardCount,
+      Path dataDirectory,
+      Supplier<Disk> diskFactory,
+      BiFunction<NodeContext, Disk, NodeService> nodeFactory) {
+    this.simulation = simulation;
+    this.nodeFactory = nodeFactory;
+    List<NodeConfig> nodes =
+        IntStream.range(0, NODE_COUNT).mapToObj(index -> createNode("store-" + index)).toList();
+    store =
+        new StoreConfig(
+            StoreConfig.BUILT_IN,
+            shardCount,
+            NODE_COUNT,
+            nodes,
+            JsonNodeFactory.instance.objectNode());
+    CoordinatorConfig coordinator =
+        new CoordinatorConfig(
+            List.of(createNode("coordinator")), CoordinatorConfig.DEFAULT_SESSION_TIMEOUT);
+    cluster = new ClusterConfig("test", dataDirectory, null, coordinator, Map.of(kind, store));
+    for (NodeConfig node : nodes) {
+      disks.put(node, diskFactory.get());
+      RaftHost.bootstrapNode(getDisk(node), dataDirectory.resolve(node.id()));
+      startNode(node);
+    }
+    waitUntilReady();
+  }
+
+  public StoreConfig getStoreConfig() {
+    return store;
+  }
+
+  public Disk getDisk(NodeConfig node) {
+    return requireNonNull(disks.get(node));
+  }
+
+  public SimulatedProcess getProcess(NodeConfig node) {
+    return requireNonNull(runningNodes.get(node)).process();
+  }
+
+  public void startNode(NodeConfig node) {
+    SimulatedProcess process = simulation.startProcess(node.address().host());
+    NodeContext context =
+        new NodeContext(
+            cluster,
+            node,
+            process,
+            process.createTransport(),
+            new RpcHandlers(),
+            new SimpleMeterRegistry());
+    runningNodes.put(node, new RunningNode(process, nodeFactory.apply(context, getDisk(node))));
+    context.transport().listen(node.address(), context.handlers());
+  }
+
+  /** Ends the node with no shutdown, so its storage loses the writes that it has not flushed. */
+  public void killNode(NodeConfig node) {
+    requireNonNull(runningNodes.remove(node)).process().kill();
+  }
+
+  /** Shuts the node down, which releases its files. */
+  public void stopNode(NodeConfig node) {
+    requireNonNull(runningNodes.get(node)).service().close();
+    killNode(node);
+  }
+
+  /** Runs the simulation until every running node is ready. */
+  public void waitUntilReady() {
+    simulation.runUntil(
+        () ->
+            runningNodes.values().stream()
+                .allMatch(node -> node.service().findUnreadyReason().isEmpty()),
+        Duration.ofMinutes(2));
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(runningNodes.keySet()).forEach(this::stopNode);
+  }
+
+  private static NodeConfig createNode(String id) {
+    return new NodeConfig(id, new Address(id, 7000), 0);
+  }
+}

@@ -1,0 +1,261 @@
+package io.phasegate.store.conformance;
+
+import static io.phasegate.store.conformance.StoreFixtures.FORMAT;
+import static io.phasegate.store.conformance.StoreFixtures.OTHER_FORMAT;
+import static io.phasegate.store.conformance.StoreFixtures.createHeader;
+import static io.phasegate.store.conformance.TableFixtures.createCommit;
+import static io.phasegate.store.conformance.TableFixtures.createDelete;
+import static io.phasegate.store.conformance.TableFixtures.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.protocol.AdvanceWatermarksRequest;
+import io.phasegate.protocol.AdvanceWatermarksResponse;
+import io.phasegate.protocol.CacheKey;
+import io.phasegate.protocol.CommitRequest;
+import io.phasegate.protocol.CommitResponse;
+import io.phasegate.protocol.CommitResponse.Outcome;
+import io.phasegate.protocol.CompletePendingWorkRequest;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.GetMarkerRequest;
+import io.phasegate.protocol.GetMarkerResponse;
+import io.phasegate.protocol.InboxMarker;
+import io.phasegate.protocol.InboxMarkerId;
+import io.phasegate.protocol.InboxWatermark;
+import io.phasegate.protocol.ListOutboxRequest;
+import io.phasegate.protocol.ListOutboxResponse;
+import io.phasegate.protocol.ListPendingWorkRequest;
+import io.phasegate.protocol.ListPendingWorkResponse;
+import io.phasegate.protocol.OutboxEntry;
+import io.phasegate.protocol.OutboxMessage;
+import io.phasegate.protocol.PendingInvalidation;
+import io.phasegate.protocol.StoredMarker;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** The contract of {@link TableStore}: rows, and the inbox, outbox and pending invalidations. */
+public abstract class TableConformance extends TableRowConformance {
+  private static final String KEY = "account";
+  private static final String SOURCE = "orders/0";
+  private static final CacheKey CACHE_KEY =
+      CacheKey.newBuilder().setFormat(FORMAT).setKey(KEY).build();
+
+  @Test
+  void returnsStoredMarkerInsteadOfRepeatingStep() {
+    raiseFence(1, 1, 1);
+    InboxMarker marker =
+        createMarker(5).toBuilder().setAttachment(ByteString.copyFromUtf8("steps")).build();
+    assertThat(commit(createStep(5).setMarker(marker).addInvalidations(CACHE_KEY)).getOutcome())
+        .isEqualTo(Outcome.COMMITTED);
+
+    CommitResponse duplicate =
+        commit(
+            createStep(5)
+                .setWrites(0, createPut(KEY, SECOND_VALUE).setExpectedRevision(0))
+                .addOutboxMessages(createMessage(FORMAT)));
+    StoredMarker expected =
+        StoredMarker.newBuilder().setMarker(marker).addInvalidations(CACHE_KEY).build();
+    assertThat(duplicate.getOutcome()).isEqualTo(Outcome.DUPLICATE);
+    assertThat(duplicate.getStoredMarker()).isEqualTo(expected);
+    assertThat(awaitResult(getMarker(1, 5, 1)).getStoredMarker()).isEqualTo(expected);
+    assertThat(getRow(1, KEY).getEnvelope()).isEqualTo(FIRST_VALUE);
+    assertThat(listPendingWork().getOutboxFormatsList()).isEmpty();
+
+    CommitRequest.Builder secondStep = createStep(5);
+    secondStep.getMarkerBuilder().getIdBuilder().setStep("credit");
+    assertThat(commit(secondStep).getOutcome()).isEqualTo(Outcome.COMMITTED);
+  }
+
+  @Test
+  void storesNoMarkerAfterConflict() {
+    raiseFence(1, 1, 1);
+    assertThat(
+            commit(
+                    createStep(5)
+                        .setWrites(0, createDelete(KEY).setExpectedRevision(9))
+                        .addInvalidations(CACHE_KEY))
+                .getOutcome())
+        .isEqualTo(Outcome.CONFLICT);
+    assertThat(awaitResult(getMarker(1, 5, 1))).isEqualTo(GetMarkerResponse.getDefaultInstance());
+    assertThat(listPendingWork().getInvalidationsList()).isEmpty();
+  }
+
+  @Test
+  @Tag("C7")
+  void removesSettledMarkersAndKeepsThatOfDeadLetter() {
+    raiseFence(1, 1, 1);
+    for (long sequence = 1; sequence < 600; sequence++) {
+      commit(createStep(sequence).clearWrites());
+    }
+    assertThat(advanceWatermark(600, 3L)).isEqualTo(598);
+    // An older watermark that arrives late makes no message unsettled again.
+    assertThat(advanceWatermark(10, 3L, 4L)).isZero();
+    assertThat(listRecords(1)).hasSize(1);
+    assertThat(listPendingWork().getInboxSourcesList()).containsExactly(SOURCE);
+    assertThat(commit(createStep(3)).getOutcome()).isEqualTo(Outcome.DUPLICATE);
+    assertThat(commit(createStep(4)).getOutcome()).isEqualTo(Outcome.SETTLED);
+    assertThat(awaitResult(getMarker(1, 599, 1)).getSettled()).isTrue();
+
+    assertThat(advanceWatermark(600)).isEqualTo(1);
+    assertThat(countRecords()).isEmpty();
+    assertThat(listPendingWork().getInboxSourcesList()).isEmpty();
+    assertThat(commit(createStep(600)).getOutcome()).isEqualTo(Outcome.COMMITTED);
+  }
+
+  @Test
+  @Tag("C8")
+  void countsAndConvertsStoredResultsAndOutboxMessages() {
+    raiseFence(1, 1, 1);
+    commit(createStep(5).clearWrites().addOutboxMessages(createMessage(FORMAT)));
+    raiseFence(3, 2, 1, 2);
+    assertThat(countRecords()).containsOnlyKeys(1);
+    assertFailure(getMarker(3, 5, 2), ErrorCode.UNREADABLE_VERSION);
+    assertFailure(listOutbox(3, 2), ErrorCode.UNREADABLE_VERSION);
+
+    assertThat(sendConversions(prepareConversions(3, 2))).isEqualTo(2);
+    Envelope converted = FIRST_VALUE.toBuilder().setVersion(2).build();
+    assertThat(countRecords()).containsOnlyKeys(2);
+    assertThat(awaitResult(getMarker(3, 5, 2)).getStoredMarker().getMarker().getResult())
+        .isEqualTo(converted);
+    assertThat(awaitResult(listOutbox(3, 2)).getEntriesList())
+        .extracting(OutboxEntry::getMessage)
+        .containsExactly(createMessage(FORMAT).setEnvelope(converted).build());
+  }
+
+  @Test
+  void listsOutboxOfEachFormatInOrderUntilCompleted() {
+    raiseFence(1, 1, 1);
+    long first =
+        commit(
+                createStep(1)
+                    .addOutboxMessages(createMessage(FORMAT))
+                    .addOutboxMessages(createMessage(OTHER_FORMAT)))
+            .getFirstOutboxSequence();
+    long second =
+        commit(createStep(2).addOutboxMessages(createMessage(FORMAT))).getFirstOutboxSequence();
+    assertThat(listPendingWork().getOutboxFormatsList())
+        .containsExactlyInAnyOrder(FORMAT, OTHER_FORMAT);
+    assertThat(awaitResult(listOutbox(1, 1)).getEntriesList())
+        .extracting(OutboxEntry::getSequence)
+        .containsExactly(first, second);
+
+    completeWork(
+        CompletePendingWorkRequest.newBuilder().setOutboxFormat(FORMAT).addOutboxSequences(second));
+    assertThat(awaitResult(listOutbox(1, 1)).getCompletedBelow()).isEqualTo(first);
+    completeWork(
+        CompletePendingWorkRequest.newBuilder()
+            .setOutboxFormat(FORMAT)
+            .addAllOutboxSequences(List.of(first, second)));
+    ListOutboxResponse drained = awaitResult(listOutbox(1, 1));
+    assertThat(drained.getEntriesList()).isEmpty();
+    assertThat(drained.getCompletedBelow()).isGreaterThan(second);
+    assertThat(listPendingWork().getOutboxFormatsList()).containsExactly(OTHER_FORMAT);
+    assertThat(
+            commit(createStep(3).addOutboxMessages(createMessage(FORMAT))).getFirstOutboxSequence())
+        .isGreaterThanOrEqualTo(drained.getCompletedBelow());
+  }
+
+  @Test
+  @Tag("C3")
+  void listsInvalidationUntilCompleted() {
+    raiseFence(1, 1, 1);
+    long firstId = commit(createStep(1).addInvalidations(CACHE_KEY)).getRevision();
+    long idLimit = listPendingWork().getNextInvalidationId();
+    long secondId = commit(createStep(2).addInvalidations(CACHE_KEY)).getRevision();
+    assertThat(
+            awaitResult(
+                    getStore()
+                        .listPendingWork(
+                            createWorkListing().setInvalidationIdLimit(idLimit).build()))
+                .getInvalidationsList())
+        .containsExactly(
+            PendingInvalidation.newBuilder().setId(firstId).addKeys(CACHE_KEY).build());
+
+    completeWork(CompletePendingWorkRequest.newBuilder().addInvalidationIds(firstId));
+    assertThat(listPendingWork().getInvalidationsList())
+        .extracting(PendingInvalidation::getId)
+        .containsExactly(secondId);
+  }
+
+  private static InboxMarker createMarker(long sequence) {
+    return InboxMarker.newBuilder()
+        .setId(InboxMarkerId.newBuilder().setSource(SOURCE).setSequence(sequence).setStep("debit"))
+        .setResultFormat(FORMAT)
+        .setResult(FIRST_VALUE)
+        .build();
+  }
+
+  private static OutboxMessage.Builder createMessage(String format) {
+    return OutboxMessage.newBuilder()
+        .setFormat(format)
+        .setQueue("emails")
+        .setDelayMillis(250)
+        .setEnvelope(FIRST_VALUE);
+  }
+
+  private CommitRequest.Builder createStep(long sequence) {
+    return createCommit(getStore(), 1, createPut(KEY, FIRST_VALUE))
+        .setMarker(createMarker(sequence));
+  }
+
+  private CompletableFuture<GetMarkerResponse> getMarker(
+      long epoch, long sequence, int readableVersion) {
+    return getStore()
+        .getMarker(
+            GetMarkerRequest.newBuilder()
+                .setHeader(createHeader(epoch))
+                .setShard(getStore().getShard(KEY))
+                .setId(createMarker(sequence).getId())
+                .addReadableResultVersions(readableVersion)
+                .build());
+  }
+
+  private CompletableFuture<ListOutboxResponse> listOutbox(long epoch, int readableVersion) {
+    return getStore()
+        .listOutbox(
+            ListOutboxRequest.newBuilder()
+                .setHeader(createHeader(epoch))
+                .setShard(getStore().getShard(KEY))
+                .setFormat(FORMAT)
+                .addReadableVersions(readableVersion)
+                .setMaxCount(100)
+                .build());
+  }
+
+  private ListPendingWorkRequest.Builder createWorkListing() {
+    return ListPendingWorkRequest.newBuilder()
+        .setShard(getStore().getShard(KEY))
+        .setMaxInvalidationCount(100);
+  }
+
+  private ListPendingWorkResponse listPendingWork() {
+    return awaitResult(getStore().listPendingWork(createWorkListing().build()));
+  }
+
+  private void completeWork(CompletePendingWorkRequest.Builder request) {
+    awaitResult(getStore().completePendingWork(request.setShard(getStore().getShard(KEY)).build()));
+  }
+
+  /** Returns the number of removed markers. */
+  private int advanceWatermark(long settledBelow, Long... unsettledSequences) {
+    AdvanceWatermarksRequest request =
+        AdvanceWatermarksRequest.newBuilder()
+            .setShard(getStore().getShard(KEY))
+            .addWatermarks(
+                InboxWatermark.newBuilder()
+                    .setSource(SOURCE)
+                    .setSettledBelow(settledBelow)
+                    .addAllUnsettledSequences(List.of(unsettledSequences)))
+            .build();
+    int removedCount = 0;
+    AdvanceWatermarksResponse response;
+    do {
+      response = awaitResult(getStore().advanceWatermarks(request));
+      removedCount += response.getRemovedMarkerCount();
+    } while (response.getTruncated());
+    return removedCount;
+  }
+}

@@ -1,0 +1,218 @@
+package io.phasegate.store.replicated;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.MessageLite;
+import io.phasegate.core.Limits;
+import io.phasegate.core.store.FenceRules;
+import io.phasegate.protocol.AdmitProcessRequest;
+import io.phasegate.protocol.ConfirmProposalRequest;
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.CountVersionsRequest;
+import io.phasegate.protocol.InspectRecordRequest;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RepairRecordRequest;
+import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.ScanRequest;
+import io.phasegate.protocol.SplitRangeRequest;
+import io.phasegate.rpc.RpcHandlers;
+import io.phasegate.rpc.RpcMethod;
+import io.phasegate.store.driver.Deduplication;
+import io.phasegate.store.driver.Messages;
+import io.phasegate.store.driver.StoreMethods;
+import io.phasegate.store.driver.protocol.DeduplicatedRequest;
+import io.phasegate.store.driver.protocol.DeduplicatedResponse;
+import io.phasegate.store.driver.protocol.HistoryPositionRequest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves RPC methods with functions of a {@link ShardTransaction}, which run on the shard's loop
+ * and refuse by throwing. A request with a {@code header} field is refused before its function runs
+ * if its epoch is below the fence.
+ */
+public final class ShardOperations {
+  private final RpcHandlers handlers;
+  private final IntFunction<ShardReplica> replicas;
+  private final RequestHistory history;
+  private final Executor backgroundExecutor;
+  private final RequestObserver observer;
+  private final Map<Integer, ShardStateMachine.CommandHandler> commandHandlers = new HashMap<>();
+
+  /** Learns of each fenced request, on an I/O thread. */
+  interface RequestObserver {
+    void onRequest(RequestHeader header, boolean stale);
+  }
+
+  ShardOperations(
+      RpcHandlers handlers,
+      IntFunction<ShardReplica> replicas,
+      RequestHistory history,
+      Executor backgroundExecutor,
+      RequestObserver observer) {
+    this.handlers = handlers;
+    this.replicas = replicas;
+    this.history = history;
+    this.backgroundExecutor = backgroundExecutor;
+    this.observer = observer;
+  }
+
+  /** Serves a linearizable read. */
+  public <Q extends Message, R extends MessageLite> void addRead(
+      RpcMethod<Q, R> method,
+      ToIntFunction<Q> shardOf,
+      BiFunction<ShardTransaction, Q, R> operation) {
+    handlers.register(
+        method, (peer, request) -> runRead(shardOf.applyAsInt(request), request, operation));
+  }
+
+  /**
+   * Serves a long linearizable read. {@code preparation} opens cursors, and returns a task that
+   * reads and closes them on a background thread, without using the transaction.
+   */
+  public <Q extends Message, R extends MessageLite> void addBackgroundRead(
+      RpcMethod<Q, R> method,
+      ToIntFunction<Q> shardOf,
+      BiFunction<ShardTransaction, Q, Supplier<R>> preparation) {
+    handlers.register(
+        method,
+        (peer, request) ->
+            runRead(shardOf.applyAsInt(request), request, preparation)
+                .thenApplyAsync(Supplier::get, backgroundExecutor));
+  }
+
+  /**
+   * Serves an idempotent write. Every replica runs {@code operation}, so it must be deterministic.
+   */
+  public <Q extends Message, R extends MessageLite> void addWrite(
+      RpcMethod<Q, R> method,
+      ToIntFunction<Q> shardOf,
+      BiFunction<ShardTransaction, Q, R> operation) {
+    commandHandlers.put(
+        method.id(),
+        (transaction, bytes) ->
+            runFenced(
+                transaction, Messages.parseMessage(method.requestParser(), bytes), operation));
+    handlers.register(
+        method,
+        (peer, request) ->
+            runWrite(method, request, shardOf.applyAsInt(request), findHeader(request)));
+  }
+
+  /**
+   * Serves a write that a driver sends with {@code callDeduplicated}. Only responses are
+   * remembered, so an outcome that a delayed attempt could change, such as a conflict, must be a
+   * response.
+   */
+  public <Q extends Message, R extends MessageLite> void addDeduplicatedWrite(
+      RpcMethod<Q, R> method,
+      ToIntFunction<Q> shardOf,
+      BiFunction<ShardTransaction, Q, R> operation) {
+    Function<DeduplicatedRequest, Q> unwrap =
+        wrapped -> Messages.parseMessage(method.requestParser(), wrapped.getRequest());
+    commandHandlers.put(
+        method.id(),
+        (transaction, bytes) -> {
+          DeduplicatedRequest wrapped = Messages.parseMessage(DeduplicatedRequest.parser(), bytes);
+          return history.applyOnce(
+              transaction, wrapped, () -> runFenced(transaction, unwrap.apply(wrapped), operation));
+        });
+    RpcMethod<DeduplicatedRequest, DeduplicatedResponse> wrappedMethod =
+        Deduplication.wrapMethod(method);
+    handlers.register(
+        wrappedMethod,
+        (peer, wrapped) -> {
+          Q request = unwrap.apply(wrapped);
+          return runWrite(wrappedMethod, wrapped, shardOf.applyAsInt(request), findHeader(request));
+        });
+  }
+
+  void addFencedStoreOperations(ShardLogic logic) {
+    RepairOperations repairs = new RepairOperations(logic);
+    addWrite(StoreMethods.RAISE_FENCE, RaiseFenceRequest::getShard, ControlOperations::raiseFence);
+    addWrite(
+        StoreMethods.CONFIRM_PROPOSAL,
+        ConfirmProposalRequest::getShard,
+        ControlOperations::confirmProposal);
+    addWrite(
+        StoreMethods.ADMIT_PROCESS, AdmitProcessRequest::getShard, ControlOperations::admitProcess);
+    addRead(
+        StoreMethods.COUNT_VERSIONS,
+        CountVersionsRequest::getShard,
+        BackfillOperations::countVersions);
+    addBackgroundRead(
+        StoreMethods.SPLIT_RANGE, SplitRangeRequest::getShard, BackfillOperations::prepareSplit);
+    addBackgroundRead(
+        StoreMethods.SCAN_RECORDS, ScanRequest::getShard, BackfillOperations::prepareScan);
+    addWrite(
+        StoreMethods.CONVERT_RECORDS, ConvertRequest::getShard, BackfillOperations::convertRecords);
+    addRead(StoreMethods.INSPECT_RECORD, InspectRecordRequest::getShard, repairs::inspectRecord);
+    addWrite(StoreMethods.REPAIR_RECORD, RepairRecordRequest::getShard, repairs::repairRecord);
+    addRead(
+        Deduplication.GET_HISTORY_POSITION,
+        HistoryPositionRequest::getShard,
+        (transaction, request) -> RequestHistory.getPosition(transaction));
+  }
+
+  Map<Integer, ShardStateMachine.CommandHandler> getCommandHandlers() {
+    return commandHandlers;
+  }
+
+  private <Q extends Message, T> CompletableFuture<T> runRead(
+      int shard, Q request, BiFunction<ShardTransaction, Q, T> operation) {
+    ShardReplica replica = replicas.apply(shard);
+    observeRequest(replica, findHeader(request));
+    return replica.read(transaction -> runFenced(transaction, request, operation));
+  }
+
+  @SuppressWarnings("unchecked") // The command handler of a method returns its response type.
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> runWrite(
+      RpcMethod<Q, R> method, Q request, int shard, @Nullable RequestHeader header) {
+    ShardReplica replica = replicas.apply(shard);
+    Limits.checkSize("requestBytes", request.getSerializedSize(), Limits.MAX_BATCH_BYTES);
+    observeRequest(replica, header);
+    if (header != null && replica.isStale(header)) {
+      // The result is an earlier attempt's response or a refusal. Neither needs a log entry, so a
+      // stale process cannot occupy the disks.
+      ShardStateMachine.CommandHandler handler = requireNonNull(commandHandlers.get(method.id()));
+      return replica.read(
+          transaction -> (R) handler.applyRequest(transaction, request.toByteString()));
+    }
+    return (CompletableFuture<R>) replica.write(method, request);
+  }
+
+  private void observeRequest(ShardReplica replica, @Nullable RequestHeader header) {
+    if (header != null) {
+      observer.onRequest(header, replica.isStale(header));
+    }
+  }
+
+  private static <Q extends Message, T> T runFenced(
+      ShardTransaction transaction, Q request, BiFunction<ShardTransaction, Q, T> operation) {
+    RequestHeader header = findHeader(request);
+    if (header != null) {
+      FenceRules.checkEpoch(transaction.getFence(), header);
+    }
+    return operation.apply(transaction, request);
+  }
+
+  /** Returns null if the request's type has no header. An unset header has epoch 0. */
+  private static @Nullable RequestHeader findHeader(Message request) {
+    for (FieldDescriptor field : request.getDescriptorForType().getFields()) {
+      if (field.getName().equals("header")) {
+        return (RequestHeader) request.getField(field);
+      }
+    }
+    return null;
+  }
+}

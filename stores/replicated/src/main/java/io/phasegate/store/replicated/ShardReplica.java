@@ -1,0 +1,42 @@
+package io.phasegate.store.replicated;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.phasegate.consensus.RaftGroup;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.RequestHeader;
+import io.phasegate.rpc.RpcMethod;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The local replica of one shard. Thread-safe. */
+record ShardReplica(
+    Environment environment,
+    ShardStateMachine stateMachine,
+    RaftGroup<CompletableFuture<MessageLite>> group) {
+  <T> CompletableFuture<T> read(Function<ShardTransaction, T> query) {
+    return group.readLinearizable(
+        () -> {
+          try {
+            return query.apply(stateMachine.beginTransaction(environment.getWallClockMillis()));
+          } catch (UncheckedIOException e) {
+            throw new PhasegateException(
+                ErrorCode.UNAVAILABLE, "the replica's storage failed: " + e.getMessage());
+          }
+        });
+  }
+
+  CompletableFuture<MessageLite> write(RpcMethod<?, ?> method, MessageLite request) {
+    ByteString command =
+        ShardStateMachine.encodeCommand(method.id(), request, environment.getWallClockMillis());
+    return group.proposeCommand(command, method.priority()).thenCompose(result -> result);
+  }
+
+  /** Returns true only if the header's epoch is below the fence. This replica's fence may lag. */
+  boolean isStale(RequestHeader header) {
+    return header.getEpoch() < stateMachine.getFenceEpoch();
+  }
+}

@@ -1,0 +1,95 @@
+package io.phasegate.store.replicated;
+
+import io.phasegate.protocol.ShardControlState;
+import io.phasegate.store.driver.Messages;
+import io.phasegate.store.replicated.protocol.ShardProgress;
+import io.phasegate.store.replicated.storage.KeyValueStorage;
+import io.phasegate.store.replicated.storage.Mutation;
+
+/**
+ * A replica's storage, and the parts of it that are cached on the heap. Confined to the shard's
+ * loop.
+ */
+final class ShardState {
+  /** The version of the storage keys, values and log commands. */
+  static final int LAYOUT_VERSION = 1;
+
+  private static final byte[] CONTROL_KEY = Keys.createKey(Keys.CONTROL);
+  private static final byte[] PROGRESS_KEY = Keys.createKey(Keys.PROGRESS);
+
+  private final KeyValueStorage storage;
+  private final GroupCounts groupCounts;
+  private final RecentChanges recentChanges;
+  private volatile ShardControlState control;
+  private ShardProgress progress;
+
+  ShardState(KeyValueStorage storage) {
+    this.storage = storage;
+    byte[] storedProgress = storage.get(PROGRESS_KEY);
+    progress =
+        storedProgress == null
+            ? ShardProgress.newBuilder().setLayoutVersion(LAYOUT_VERSION).build()
+            : Messages.parseMessage(ShardProgress.parser(), storedProgress);
+    checkLayoutVersion(progress.getLayoutVersion());
+    byte[] storedControl = storage.get(CONTROL_KEY);
+    control =
+        storedControl == null
+            ? ShardControlState.getDefaultInstance()
+            : Messages.parseMessage(ShardControlState.parser(), storedControl);
+    groupCounts = GroupCounts.load(storage);
+    recentChanges = new RecentChanges(progress.getCommandSequence());
+  }
+
+  static void checkLayoutVersion(int layoutVersion) {
+    if (layoutVersion != LAYOUT_VERSION) {
+      throw new IllegalStateException(
+          "the shard's data has layoutVersion="
+              + layoutVersion
+              + ", but this build supports only "
+              + LAYOUT_VERSION);
+    }
+  }
+
+  KeyValueStorage getStorage() {
+    return storage;
+  }
+
+  GroupCounts getGroupCounts() {
+    return groupCounts;
+  }
+
+  RecentChanges getRecentChanges() {
+    return recentChanges;
+  }
+
+  /** Thread-safe. */
+  ShardControlState getControl() {
+    return control;
+  }
+
+  ShardProgress getProgress() {
+    return progress;
+  }
+
+  /** Replaces the cached control state, and returns the mutation that stores it. */
+  Mutation replaceControl(ShardControlState nextControl) {
+    control = nextControl;
+    return new Mutation.Put(CONTROL_KEY, control.toByteArray());
+  }
+
+  /**
+   * Counts one command of the entry at {@code index}, and returns the mutation that stores the
+   * count.
+   */
+  Mutation advanceProgress(long index, int entryCommandCount) {
+    ShardProgress.Builder next =
+        progress.toBuilder()
+            .setCommandSequence(progress.getCommandSequence() + 1)
+            .setPartialCommandCount(progress.getPartialCommandCount() + 1);
+    if (next.getPartialCommandCount() == entryCommandCount) {
+      next.setAppliedIndex(index).clearPartialCommandCount();
+    }
+    progress = next.build();
+    return new Mutation.Put(PROGRESS_KEY, progress.toByteArray());
+  }
+}

@@ -1,0 +1,130 @@
+package io.phasegate.store.replicated;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.phasegate.consensus.StateMachine;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.store.driver.Messages;
+import io.phasegate.store.replicated.protocol.ShardCommand;
+import io.phasegate.store.replicated.storage.KeyValueStorage;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies a shard's log to its storage. Each command is one atomic write, so a crash can leave an
+ * entry partly applied; its replay skips the commands that the storage already reflects. A
+ * command's result is a completed future of its response or its refusal.
+ */
+final class ShardStateMachine implements StateMachine<CompletableFuture<MessageLite>> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardStateMachine.class);
+
+  /** Parses and applies the request of one write method. */
+  interface CommandHandler {
+    MessageLite applyRequest(ShardTransaction transaction, ByteString request);
+  }
+
+  private final KeyValueStorage storage;
+  private final Map<Integer, CommandHandler> handlersByMethodId;
+  private volatile ShardState state;
+
+  ShardStateMachine(KeyValueStorage storage, Map<Integer, CommandHandler> handlersByMethodId) {
+    this.storage = storage;
+    this.handlersByMethodId = handlersByMethodId;
+    this.state = new ShardState(storage);
+  }
+
+  static ByteString encodeCommand(int methodId, MessageLite request, long wallClockMillis) {
+    return ShardCommand.newBuilder()
+        .setLayoutVersion(ShardState.LAYOUT_VERSION)
+        .setMethodId(methodId)
+        .setWallClockMillis(wallClockMillis)
+        .setRequest(request.toByteString())
+        .build()
+        .toByteString();
+  }
+
+  /** Thread-safe. */
+  long getFenceEpoch() {
+    return state.getControl().getFence().getEpoch();
+  }
+
+  ShardTransaction beginTransaction(long wallClockMillis) {
+    return new ShardTransaction(state, wallClockMillis);
+  }
+
+  @Override
+  public long loadAppliedIndex() {
+    return state.getProgress().getAppliedIndex();
+  }
+
+  @Override
+  public List<CompletableFuture<MessageLite>> applyEntry(long index, List<ByteString> commands) {
+    List<CompletableFuture<MessageLite>> results = new ArrayList<>(commands.size());
+    int replayedCount = state.getProgress().getPartialCommandCount();
+    for (ByteString command : commands) {
+      results.add(
+          results.size() < replayedCount
+              ? CompletableFuture.failedFuture(
+                  PhasegateException.createUnknownOutcome(
+                      ErrorCode.UNAVAILABLE,
+                      "the command at index=" + index + " was applied before a restart"))
+              : applyCommand(
+                  Messages.parseMessage(ShardCommand.parser(), command), index, commands.size()));
+    }
+    return results;
+  }
+
+  @Override
+  public Runnable prepareFlush() {
+    return storage::flush;
+  }
+
+  @Override
+  public Runnable prepareSnapshot(Path directory) {
+    return () -> storage.createSnapshot(directory);
+  }
+
+  @Override
+  public long restoreSnapshot(Path directory) {
+    storage.restoreSnapshot(directory);
+    state = new ShardState(storage);
+    return loadAppliedIndex();
+  }
+
+  private CompletableFuture<MessageLite> applyCommand(
+      ShardCommand command, long index, int entryCommandCount) {
+    ShardState.checkLayoutVersion(command.getLayoutVersion());
+    CommandHandler handler = handlersByMethodId.get(command.getMethodId());
+    if (handler == null) {
+      throw new IllegalStateException(
+          "the entry at index=" + index + " has unknown methodId=" + command.getMethodId());
+    }
+    ShardTransaction transaction = beginTransaction(command.getWallClockMillis());
+    CompletableFuture<MessageLite> result;
+    try {
+      result =
+          CompletableFuture.completedFuture(
+              handler.applyRequest(transaction, command.getRequest()));
+    } catch (UncheckedIOException e) {
+      // A storage failure is local to this replica, so treating it as a refusal would diverge.
+      throw e;
+    } catch (RuntimeException e) {
+      // Every replica fails in the same way, so stopping would let one request stop the shard.
+      if (!(e instanceof PhasegateException)) {
+        LOGGER.error(
+            "Command with methodId={} at index={} failed", command.getMethodId(), index, e);
+      }
+      result = CompletableFuture.failedFuture(e);
+      transaction = beginTransaction(command.getWallClockMillis());
+    }
+    transaction.commit(index, entryCommandCount);
+    return result;
+  }
+}

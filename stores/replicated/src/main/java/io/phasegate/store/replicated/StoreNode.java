@@ -1,0 +1,125 @@
+package io.phasegate.store.replicated;
+
+import io.phasegate.consensus.RaftHost;
+import io.phasegate.consensus.SystemDisk;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.runtime.Disk;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.runtime.WorkerPool;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.NodeContext;
+import io.phasegate.rpc.NodeService;
+import io.phasegate.store.replicated.storage.KeyValueStorage;
+import io.phasegate.store.replicated.storage.RocksEngine;
+import io.phasegate.store.replicated.storage.StorageEngine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A table or queue node: the replicas of its shards, and its session with the coordinator. */
+public final class StoreNode implements NodeService {
+  private static final int PROCESSORS_PER_SCAN_THREAD = 4;
+
+  private final NodeContext context;
+  private final StorageEngine engine;
+  private final RaftHost raftHost;
+  private final WorkerPool scanPool;
+  private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
+  private final List<KeyValueStorage> storages = new ArrayList<>();
+
+  private StoreNode(NodeContext context, Disk disk, StorageEngine engine) {
+    Environment environment = context.environment();
+    this.context = context;
+    this.engine = engine;
+    this.raftHost = RaftHost.open(context, disk);
+    this.scanPool =
+        environment.createWorkerPool(
+            "scan", Math.max(1, environment.getProcessorCount() / PROCESSORS_PER_SCAN_THREAD));
+  }
+
+  /** Starts a node of the store of {@code kind} on RocksDB. */
+  public static NodeService start(NodeContext context, StoreKind kind, ShardLogic logic) {
+    StorageEngine engine =
+        new RocksEngine(
+            context.cluster().getStore(kind), context.environment().getProcessorCount());
+    return start(context, kind, logic, new SystemDisk(), engine);
+  }
+
+  /** Starts a node on {@code disk} and {@code engine}, which it closes when it stops. */
+  public static NodeService start(
+      NodeContext context, StoreKind kind, ShardLogic logic, Disk disk, StorageEngine engine) {
+    StoreNode node = new StoreNode(context, disk, engine);
+    try {
+      node.startReplicas(kind, logic, disk);
+      return node;
+    } catch (RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public Optional<String> findUnreadyReason() {
+    return raftHost.findUnreadyReason();
+  }
+
+  @Override
+  public void close() {
+    raftHost.close();
+    scanPool.close();
+    storages.forEach(KeyValueStorage::close);
+    engine.close();
+  }
+
+  private void startReplicas(StoreKind kind, ShardLogic logic, Disk disk) {
+    StoreMetrics metrics = new StoreMetrics(context.meterRegistry(), kind, replicas.values());
+    ShardOperations operations =
+        new ShardOperations(
+            context.handlers(),
+            this::getReplica,
+            new RequestHistory(RequestHistory.DEFAULT_CAPACITY),
+            scanPool,
+            (header, stale) -> metrics.countRequest(stale));
+    operations.addFencedStoreOperations(logic);
+    logic.addOperations(operations);
+    StoreConfig store = context.cluster().getStore(kind);
+    for (int shard = 0; shard < store.shardCount(); shard++) {
+      List<NodeConfig> nodes = store.getReplicas(shard);
+      if (nodes.stream().anyMatch(node -> node.id().equals(context.node().id()))) {
+        KeyValueStorage storage =
+            engine.openStorage(
+                disk,
+                context.getDataDirectory().resolve("shards").resolve(Integer.toString(shard)));
+        storages.add(storage);
+        ShardStateMachine stateMachine =
+            new ShardStateMachine(storage, operations.getCommandHandlers());
+        replicas.put(
+            shard,
+            new ShardReplica(
+                context.environment(),
+                stateMachine,
+                raftHost.addGroup(shard, nodes, stateMachine, isLeader -> {})));
+      }
+    }
+    raftHost.start();
+  }
+
+  private ShardReplica getReplica(int shard) {
+    ShardReplica replica = replicas.get(shard);
+    if (replica == null) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "node="
+              + context.node().id()
+              + " has no replica of shard="
+              + shard
+              + "; check that all processes use the same cluster file");
+    }
+    return replica;
+  }
+}

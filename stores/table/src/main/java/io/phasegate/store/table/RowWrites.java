@@ -1,0 +1,178 @@
+package io.phasegate.store.table;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.Limits;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.Sharding;
+import io.phasegate.protocol.CommitRequest;
+import io.phasegate.protocol.CommitResponse;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.GetMarkerResponse;
+import io.phasegate.protocol.LoadRowsRequest;
+import io.phasegate.protocol.LoadRowsResponse;
+import io.phasegate.protocol.LocatorRange;
+import io.phasegate.protocol.OutboxMessage;
+import io.phasegate.protocol.Row;
+import io.phasegate.protocol.RowWrite;
+import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.store.replicated.Keys;
+import io.phasegate.store.replicated.RecordCursor;
+import io.phasegate.store.replicated.ShardTransaction;
+import io.phasegate.store.replicated.VersionedRecords;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Applies commits and bulk loads. */
+final class RowWrites {
+  private final int shardCount;
+
+  RowWrites(int shardCount) {
+    this.shardCount = shardCount;
+  }
+
+  CommitResponse commit(ShardTransaction transaction, CommitRequest request) {
+    checkCommit(transaction.getRecords(), request);
+    CommitResponse.Builder response = CommitResponse.newBuilder();
+    if (request.hasMarker()) {
+      GetMarkerResponse existing =
+          Inbox.getMarker(
+              transaction, request.getMarker().getId(), request.getReadableResultVersionsList());
+      if (existing.getSettled()) {
+        return response.setOutcome(CommitResponse.Outcome.SETTLED).build();
+      }
+      if (existing.hasStoredMarker()) {
+        return response
+            .setOutcome(CommitResponse.Outcome.DUPLICATE)
+            .setStoredMarker(existing.getStoredMarker())
+            .build();
+      }
+    }
+    List<Optional<ScannedRecord>> currentRows = new ArrayList<>();
+    for (RowWrite write : request.getWritesList()) {
+      Optional<ScannedRecord> row =
+          transaction
+              .getRecords()
+              .find(write.getFormat(), TableKeys.createRowLocator(write.getKey()));
+      if (write.hasExpectedRevision()
+          && write.getExpectedRevision() != row.map(ScannedRecord::getRevision).orElse(0L)) {
+        return response
+            .setOutcome(CommitResponse.Outcome.CONFLICT)
+            .setConflictIndex(currentRows.size())
+            .build();
+      }
+      currentRows.add(row);
+    }
+    for (int index = 0; index < currentRows.size(); index++) {
+      applyWrite(transaction, request.getWrites(index), currentRows.get(index));
+    }
+    PendingInvalidations.add(transaction, request.getInvalidationsList());
+    if (request.hasMarker()) {
+      Inbox.addMarker(transaction, request.getMarker(), request.getInvalidationsList());
+    }
+    if (request.getOutboxMessagesCount() > 0) {
+      response.setFirstOutboxSequence(
+          Outbox.addMessages(transaction, request.getOutboxMessagesList()));
+    }
+    return response
+        .setOutcome(CommitResponse.Outcome.COMMITTED)
+        .setRevision(transaction.getCommandSequence())
+        .build();
+  }
+
+  LoadRowsResponse loadRows(ShardTransaction transaction, LoadRowsRequest request) {
+    VersionedRecords records = transaction.getRecords();
+    String format = request.getFormat();
+    NavigableMap<ByteString, Envelope> rows =
+        new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+    for (Row row : request.getRowsList()) {
+      checkKey(row.getKey(), request.getShard());
+      records.checkWrite(request.getHeader(), format, row.getEnvelope());
+      if (rows.put(TableKeys.createRowLocator(row.getKey()), row.getEnvelope()) != null) {
+        throw createRepeatedKeyError(format, row.getKey());
+      }
+    }
+    if (!rows.isEmpty() && containsRow(records, format, rows.firstKey(), rows.lastKey())) {
+      rows.keySet().removeIf(locator -> records.find(format, locator).isPresent());
+    }
+    long revision = transaction.getCommandSequence();
+    rows.forEach((locator, envelope) -> records.insert(format, locator, revision, envelope));
+    return LoadRowsResponse.newBuilder()
+        .setInsertedCount(rows.size())
+        .setRevision(revision)
+        .build();
+  }
+
+  private static boolean containsRow(
+      VersionedRecords records, String format, ByteString first, ByteString last) {
+    LocatorRange range =
+        LocatorRange.newBuilder()
+            .setStart(first)
+            .setEnd(ByteString.copyFrom(Keys.getSuccessor(last.toByteArray())))
+            .build();
+    try (RecordCursor cursor = records.openCursor(format, range)) {
+      return cursor.hasNext();
+    }
+  }
+
+  private static void applyWrite(
+      ShardTransaction transaction, RowWrite write, Optional<ScannedRecord> currentRow) {
+    VersionedRecords records = transaction.getRecords();
+    long revision = transaction.getCommandSequence();
+    if (write.hasPut()) {
+      currentRow.ifPresentOrElse(
+          row -> records.replace(write.getFormat(), row, revision, write.getPut()),
+          () ->
+              records.insert(
+                  write.getFormat(),
+                  TableKeys.createRowLocator(write.getKey()),
+                  revision,
+                  write.getPut()));
+    } else if (write.hasDelete()) {
+      currentRow.ifPresent(row -> records.delete(write.getFormat(), row));
+    }
+  }
+
+  private void checkCommit(VersionedRecords records, CommitRequest request) {
+    Set<List<String>> writtenRows = new HashSet<>();
+    for (RowWrite write : request.getWritesList()) {
+      checkKey(write.getKey(), request.getShard());
+      if (!writtenRows.add(List.of(write.getFormat(), write.getKey()))) {
+        throw createRepeatedKeyError(write.getFormat(), write.getKey());
+      }
+      if (write.hasPut()) {
+        records.checkWrite(request.getHeader(), write.getFormat(), write.getPut());
+      }
+    }
+    if (request.getMarker().hasResult()) {
+      records.checkWrite(
+          request.getHeader(),
+          request.getMarker().getResultFormat(),
+          request.getMarker().getResult());
+    }
+    for (OutboxMessage message : request.getOutboxMessagesList()) {
+      records.checkWrite(request.getHeader(), message.getFormat(), message.getEnvelope());
+    }
+  }
+
+  private void checkKey(String key, int shard) {
+    Limits.checkKey(key);
+    int keyShard = Sharding.getShard(key, shardCount);
+    if (keyShard != shard) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "key=" + key + " belongs to shard=" + keyShard + ", not to the request's shard=" + shard);
+    }
+  }
+
+  private static PhasegateException createRepeatedKeyError(String format, String key) {
+    return new PhasegateException(
+        ErrorCode.INVALID_ARGUMENT,
+        "key=" + key + " of format=" + format + " occurs twice in the request");
+  }
+}

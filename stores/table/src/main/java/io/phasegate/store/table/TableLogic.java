@@ -1,0 +1,94 @@
+package io.phasegate.store.table;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.store.Sharding;
+import io.phasegate.protocol.AdvanceWatermarksRequest;
+import io.phasegate.protocol.CommitRequest;
+import io.phasegate.protocol.CompletePendingWorkRequest;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.GetMarkerRequest;
+import io.phasegate.protocol.ListOutboxRequest;
+import io.phasegate.protocol.ListPendingWorkRequest;
+import io.phasegate.protocol.ListPendingWorkResponse;
+import io.phasegate.protocol.ListRowsRequest;
+import io.phasegate.protocol.LoadRowsRequest;
+import io.phasegate.protocol.RepairRecordRequest;
+import io.phasegate.store.driver.TableMethods;
+import io.phasegate.store.replicated.ShardLogic;
+import io.phasegate.store.replicated.ShardOperations;
+import io.phasegate.store.replicated.ShardTransaction;
+import java.util.List;
+
+/** Binds the table's RPC methods to its operations. */
+final class TableLogic implements ShardLogic {
+  private final int shardCount;
+
+  TableLogic(int shardCount) {
+    this.shardCount = shardCount;
+  }
+
+  @Override
+  public void addOperations(ShardOperations operations) {
+    RowWrites writes = new RowWrites(shardCount);
+    operations.addRead(
+        TableMethods.GET_ROW,
+        request -> Sharding.getShard(request.getKey(), shardCount),
+        RowReads::getRow);
+    operations.addBackgroundRead(
+        TableMethods.LIST_ROWS, ListRowsRequest::getShard, RowReads::prepareListing);
+    operations.addDeduplicatedWrite(TableMethods.COMMIT, CommitRequest::getShard, writes::commit);
+    operations.addDeduplicatedWrite(
+        TableMethods.LOAD_ROWS, LoadRowsRequest::getShard, writes::loadRows);
+    operations.addRead(
+        TableMethods.GET_MARKER,
+        GetMarkerRequest::getShard,
+        (transaction, request) ->
+            Inbox.getMarker(transaction, request.getId(), request.getReadableResultVersionsList()));
+    operations.addWrite(
+        TableMethods.ADVANCE_WATERMARKS,
+        AdvanceWatermarksRequest::getShard,
+        Inbox::advanceWatermarks);
+    operations.addRead(TableMethods.LIST_OUTBOX, ListOutboxRequest::getShard, Outbox::listEntries);
+    operations.addRead(
+        TableMethods.LIST_PENDING_WORK,
+        ListPendingWorkRequest::getShard,
+        TableLogic::listPendingWork);
+    operations.addWrite(
+        TableMethods.COMPLETE_PENDING_WORK,
+        CompletePendingWorkRequest::getShard,
+        TableLogic::completePendingWork);
+  }
+
+  @Override
+  public String describeLocator(ShardTransaction transaction, String format, ByteString locator) {
+    return TableKeys.describeLocator(locator);
+  }
+
+  @Override
+  public void onRecordRepaired(ShardTransaction transaction, RepairRecordRequest request) {
+    PendingInvalidations.add(transaction, request.getInvalidationsList());
+    if (!request.hasReplacement()) {
+      TableKeys.findOutboxSequence(request.getLocator())
+          .ifPresent(
+              sequence ->
+                  Outbox.removeEntries(transaction, request.getFormat(), List.of(sequence)));
+    }
+  }
+
+  private static ListPendingWorkResponse listPendingWork(
+      ShardTransaction transaction, ListPendingWorkRequest request) {
+    return ListPendingWorkResponse.newBuilder()
+        .addAllInvalidations(PendingInvalidations.list(transaction, request))
+        .setNextInvalidationId(transaction.getCommandSequence())
+        .addAllOutboxFormats(Outbox.getEntryCounts(transaction).listNames())
+        .addAllInboxSources(Inbox.getMarkerCounts(transaction).listNames())
+        .build();
+  }
+
+  private static Empty completePendingWork(
+      ShardTransaction transaction, CompletePendingWorkRequest request) {
+    PendingInvalidations.remove(transaction, request.getInvalidationIdsList());
+    Outbox.removeEntries(transaction, request.getOutboxFormat(), request.getOutboxSequencesList());
+    return Empty.getDefaultInstance();
+  }
+}

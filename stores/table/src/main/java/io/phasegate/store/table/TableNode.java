@@ -1,0 +1,26 @@
+package io.phasegate.store.table;
+
+import io.phasegate.core.runtime.Disk;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.NodeContext;
+import io.phasegate.rpc.NodeService;
+import io.phasegate.store.replicated.StoreNode;
+import io.phasegate.store.replicated.storage.StorageEngine;
+
+/** Starts nodes of the built-in table. */
+public final class TableNode {
+  private TableNode() {}
+
+  public static NodeService start(NodeContext context) {
+    return StoreNode.start(context, StoreKind.TABLE, createLogic(context));
+  }
+
+  /** Starts a node on {@code disk} and {@code engine}, such as those of a simulation. */
+  public static NodeService start(NodeContext context, Disk disk, StorageEngine engine) {
+    return StoreNode.start(context, StoreKind.TABLE, createLogic(context), disk, engine);
+  }
+
+  private static TableLogic createLogic(NodeContext context) {
+    return new TableLogic(context.cluster().getStore(StoreKind.TABLE).shardCount());
+  }
+}
