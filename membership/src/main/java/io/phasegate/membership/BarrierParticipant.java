@@ -1,0 +1,84 @@
+package io.phasegate.membership;
+
+import io.phasegate.core.store.FenceRules;
+import io.phasegate.protocol.ConfirmRound;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.Heartbeat;
+import io.phasegate.protocol.RegisterRequest;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+
+/** A member's part in the confirm and adopt stages. Confined to its session's executor. */
+final class BarrierParticipant {
+  private final RegisterRequest registration;
+  private final PeerChecker peerChecker;
+  private final MemberListener listener;
+  private final Executor executor;
+  private final Runnable progressListener;
+  private final Heartbeat.Builder progress = Heartbeat.newBuilder();
+  private FleetState state = FleetState.getDefaultInstance();
+  private long receivedRoundId;
+
+  /** {@code progressListener} runs each time the confirmed round or the adopted epoch rises. */
+  BarrierParticipant(
+      RegisterRequest registration,
+      PeerChecker peerChecker,
+      MemberListener listener,
+      Executor executor,
+      Runnable progressListener) {
+    this.registration = registration;
+    this.peerChecker = peerChecker;
+    this.listener = listener;
+    this.executor = executor;
+    this.progressListener = progressListener;
+    progress.setSessionId(registration.getIdentity().getSessionId());
+  }
+
+  long getKnownEpoch() {
+    return state.getEpoch();
+  }
+
+  /** Returns why this build cannot run in {@code candidate}, if it cannot. */
+  Optional<String> findMissingCodec(FleetState candidate) {
+    return FenceRules.findMissingCodec(candidate, registration.getCapabilitiesList());
+  }
+
+  /** Adopts a committed state above the known epoch, for which the build has all codecs. */
+  void adoptState(FleetState committed) {
+    state = committed;
+    listener.adoptState(committed).thenRunAsync(() -> recordAdoption(committed), executor);
+  }
+
+  private void recordAdoption(FleetState adopted) {
+    if (adopted.getEpoch() > progress.getAdoptedEpoch()) {
+      progress.setAdoptedEpoch(adopted.getEpoch());
+      progressListener.run();
+    }
+  }
+
+  /** Confirms {@code round} after a peer check, unless it is old or the build lacks a codec. */
+  void confirmRound(ConfirmRound round) {
+    if (round.getId() > receivedRoundId && findMissingCodec(round.getProposedState()).isEmpty()) {
+      receivedRoundId = round.getId();
+      peerChecker
+          .findUnreachableNodes(round, state.getCacheReplicaMap())
+          .thenAcceptAsync(nodeIds -> recordConfirmation(round, nodeIds), executor);
+    }
+  }
+
+  private void recordConfirmation(ConfirmRound round, List<String> unreachableNodeIds) {
+    if (round.getId() > progress.getConfirmedRound()) {
+      progress
+          .setConfirmedRound(round.getId())
+          .clearUnreachableNodeIds()
+          .addAllUnreachableNodeIds(unreachableNodeIds);
+      progressListener.run();
+    }
+  }
+
+  /** Returns the member's progress under the next sequence number. */
+  Heartbeat createReport() {
+    return progress.setSequence(progress.getSequence() + 1).setKnownEpoch(state.getEpoch()).build();
+  }
+}

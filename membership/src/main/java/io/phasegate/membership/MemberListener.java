@@ -1,0 +1,31 @@
+package io.phasegate.membership;
+
+import io.phasegate.protocol.Directive;
+import io.phasegate.protocol.Failure;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.Heartbeat;
+import java.util.concurrent.CompletableFuture;
+
+/** The application or node behind a {@link MemberSession}. Calls are serial and must not block. */
+public interface MemberListener {
+  /**
+   * Starts using {@code state}, whose epoch is above that of every earlier call.
+   *
+   * @return a future that completes when no operation of a lower epoch is in progress
+   */
+  default CompletableFuture<Void> adoptState(FleetState state) {
+    return CompletableFuture.allOf();
+  }
+
+  /** Receives every directive, pushed or returned, after its state was adopted. */
+  default void handleDirective(Directive directive) {}
+
+  /** Follows {@link #handleDirective} for a response, which shows that the session is admitted. */
+  default void handleResponse(Directive response) {}
+
+  /** Reports that the build is not admitted. This holds until the next {@link #handleResponse}. */
+  default void handleRefusal(Failure refusal) {}
+
+  /** Adds what was measured since the previous heartbeat. */
+  default void addStatistics(Heartbeat.Builder heartbeat) {}
+}

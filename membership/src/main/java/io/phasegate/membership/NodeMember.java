@@ -1,0 +1,154 @@
+package io.phasegate.membership;
+
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.protocol.Directive;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.Heartbeat;
+import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.protocol.MemberKind;
+import io.phasegate.protocol.RegisterRequest;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.ChannelPool;
+import io.phasegate.rpc.NodeContext;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** The membership of a coordinator, table, queue or cache node. Thread-safe. */
+public final class NodeMember implements AutoCloseable {
+  private static final String BUILD =
+      Objects.requireNonNullElse(
+          NodeMember.class.getPackage().getImplementationVersion(), "development");
+
+  private final SessionActivity activity = new SessionActivity();
+  private final ChannelPool peerChannels;
+  private final MemberSession session;
+
+  private NodeMember(
+      NodeContext context,
+      String kindName,
+      List<NodeConfig> replicas,
+      Consumer<FleetState> fenceListener) {
+    NodeConfig node = context.node();
+    ChannelPool channels = new ChannelPool(context.transport());
+    peerChannels = channels;
+    session =
+        new MemberSession(
+            context.environment(),
+            context.transport(),
+            context.cluster().coordinator(),
+            RegisterRequest.newBuilder()
+                .setKind(MemberKind.NODE)
+                .setIdentity(
+                    MemberIdentity.newBuilder()
+                        .setSessionId(MemberSession.generateSessionId(context.environment()))
+                        .setService("phasegate-" + kindName)
+                        .setBuild(BUILD)
+                        .setHost(node.address().host())
+                        .setInstance(node.id()))
+                .build(),
+            new PeerChecker(
+                replicas.stream().filter(peer -> !peer.id().equals(node.id())).toList(),
+                address -> Optional.of(channels.getChannel(address))),
+            new NodeListener(fenceListener));
+    context.handlers().registerOneWay(SessionMethods.CHECK_PEER, (peer, request) -> {});
+    session.start();
+  }
+
+  /**
+   * Serves peer checks and keeps the node registered. Returns at once, also while the coordinator
+   * is down. An I/O thread must not call it.
+   */
+  public static NodeMember start(NodeContext context) {
+    return start(context, fence -> {});
+  }
+
+  /**
+   * Like {@link #start(NodeContext)}, and passes the coordinator's fences to {@code fenceListener}
+   * in ascending order. The first is at least as high as every fence raised before this call.
+   */
+  public static NodeMember start(NodeContext context, Consumer<FleetState> fenceListener) {
+    String nodeId = context.node().id();
+    for (Map.Entry<StoreKind, StoreConfig> store : context.cluster().stores().entrySet()) {
+      if (containsNode(store.getValue().nodes(), nodeId)) {
+        return new NodeMember(
+            context,
+            store.getKey().name().toLowerCase(Locale.ROOT),
+            listReplicasSharingShard(store.getValue(), nodeId),
+            fenceListener);
+      }
+    }
+    return new NodeMember(
+        context, "coordinator", context.cluster().coordinator().nodes(), fenceListener);
+  }
+
+  private static List<NodeConfig> listReplicasSharingShard(StoreConfig store, String nodeId) {
+    return IntStream.range(0, store.shardCount())
+        .mapToObj(store::getReplicas)
+        .filter(replicas -> containsNode(replicas, nodeId))
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  private static boolean containsNode(List<NodeConfig> nodes, String nodeId) {
+    return nodes.stream().anyMatch(node -> node.id().equals(nodeId));
+  }
+
+  /** Returns where the node records the requests of application sessions. */
+  public SessionActivity getSessionActivity() {
+    return activity;
+  }
+
+  /** Deregisters the node. The future completes within a few seconds and never fails. */
+  public CompletableFuture<Void> closeAsync() {
+    return session.closeAsync().thenRun(peerChannels::close);
+  }
+
+  /** Starts {@link #closeAsync} and returns at once. */
+  @Override
+  public void close() {
+    closeAsync();
+  }
+
+  private final class NodeListener implements MemberListener {
+    private final Consumer<FleetState> fenceListener;
+    private FleetState highestFence = FleetState.getDefaultInstance();
+    private boolean registrationAnswered;
+
+    NodeListener(Consumer<FleetState> fenceListener) {
+      this.fenceListener = fenceListener;
+    }
+
+    @Override
+    public void handleDirective(Directive directive) {
+      if (directive.getFence().getEpoch() > highestFence.getEpoch()) {
+        highestFence = directive.getFence();
+        // A push that precedes the registration's response can come from a deposed leader.
+        if (registrationAnswered) {
+          fenceListener.accept(highestFence);
+        }
+      }
+    }
+
+    @Override
+    public void handleResponse(Directive response) {
+      activity.watchSessions(response.getWatchedSessionIdsList());
+      if (!registrationAnswered) {
+        registrationAnswered = true;
+        fenceListener.accept(highestFence);
+      }
+    }
+
+    @Override
+    public void addStatistics(Heartbeat.Builder heartbeat) {
+      activity.drainTo(heartbeat);
+    }
+  }
+}
