@@ -195,7 +195,7 @@
           <configuration>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
-            <argLine>-Xmx3g</argLine>
+            <argLine>-Xmx3g -Dorg.slf4j.simpleLogger.log.io.microraft=error</argLine>
           </configuration>
         </plugin>
       </plugins>

@@ -5,7 +5,6 @@ import io.phasegate.core.runtime.Disk;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,9 +99,7 @@ public final class HeapStateMachine<R> implements StateMachine<R> {
   }
 
   private static ByteString computeChecksum(ByteString body) {
-    CRC32C checksum = new CRC32C();
-    body.asReadOnlyByteBufferList().forEach(checksum::update);
     return ByteString.copyFrom(
-        ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).flip());
+        ByteBuffer.allocate(Integer.BYTES).putInt(Checksums.computeCrc32c(body)).flip());
   }
 }

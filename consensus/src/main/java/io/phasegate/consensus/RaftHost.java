@@ -1,6 +1,6 @@
 package io.phasegate.consensus;
 
-import com.google.protobuf.ByteString;
+import io.phasegate.consensus.log.SharedLog;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.runtime.Disk;
 import io.phasegate.rpc.NodeContext;
@@ -15,16 +15,20 @@ import java.util.Optional;
 public interface RaftHost extends AutoCloseable {
   /**
    * Marks {@code dataDirectory} as that of a founding node of a new cluster. Without the mark, a
-   * node with an empty directory waits to copy its groups from their other replicas.
+   * node with an empty directory waits to copy its groups from their other replicas. Has no effect
+   * on a directory that holds a log.
    */
   static void bootstrapNode(Disk disk, Path dataDirectory) {
-    disk.replaceFile(dataDirectory.resolve("raft").resolve("bootstrap"), ByteString.EMPTY);
+    SharedLog.bootstrapLog(disk, HostResources.getLogDirectory(dataDirectory));
   }
 
   /** Reads the node's log and registers the replication methods in {@code context.handlers()}. */
-  @SuppressWarnings("DoNotCallSuggester")
   static RaftHost open(NodeContext context, Disk disk) {
-    throw new UnsupportedOperationException("replication is not implemented yet");
+    return open(context, disk, RaftOptions.DEFAULT);
+  }
+
+  static RaftHost open(NodeContext context, Disk disk, RaftOptions options) {
+    return new ReplicaHost(context, disk, options);
   }
 
   /**

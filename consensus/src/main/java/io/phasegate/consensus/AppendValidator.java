@@ -1,0 +1,59 @@
+package io.phasegate.consensus;
+
+import io.phasegate.consensus.log.GroupLog;
+import io.phasegate.consensus.protocol.AppendRequest;
+import io.phasegate.consensus.protocol.Entry;
+import io.phasegate.consensus.protocol.LogPosition;
+import io.phasegate.consensus.protocol.PeerMessage;
+
+/** Checks a leader's request against the follower's committed entries. */
+final class AppendValidator {
+  private AppendValidator() {}
+
+  /**
+   * Returns the message for MicroRaft to handle. Throws if the leader contradicts a committed
+   * entry, which follows only from trusting an old disk or losing a majority's disks.
+   */
+  static PeerMessage validateRequest(GroupLog log, PeerMessage message) {
+    AppendRequest request = message.getAppendRequest();
+    LogPosition previous = request.getPrevious();
+    if (previous.getIndex() > request.getBaseIndex()) {
+      checkCommittedTerm(log, previous.getIndex(), previous.getTerm());
+    }
+    for (Entry entry : request.getEntriesList()) {
+      checkCommittedTerm(log, entry.getIndex(), entry.getTerm());
+    }
+    long commitIndex = log.getCommitIndex();
+    if (previous.getIndex() == commitIndex && previous.getTerm() != log.getTerm(commitIndex)) {
+      // A committed entry always matches; the base term of one of the two logs is inexact.
+      return message.toBuilder()
+          .setAppendRequest(request.toBuilder().setPrevious(log.getPosition(commitIndex)))
+          .build();
+    }
+    return message;
+  }
+
+  /**
+   * Lowers a base term that was taken from an uncommitted entry and exceeds the term of the next
+   * entry, which MicroRaft would refuse to append. Returns whether the log changed.
+   */
+  static boolean lowerBaseTerm(GroupLog log, AppendRequest request) {
+    if (request.getPrevious().getIndex() != log.getBaseIndex()
+        || request.getEntriesCount() == 0
+        || request.getEntries(0).getTerm() >= log.getState().getBaseTerm()) {
+      return false;
+    }
+    log.saveState(log.getState().toBuilder().setBaseTerm(request.getEntries(0).getTerm()));
+    return true;
+  }
+
+  private static void checkCommittedTerm(GroupLog log, long index, int leaderTerm) {
+    if (index > log.getBaseIndex()
+        && index <= log.getCommitIndex()
+        && log.getTerm(index) != leaderTerm) {
+      throw new IllegalStateException(
+          "committed entry at index=%d has term=%d, but term=%d on the leader; empty this node's data directory"
+              .formatted(index, log.getTerm(index), leaderTerm));
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.phasegate.consensus;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.Limits;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.rpc.Priority;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/** The commands of one group that wait for an entry. Thread-safe. */
+final class CommandQueue<R> {
+  private static final int MAX_COMMAND_BYTES = Limits.MAX_FRAME_BYTES / 2;
+  private static final long MAX_PENDING_BYTES = 16 << 20;
+  private static final int TARGET_ENTRY_BYTES = 512 << 10;
+
+  /** The heap that a command takes besides its bytes, which also bounds the number of commands. */
+  private static final int COMMAND_OVERHEAD_BYTES = 256;
+
+  /** A command whose bytes count as pending until it is completed or failed, exactly once. */
+  record Proposal<R>(
+      ByteString command, Priority priority, CompletableFuture<R> result, PendingBytes limit) {
+    void complete(R value) {
+      limit.releaseBytes(priority, getHeapBytes(command));
+      result.complete(value);
+    }
+
+    void fail(PhasegateException error) {
+      limit.releaseBytes(priority, getHeapBytes(command));
+      result.completeExceptionally(error);
+    }
+  }
+
+  private final PendingBytes pendingBytes;
+  private final Map<Priority, Queue<Proposal<R>>> queues = new EnumMap<>(Priority.class);
+
+  CommandQueue(int groupId, PendingBytes hostPendingBytes) {
+    this.pendingBytes = new PendingBytes("group=" + groupId, MAX_PENDING_BYTES, hostPendingBytes);
+  }
+
+  /** Queues {@code command}, or throws LIMIT_EXCEEDED or OVERLOADED. */
+  CompletableFuture<R> addCommand(ByteString command, Priority priority) {
+    Limits.checkSize("commandBytes", command.size(), MAX_COMMAND_BYTES);
+    pendingBytes.reserveBytes(priority, getHeapBytes(command));
+    CompletableFuture<R> result = new CompletableFuture<>();
+    Proposal<R> proposal = new Proposal<>(command, priority, result, pendingBytes);
+    synchronized (this) {
+      queues.computeIfAbsent(priority, key -> new ArrayDeque<>()).add(proposal);
+    }
+    return result;
+  }
+
+  /** Removes the commands for one entry, in priority order. */
+  synchronized List<Proposal<R>> takeBatch() {
+    List<Proposal<R>> batch = new ArrayList<>();
+    int byteCount = 0;
+    for (Queue<Proposal<R>> queue : queues.values()) {
+      while (!queue.isEmpty() && byteCount < TARGET_ENTRY_BYTES) {
+        Proposal<R> proposal = queue.remove();
+        batch.add(proposal);
+        byteCount += proposal.command().size();
+      }
+    }
+    return batch;
+  }
+
+  /** Fails the queued commands, none of which has had an effect. */
+  void refuseCommands(PhasegateException refusal) {
+    List<Proposal<R>> proposals = new ArrayList<>();
+    synchronized (this) {
+      queues.values().forEach(proposals::addAll);
+      queues.clear();
+    }
+    proposals.forEach(proposal -> proposal.fail(refusal));
+  }
+
+  private static int getHeapBytes(ByteString command) {
+    return command.size() + COMMAND_OVERHEAD_BYTES;
+  }
+}

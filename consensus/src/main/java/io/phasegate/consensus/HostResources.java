@@ -1,0 +1,44 @@
+package io.phasegate.consensus;
+
+import io.phasegate.consensus.log.SharedLog;
+import io.phasegate.core.runtime.Disk;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.runtime.WorkerPool;
+import io.phasegate.rpc.ChannelPool;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+
+/**
+ * What the groups of one node share.
+ *
+ * @param backgroundPool runs flushes and snapshot I/O
+ * @param snapshotChannels connections of their own, so that chunks do not delay appends
+ * @param downloadPermits limits the concurrent snapshot downloads
+ */
+record HostResources(
+    Environment environment,
+    String nodeId,
+    Disk disk,
+    Path dataDirectory,
+    RaftOptions options,
+    SharedLog sharedLog,
+    PeerMonitor peerMonitor,
+    WorkerPool backgroundPool,
+    ChannelPool snapshotChannels,
+    Semaphore downloadPermits,
+    PendingBytes pendingBytes) {
+  private static final String DIRECTORY_NAME = "raft";
+
+  static Path getLogDirectory(Path dataDirectory) {
+    return dataDirectory.resolve(DIRECTORY_NAME).resolve("log");
+  }
+
+  /** Returns the directory of snapshots in transit, which no restart needs. */
+  Path getTransferDirectory() {
+    return dataDirectory.resolve(DIRECTORY_NAME).resolve("transfers");
+  }
+
+  Path getAuditFile() {
+    return dataDirectory.resolve(DIRECTORY_NAME).resolve("audit.log");
+  }
+}

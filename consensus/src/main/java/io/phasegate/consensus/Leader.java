@@ -1,0 +1,200 @@
+package io.phasegate.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import io.phasegate.consensus.protocol.PeerMessage;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.rpc.Priority;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's work as the leader of one term. Confined to the group's loop.
+ *
+ * <p>One entry and one read round are in flight at a time, and requests that arrive meanwhile form
+ * the next batch. MicroRaft has one unanswered request per follower, so an entry that was appended
+ * earlier would not be sent earlier.
+ */
+final class Leader<R> {
+  /** How long the preferred leader must be ready before each attempt to transfer to it. */
+  private static final int TRANSFER_DELAY_TICKS = 10;
+
+  /** How long commands are held while the preferred leader receives the last entry. */
+  private static final int TRANSFER_DRAIN_TICKS = 2;
+
+  private final GroupContext group;
+  private final Engine engine;
+  private final int term;
+  private final CommandQueue<R> commands;
+  private final ReadQueue reads;
+  private final Map<String, FollowerFeed> feeds = new LinkedHashMap<>();
+  private @Nullable List<CommandQueue.Proposal<R>> proposalsInFlight = List.of();
+  private List<ReadQueue.Read<?>> readsInFlight = List.of();
+  private @Nullable CompletableFuture<Void> nextBarrier;
+  private @Nullable CompletableFuture<Void> barrierInFlight;
+  private boolean established;
+  private boolean appendScheduled;
+  private boolean transferring;
+  private boolean stopped;
+  private int preferredReadyTickCount;
+  private long commitIndexAtLastTick;
+
+  /** Creates the leader of the engine's term, whose first entry must be the last in the log. */
+  Leader(GroupContext group, Engine engine, CommandQueue<R> commands, ReadQueue reads) {
+    this.group = group;
+    this.engine = engine;
+    this.term = engine.getTerm();
+    this.commands = commands;
+    this.reads = reads;
+    for (String peerId : group.getPeerIds()) {
+      feeds.put(peerId, new FollowerFeed(group, peerId, term, group.log().getLastIndex() - 1));
+    }
+  }
+
+  int getTerm() {
+    return term;
+  }
+
+  FollowerFeed getFeed(String peerId) {
+    return requireNonNull(feeds.get(peerId));
+  }
+
+  /** Returns the last entry that every follower has. */
+  long getReplicatedIndex() {
+    long index = group.log().getLastIndex();
+    for (FollowerFeed feed : feeds.values()) {
+      index = Math.min(index, feed.getMatchIndex());
+    }
+    return index;
+  }
+
+  /** Starts an entry and a read round for the queued requests, where none is in flight. */
+  void serveRequests() {
+    if (!established || stopped) {
+      return;
+    }
+    if (proposalsInFlight == null && !appendScheduled) {
+      // Waiting for the local disk keeps two fast followers from outrunning it without bound.
+      appendScheduled = true;
+      engine.runWhenSynced(this::appendEntry);
+    }
+    if (readsInFlight.isEmpty() && !stopped) {
+      startReadRound();
+    }
+  }
+
+  /** Completes once an entry that is appended after this call has been committed. */
+  CompletableFuture<Void> commitBarrier() {
+    CompletableFuture<Void> barrier = nextBarrier == null ? new CompletableFuture<>() : nextBarrier;
+    nextBarrier = barrier;
+    serveRequests();
+    return barrier;
+  }
+
+  /**
+   * Delivers the results of the entry in flight, which is the only uncommitted one of this term.
+   */
+  void completeEntry(List<R> results) {
+    List<CommandQueue.Proposal<R>> proposals = requireNonNull(proposalsInFlight);
+    CompletableFuture<Void> barrier = barrierInFlight;
+    proposalsInFlight = null;
+    barrierInFlight = null;
+    established = true;
+    for (int index = 0; index < proposals.size(); index++) {
+      proposals.get(index).complete(results.get(index));
+    }
+    if (barrier != null) {
+      barrier.complete(null);
+    }
+    if (proposals.isEmpty() || proposals.get(0).priority() == Priority.CONTROL) {
+      // Followers act on control commands, so they learn of this commit before the next tick.
+      feeds.values().forEach(FollowerFeed::expediteHeartbeat);
+    }
+    serveRequests();
+  }
+
+  void handleResponse(PeerMessage message) {
+    getFeed(message.getSenderId()).handleResponse(message, engine);
+    transferIfDrained();
+  }
+
+  void handleTick() {
+    feeds.values().forEach(FollowerFeed::sendDueHeartbeat);
+    String preferredId = group.getPreferredLeaderId();
+    FollowerFeed feed = feeds.get(preferredId);
+    boolean ready =
+        feed != null
+            && feed.isReady()
+            && feed.getMatchIndex() >= commitIndexAtLastTick
+            && !group.host().peerMonitor().isSuspected(preferredId);
+    commitIndexAtLastTick = group.log().getCommitIndex();
+    preferredReadyTickCount =
+        ready && !transferring
+            ? (preferredReadyTickCount + 1) % (TRANSFER_DELAY_TICKS + TRANSFER_DRAIN_TICKS)
+            : 0;
+    transferIfDrained();
+    serveRequests();
+  }
+
+  /** Ends the term's work, and fails the requests in flight with {@code refusal}. */
+  void stop(PhasegateException refusal) {
+    stopped = true;
+    if (proposalsInFlight != null) {
+      PhasegateException unknownOutcome = refusal.withUnknownOutcome();
+      proposalsInFlight.forEach(proposal -> proposal.fail(unknownOutcome));
+    }
+    ReadQueue.refuseReads(readsInFlight, refusal);
+    if (nextBarrier != null) {
+      nextBarrier.completeExceptionally(refusal);
+    }
+    if (barrierInFlight != null) {
+      barrierInFlight.completeExceptionally(refusal);
+    }
+  }
+
+  private boolean isDraining() {
+    return preferredReadyTickCount >= TRANSFER_DELAY_TICKS;
+  }
+
+  private void appendEntry() {
+    appendScheduled = false;
+    if (stopped || transferring || isDraining()) {
+      return;
+    }
+    List<CommandQueue.Proposal<R>> proposals = commands.takeBatch();
+    if (!proposals.isEmpty() || nextBarrier != null) {
+      proposalsInFlight = proposals;
+      barrierInFlight = nextBarrier;
+      nextBarrier = null;
+      engine.appendEntry(proposals.stream().map(CommandQueue.Proposal::command).toList());
+    }
+  }
+
+  private void startReadRound() {
+    List<ReadQueue.Read<?>> round = reads.takeReads();
+    if (round.isEmpty()) {
+      return;
+    }
+    readsInFlight = round;
+    engine.confirmLeadership(
+        () -> {
+          readsInFlight = List.of();
+          round.forEach(ReadQueue.Read::runQuery);
+          serveRequests();
+        });
+  }
+
+  private void transferIfDrained() {
+    String preferredId = group.getPreferredLeaderId();
+    if (isDraining()
+        && proposalsInFlight == null
+        && getFeed(preferredId).getMatchIndex() == group.log().getLastIndex()) {
+      preferredReadyTickCount = 0;
+      transferring = true;
+      engine.transferLeadership(preferredId).whenComplete((unused, error) -> transferring = false);
+    }
+  }
+}

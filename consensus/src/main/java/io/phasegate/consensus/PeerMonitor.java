@@ -1,0 +1,73 @@
+package io.phasegate.consensus;
+
+import io.phasegate.consensus.protocol.NodePing;
+import io.phasegate.core.config.Address;
+import io.phasegate.rpc.RpcChannel;
+import io.phasegate.rpc.Transport;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Suspects a peer node that has disconnected or stopped pinging. Pings bypass the groups' loops,
+ * connections and disks, so load does not look like a failure. Silence is counted in local ticks,
+ * so a pause of this process causes no suspicion either. Thread-safe.
+ */
+final class PeerMonitor implements AutoCloseable {
+  private static final int SUSPICION_TICK_COUNT = 5;
+
+  private record Link(RpcChannel channel, AtomicInteger silentTickCount) {}
+
+  private final Transport transport;
+  private final NodePing ping;
+  private final Runnable suspicionListener;
+  private final Map<String, Link> links = new ConcurrentSkipListMap<>();
+
+  PeerMonitor(Transport transport, String nodeId, Runnable suspicionListener) {
+    this.transport = transport;
+    this.ping = NodePing.newBuilder().setSenderId(nodeId).build();
+    this.suspicionListener = suspicionListener;
+  }
+
+  void addPeer(String nodeId, Address address) {
+    links.computeIfAbsent(nodeId, id -> openLink(address));
+  }
+
+  void recordPing(String nodeId) {
+    Link link = links.get(nodeId);
+    if (link != null) {
+      link.silentTickCount().set(0);
+    }
+  }
+
+  void sendPings() {
+    for (Link link : links.values()) {
+      if (link.silentTickCount().getAndUpdate(count -> Math.min(count + 1, SUSPICION_TICK_COUNT))
+          == SUSPICION_TICK_COUNT - 1) {
+        suspicionListener.run();
+      }
+      link.channel().send(RaftMethods.PING_NODE, ping);
+    }
+  }
+
+  boolean isSuspected(String nodeId) {
+    Link link = links.get(nodeId);
+    return link != null && link.silentTickCount().get() >= SUSPICION_TICK_COUNT;
+  }
+
+  private Link openLink(Address address) {
+    Link link = new Link(transport.openChannel(address), new AtomicInteger());
+    link.channel()
+        .addDisconnectListener(
+            () -> {
+              link.silentTickCount().set(SUSPICION_TICK_COUNT);
+              suspicionListener.run();
+            });
+    return link;
+  }
+
+  @Override
+  public void close() {
+    links.values().forEach(link -> link.channel().close());
+  }
+}

@@ -1,0 +1,481 @@
+package io.phasegate.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import io.phasegate.consensus.log.GroupLog;
+import io.phasegate.consensus.protocol.AppendRequest;
+import io.phasegate.consensus.protocol.Chunk;
+import io.phasegate.consensus.protocol.ChunkRequest;
+import io.phasegate.consensus.protocol.PeerMessage;
+import io.phasegate.consensus.protocol.ReplicaReport;
+import io.phasegate.consensus.protocol.SnapshotManifest;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.rpc.Priority;
+import io.phasegate.rpc.RpcChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life cycle of one replica. It replays its log, waits for {@link RestartRecovery}, then runs
+ * an {@link Engine}, which it stops only to install a snapshot or after a failure. Methods other
+ * than those of {@link RaftGroup} run on the group's loop unless they say otherwise.
+ */
+final class Replica<R> implements RaftGroup<R>, Engine.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
+  /** After start-up, the preferred leader alone seeks votes for this long. */
+  private static final int PREFERRED_ELECTION_TICKS = 4;
+
+  private final GroupContext group;
+  private final GroupLog log;
+  private final LeadershipListener listener;
+  private final StateApplier<R> applier;
+  private final SnapshotExporter exporter;
+  private final RestartRecovery recovery;
+  private final CommandQueue<R> commands;
+  private final ReadQueue reads = new ReadQueue();
+  private final AtomicBoolean serveScheduled = new AtomicBoolean();
+  private @Nullable Engine engine;
+  private @Nullable Leader<R> leader;
+  private long engineTickCount;
+  private int releasedSegment;
+  private boolean downloading;
+  private boolean caughtUp;
+
+  private volatile boolean serving;
+  private volatile @Nullable String leaderId;
+  private volatile @Nullable String unreadyReason = "replaying the log";
+  private volatile @Nullable String stopReason;
+
+  Replica(GroupContext group, StateMachine<R> stateMachine, LeadershipListener listener) {
+    this.group = group;
+    this.log = group.log();
+    this.listener = listener;
+    this.applier = new StateApplier<>(group, stateMachine);
+    this.exporter = new SnapshotExporter(group, applier);
+    this.recovery = new RestartRecovery(group, this::createReport, this::joinGroup);
+    this.commands = new CommandQueue<>(group.groupId(), group.host().pendingBytes());
+    applier.loadState();
+  }
+
+  @Override
+  public CompletableFuture<R> proposeCommand(ByteString command, Priority priority) {
+    return submitRequest(() -> commands.addCommand(command, priority));
+  }
+
+  @Override
+  public <T> CompletableFuture<T> readLinearizable(Supplier<T> query) {
+    return submitRequest(() -> reads.addRead(query));
+  }
+
+  @Override
+  public EventLoop getLoop() {
+    return group.loop();
+  }
+
+  @Override
+  public boolean isLeader() {
+    return serving;
+  }
+
+  @Override
+  public Optional<String> findLeaderNodeId() {
+    return Optional.ofNullable(leaderId);
+  }
+
+  @Override
+  public Optional<String> findUnreadyReason() {
+    return Optional.ofNullable(stopReason)
+        .or(group.host().sharedLog()::findFailure)
+        .or(() -> Optional.ofNullable(unreadyReason))
+        .map(reason -> "group=" + group.groupId() + ": " + reason);
+  }
+
+  GroupContext getContext() {
+    return group;
+  }
+
+  /** Runs {@code task} on the loop, and stops the replica if it throws. Thread-safe. */
+  void executeTask(Runnable task) {
+    group.loop().execute(() -> runOrStop(task));
+  }
+
+  /** Applies the committed entries, one per task so that other groups run, then starts recovery. */
+  void replayLog() {
+    if (applier.getAppliedIndex() < log.getCommitIndex()) {
+      applier.applyEntry(applier.getAppliedIndex() + 1);
+      executeTask(this::replayLog);
+    } else {
+      recovery.surveyPeers();
+    }
+  }
+
+  ReplicaReport createReport() {
+    return ReplicaReport.newBuilder()
+        .setNodeId(group.getNodeId())
+        .setTerm(log.getState().getTerm())
+        .setPosition(log.getPosition(log.getLastIndex()))
+        .setDataLost(log.getState().getDataLost())
+        .setLeader(serving)
+        .build();
+  }
+
+  CompletableFuture<ReplicaReport> commitBarrier() {
+    if (leader == null) {
+      throw createNotLeaderException();
+    }
+    return leader.commitBarrier().thenApply(unused -> createReport());
+  }
+
+  CompletableFuture<SnapshotManifest> openSnapshot(String peerId) {
+    // A new leader may need this peer to commit its first entry, so it need not be serving.
+    if (leader == null) {
+      throw createNotLeaderException();
+    }
+    return exporter.openSnapshot(peerId);
+  }
+
+  CompletableFuture<Chunk> readChunk(ChunkRequest request) {
+    return exporter.readChunk(request);
+  }
+
+  boolean trustDisk() {
+    return recovery.trustDisk();
+  }
+
+  void handleMessage(PeerMessage message) {
+    Engine receiver = engine;
+    if (receiver == null || !recovery.allowsMessage(message)) {
+      return;
+    }
+    if (message.hasAppendResponse() && message.getTerm() <= receiver.getTerm()) {
+      if (leader != null && message.getTerm() == leader.getTerm()) {
+        leader.handleResponse(message);
+      }
+    } else if (message.hasAppendRequest() && message.getTerm() >= receiver.getTerm()) {
+      handleAppendRequest(message);
+    } else {
+      receiver.handleMessage(message);
+    }
+  }
+
+  void handleTick() {
+    if (engine != null) {
+      engineTickCount++;
+      engine.advanceClock(ReplicaHost.TICK_INTERVAL);
+      checkLeader();
+    }
+    if (leader != null) {
+      leader.handleTick();
+    }
+    recovery.checkCompletion();
+    applier.flushIfDue();
+    exporter.handleTick();
+    evictEntries();
+    publishReadiness();
+  }
+
+  /**
+   * Expires the leader's timeout if it is unknown or suspected, so that this replica seeks and
+   * grants votes. A leader whose log cannot be written expires its quorum's timeout, and so steps
+   * down.
+   */
+  void checkLeader() {
+    String id = leaderId;
+    HostResources host = group.host();
+    if (engine != null
+        && (id == null
+            || host.peerMonitor().isSuspected(id)
+            || host.sharedLog().findFailure().isPresent())) {
+      engine.advanceClock(Engine.LEADER_TIMEOUT);
+    }
+  }
+
+  /** Returns whether this group durably needs nothing in {@code segment}. Thread-safe. */
+  CompletableFuture<Boolean> releaseSegment(int segment, boolean retainForFollowers) {
+    return CompletableFuture.completedFuture(segment)
+        .thenComposeAsync(
+            unused -> {
+              runOrStop(
+                  () -> {
+                    long maxIndex = retainForFollowers ? findFollowerIndex() : Long.MAX_VALUE;
+                    if (releasedSegment < segment && applier.releaseSegment(segment, maxIndex)) {
+                      releasedSegment = segment;
+                    }
+                  });
+              boolean released = releasedSegment >= segment;
+              return log.whenSynced().thenApply(synced -> released);
+            },
+            group.loop());
+  }
+
+  /** Fails all requests for good. Call on the loop, or after it has been closed. */
+  void stop(String reason) {
+    stopReason = reason;
+    stopEngine();
+    refuseRequests();
+  }
+
+  /** Stops without notifying the listener. Call after the loop has been closed. */
+  void close() {
+    serving = false;
+    stop("closed");
+  }
+
+  @Override
+  public void sendMessage(String peerId, RaftMessage message) {
+    runOrStop(
+        () -> {
+          updateRole();
+          if (message instanceof AppendEntriesRequest request) {
+            requireNonNull(leader).getFeed(peerId).forwardRequest(request);
+          } else if (message instanceof InstallSnapshotRequest request) {
+            requireNonNull(leader).getFeed(peerId).forwardRequest(request);
+          } else {
+            sendWhenSynced(peerId, EngineModel.encodeMessage(group, message));
+          }
+        });
+  }
+
+  @Override
+  public void onCommit(long index) {
+    runOrStop(
+        () -> {
+          log.setCommitIndex(index);
+          List<R> results = applier.applyEntry(index);
+          if (leader != null && log.getTerm(index) == leader.getTerm()) {
+            caughtUp = true;
+            leader.completeEntry(results);
+            setServing(true);
+          }
+          evictEntries();
+        });
+  }
+
+  @Override
+  public void onRoleChange() {
+    runOrStop(this::updateRole);
+  }
+
+  @Override
+  public void onFailure(Throwable error) {
+    LOGGER.error(
+        "Replica of group={} on node={} has stopped", group.groupId(), group.getNodeId(), error);
+    stop("stopped until the node restarts: " + error);
+  }
+
+  /** Runs {@code task} unless the replica has stopped, and stops the replica if it throws. */
+  void runOrStop(Runnable task) {
+    try {
+      if (stopReason == null) {
+        task.run();
+      }
+    } catch (RuntimeException | Error e) {
+      // MicroRaft would log the error and continue with the next entry.
+      onFailure(e);
+    }
+  }
+
+  private <T> CompletableFuture<T> submitRequest(Supplier<CompletableFuture<T>> enqueuer) {
+    try {
+      // A new leader queues requests until its first entry is committed.
+      if (!group.getNodeId().equals(leaderId)) {
+        throw createNotLeaderException();
+      }
+      CompletableFuture<T> result = enqueuer.get();
+      if (stopReason != null) {
+        refuseRequests();
+      } else if (!serveScheduled.get() && !serveScheduled.getAndSet(true)) {
+        executeTask(this::serveRequests);
+      }
+      return result;
+    } catch (PhasegateException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private void serveRequests() {
+    serveScheduled.set(false);
+    if (leader != null) {
+      leader.serveRequests();
+    } else {
+      refuseRequests();
+    }
+  }
+
+  private void refuseRequests() {
+    PhasegateException refusal = createNotLeaderException();
+    commands.refuseCommands(refusal);
+    ReadQueue.refuseReads(reads.takeReads(), refusal);
+  }
+
+  /** Gives no hint to a suspected leader, on which a client would wait for another timeout. */
+  private PhasegateException createNotLeaderException() {
+    String id = leaderId;
+    return group.createNotLeaderException(
+        id == null || group.host().peerMonitor().isSuspected(id) ? null : id);
+  }
+
+  private void joinGroup(VoteFloor floor) {
+    log.saveState(
+        log.getState().toBuilder().setTerm(Math.max(floor.term(), log.getState().getTerm())));
+    runOrStop(this::startEngine);
+  }
+
+  private void startEngine() {
+    engine = new Engine(group, this);
+    engine.start();
+  }
+
+  private void stopEngine() {
+    if (engine != null) {
+      engine.stop();
+      engine = null;
+    }
+    updateRole();
+  }
+
+  private void updateRole() {
+    leaderId = engine == null ? null : engine.getLeaderId();
+    Leader<R> previousLeader = leader;
+    if (engine != null && engine.isLeader()) {
+      if (previousLeader == null) {
+        leader = new Leader<>(group, engine, commands, reads);
+      }
+    } else if (previousLeader != null) {
+      leader = null;
+      previousLeader.stop(createNotLeaderException());
+      refuseRequests();
+      setServing(false);
+    }
+  }
+
+  private void setServing(boolean value) {
+    if (serving != value) {
+      LOGGER.info(
+          "Replica of group={} on node={} has isLeader={} in term={}",
+          group.groupId(),
+          group.getNodeId(),
+          value,
+          log.getState().getTerm());
+      serving = value;
+      publishReadiness();
+      listener.onLeadershipChange(value);
+    }
+  }
+
+  /** A vote or an acknowledgement promises that the term and the entries before it are durable. */
+  private void sendWhenSynced(String peerId, PeerMessage.Builder builder) {
+    if (builder.hasAppendResponse()) {
+      builder.setAppendResponse(
+          builder.getAppendResponse().toBuilder().setReady(unreadyReason == null));
+    }
+    PeerMessage message = builder.build();
+    boolean yieldsElection =
+        message.hasPreVoteRequest()
+            && engineTickCount < PREFERRED_ELECTION_TICKS
+            && group.isPeer(group.getPreferredLeaderId());
+    if (!yieldsElection && recovery.allowsMessage(message)) {
+      RpcChannel channel = group.getChannel(peerId);
+      log.whenSynced().thenRun(() -> channel.send(RaftMethods.DELIVER_MESSAGE, message));
+    }
+  }
+
+  private void handleAppendRequest(PeerMessage message) {
+    AppendRequest request = message.getAppendRequest();
+    if (AppendValidator.lowerBaseTerm(log, request)) {
+      stopEngine();
+      startEngine();
+    }
+    requireNonNull(engine).handleMessage(AppendValidator.validateRequest(log, message));
+    if (log.getCommitIndex() >= request.getCommitIndex()) {
+      caughtUp = true;
+    } else if (request.getSnapshotRequired() && log.getCommitIndex() < request.getBaseIndex()) {
+      caughtUp = false;
+      if (!downloading && group.host().downloadPermits().tryAcquire()) {
+        downloadSnapshot(new SnapshotDownload(group, message.getSenderId()));
+      }
+    }
+  }
+
+  private void downloadSnapshot(SnapshotDownload download) {
+    downloading = true;
+    download
+        .downloadFiles()
+        .thenComposeAsync(
+            manifest -> installSnapshot(download.getDirectory(), manifest), group.loop())
+        .whenCompleteAsync(
+            (unused, error) -> {
+              if (error != null) {
+                LOGGER.warn(
+                    "Snapshot download of group={} failed and is retried: {}",
+                    group.groupId(),
+                    error.toString());
+              }
+              download.deleteFiles();
+              downloading = false;
+              group.host().downloadPermits().release();
+            },
+            group.loop());
+  }
+
+  private CompletableFuture<Void> installSnapshot(Path directory, SnapshotManifest manifest) {
+    if (stopReason != null || manifest.getMinimumIndex() <= log.getCommitIndex()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    LOGGER.info(
+        "Installing a snapshot of group={} at index={}",
+        group.groupId(),
+        manifest.getMinimumIndex());
+    stopEngine();
+    return applier
+        .restoreSnapshot(directory, manifest)
+        .whenCompleteAsync(
+            (unused, error) ->
+                runOrStop(error == null ? this::startEngine : () -> onFailure(error)),
+            group.loop());
+  }
+
+  /** Returns the lowest index from which a live follower can still catch up from the log. */
+  private long findFollowerIndex() {
+    long result = Long.MAX_VALUE;
+    for (String peerId : group.getPeerIds()) {
+      if (leader != null && !group.host().peerMonitor().isSuspected(peerId)) {
+        long index =
+            Math.max(leader.getFeed(peerId).getMatchIndex(), exporter.getExportedIndex(peerId));
+        result = index >= log.getBaseIndex() ? Math.min(result, index) : result;
+      }
+    }
+    return result;
+  }
+
+  private void evictEntries() {
+    log.evictEntries(leader == null ? log.getCommitIndex() : leader.getReplicatedIndex());
+  }
+
+  private void publishReadiness() {
+    if (applier.getAppliedIndex() < log.getCommitIndex()) {
+      unreadyReason = "replaying the log";
+    } else if (downloading) {
+      unreadyReason = "copying a snapshot from the leader";
+    } else if (recovery.findWaitReason().isPresent()) {
+      unreadyReason = recovery.findWaitReason().get();
+    } else if (leaderId == null) {
+      unreadyReason = "no leader is known";
+    } else {
+      unreadyReason = caughtUp ? null : "catching up with leader=" + leaderId;
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.phasegate.consensus;
+
+import io.phasegate.consensus.log.SharedLog;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.runtime.Disk;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.rpc.ChannelPool;
+import io.phasegate.rpc.NodeContext;
+import io.phasegate.rpc.Transport;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
+
+/** Owns the threads, connections and log of a node's replicas, and drives their timers. */
+final class ReplicaHost implements RaftHost {
+  static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+  private static final int MIN_THREAD_COUNT = 2;
+  private static final int MAX_THREAD_COUNT = 16;
+  private static final int MAX_CONCURRENT_DOWNLOADS = 2;
+  private static final long MAX_PENDING_BYTES = 96 << 20;
+
+  /** A loop with its own connections, so that its messages spread over the I/O threads. */
+  private record Lane(EventLoop loop, ChannelPool channels) {}
+
+  private final Transport transport;
+  private final HostResources host;
+  private final int threadCount;
+  private final List<Lane> lanes = new ArrayList<>();
+  private final Map<Integer, Replica<?>> replicas = new ConcurrentSkipListMap<>();
+  private final LogCompactor compactor;
+  private volatile boolean closed;
+
+  ReplicaHost(NodeContext context, Disk disk, RaftOptions options) {
+    Environment environment = context.environment();
+    String nodeId = context.node().id();
+    Path logDirectory = HostResources.getLogDirectory(context.getDataDirectory());
+    transport = context.transport();
+    threadCount =
+        Math.max(MIN_THREAD_COUNT, Math.min(environment.getProcessorCount(), MAX_THREAD_COUNT));
+    host =
+        new HostResources(
+            environment,
+            nodeId,
+            disk,
+            context.getDataDirectory(),
+            options,
+            new SharedLog(environment, disk, logDirectory, options.segmentBytes()),
+            new PeerMonitor(transport, nodeId, this::checkLeaders),
+            environment.createWorkerPool("raft-background", threadCount),
+            new ChannelPool(transport),
+            new Semaphore(MAX_CONCURRENT_DOWNLOADS),
+            new PendingBytes("node=" + nodeId, MAX_PENDING_BYTES, null));
+    compactor = new LogCompactor(host, replicas.values());
+    disk.deleteRecursively(host.getTransferDirectory());
+    disk.createDirectories(host.getTransferDirectory());
+    new RaftService(host, replicas).registerHandlers(context);
+  }
+
+  @Override
+  public <R> RaftGroup<R> addGroup(
+      int groupId,
+      List<NodeConfig> nodes,
+      StateMachine<R> stateMachine,
+      LeadershipListener listener) {
+    Map<String, Address> addresses = new LinkedHashMap<>();
+    nodes.forEach(node -> addresses.put(node.id(), node.address()));
+    if (addresses.size() != nodes.size()
+        || !addresses.containsKey(host.nodeId())
+        || replicas.containsKey(groupId)) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "groupId=%d must be new, and replicas=%s must be distinct and include node=%s"
+              .formatted(groupId, nodes, host.nodeId()));
+    }
+    if (lanes.size() < threadCount) {
+      lanes.add(
+          new Lane(
+              host.environment().createEventLoop("raft-" + lanes.size()),
+              new ChannelPool(transport)));
+    }
+    Lane lane = lanes.get(replicas.size() % threadCount);
+    GroupContext group =
+        new GroupContext(
+            host,
+            groupId,
+            addresses,
+            lane.loop(),
+            lane.channels(),
+            host.sharedLog().openGroup(groupId));
+    group.getPeerIds().forEach(id -> host.peerMonitor().addPeer(id, group.getAddress(id)));
+    Replica<R> replica = new Replica<>(group, stateMachine, listener);
+    replicas.put(groupId, replica);
+    return replica;
+  }
+
+  @Override
+  public void start() {
+    for (Replica<?> replica : replicas.values()) {
+      replica.executeTask(replica::replayLog);
+      scheduleReplicaTick(replica);
+    }
+    runHostTick();
+  }
+
+  @Override
+  public Optional<String> findUnreadyReason() {
+    return replicas.values().stream()
+        .flatMap(replica -> replica.findUnreadyReason().stream())
+        .findFirst();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    host.peerMonitor().close();
+    lanes.forEach(lane -> lane.loop().close());
+    host.backgroundPool().close();
+    host.sharedLog().close();
+    lanes.forEach(lane -> lane.channels().close());
+    host.snapshotChannels().close();
+    replicas.values().forEach(Replica::close);
+  }
+
+  /** Each tick schedules the next one, so ticks do not accumulate while a loop is stalled. */
+  private static void scheduleReplicaTick(Replica<?> replica) {
+    replica
+        .getLoop()
+        .schedule(
+            TICK_INTERVAL,
+            () -> {
+              replica.runOrStop(replica::handleTick);
+              scheduleReplicaTick(replica);
+            });
+  }
+
+  private void runHostTick() {
+    if (closed) {
+      return;
+    }
+    host.environment().schedule(TICK_INTERVAL, this::runHostTick);
+    // A node that cannot write its log stays silent, so that its peers elect other leaders.
+    if (host.sharedLog().findFailure().isEmpty()) {
+      host.peerMonitor().sendPings();
+    }
+    compactor.compactLog();
+  }
+
+  private void checkLeaders() {
+    replicas.values().forEach(replica -> replica.executeTask(replica::checkLeader));
+  }
+}

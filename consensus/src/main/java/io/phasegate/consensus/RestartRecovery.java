@@ -1,0 +1,148 @@
+package io.phasegate.consensus;
+
+import io.phasegate.consensus.log.GroupLog;
+import io.phasegate.consensus.protocol.GroupRequest;
+import io.phasegate.consensus.protocol.PeerMessage;
+import io.phasegate.consensus.protocol.ReplicaReport;
+import io.phasegate.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the {@link VoteFloor} of a restarted replica, which takes no part in Raft until it has one.
+ * Confined to the group's loop. The floor comes from one of three sources:
+ *
+ * <ol>
+ *   <li>Surveys of the peers that satisfy the {@link RestartRule}.
+ *   <li>A new entry that the leader commits without this replica. A majority of other replicas then
+ *       holds everything that this one acknowledged, and refuses any candidate that it voted for.
+ *   <li>An operator's decision to trust the disk, with a survey of the peers that answer.
+ * </ol>
+ *
+ * <p>Surveys continue until the local log reaches the floor, because the floor may name an
+ * uncommitted entry that its only holder has since lost.
+ */
+final class RestartRecovery {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration SURVEY_INTERVAL = Duration.ofMillis(100);
+
+  private final GroupContext group;
+  private final Supplier<ReplicaReport> localReport;
+  private final Consumer<VoteFloor> firstFloorListener;
+  private @Nullable VoteFloor floor;
+  private String waitReason = "waiting for the reports of the other replicas";
+  private boolean surveyed;
+  private boolean trusted;
+  private boolean barrierRequested;
+  private boolean complete;
+
+  RestartRecovery(
+      GroupContext group,
+      Supplier<ReplicaReport> localReport,
+      Consumer<VoteFloor> firstFloorListener) {
+    this.group = group;
+    this.localReport = localReport;
+    this.firstFloorListener = firstFloorListener;
+  }
+
+  void surveyPeers() {
+    if (complete) {
+      return;
+    }
+    Map<String, CompletableFuture<ReplicaReport>> calls = new LinkedHashMap<>();
+    group.getPeerIds().forEach(id -> calls.put(id, callPeer(id, RaftMethods.GET_REPORT)));
+    CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
+        .whenCompleteAsync((unused, error) -> evaluateSurvey(calls), group.loop());
+  }
+
+  boolean allowsMessage(PeerMessage message) {
+    return complete || (floor != null && floor.allowsMessage(message));
+  }
+
+  /** Ends the recovery if the local log has reached the floor. */
+  void checkCompletion() {
+    GroupLog log = group.log();
+    if (!complete && floor != null && floor.isReachedBy(log.getPosition(log.getLastIndex()))) {
+      complete = true;
+      log.saveState(log.getState().toBuilder().setDataLost(false));
+    }
+  }
+
+  Optional<String> findWaitReason() {
+    return complete ? Optional.empty() : Optional.of(waitReason);
+  }
+
+  /** Exempts the next survey from the restart rule. Returns whether the replica was waiting. */
+  boolean trustDisk() {
+    trusted = !complete;
+    return trusted;
+  }
+
+  private void evaluateSurvey(Map<String, CompletableFuture<ReplicaReport>> calls) {
+    List<ReplicaReport> reports = new ArrayList<>(List.of(localReport.get()));
+    List<String> silentNodeIds = new ArrayList<>();
+    calls.forEach(
+        (id, call) ->
+            call.handle(
+                (report, error) -> error == null ? reports.add(report) : silentNodeIds.add(id)));
+    Optional<String> reason =
+        group.host().options().restartRule().findWaitReason(reports, silentNodeIds);
+    if (trusted || (reason.isEmpty() && surveyed)) {
+      trusted = false;
+      adoptFloor(reports);
+    } else if (reason.isEmpty()) {
+      // One survey is not atomic. (1) Peer D answers. (2) The leader commits an entry with D and
+      // an acknowledgement that this replica has forgotten. (3) The leader restarts from an old
+      // disk and answers. Only a survey that starts after (3) finds the entry on D.
+      surveyed = true;
+      surveyPeers();
+      return;
+    } else {
+      waitReason = reason.get() + "; see `phasegate replica trust-disk --help`";
+      reports.stream().filter(ReplicaReport::getLeader).forEach(this::requestBarrier);
+    }
+    group.loop().schedule(SURVEY_INTERVAL, this::surveyPeers);
+  }
+
+  private void requestBarrier(ReplicaReport leader) {
+    if (floor != null || barrierRequested) {
+      return;
+    }
+    barrierRequested = true;
+    callPeer(leader.getNodeId(), RaftMethods.COMMIT_BARRIER)
+        .whenCompleteAsync(
+            (report, error) -> {
+              barrierRequested = false;
+              // With a floor, this replica may have acknowledged the barrier itself.
+              if (error == null && floor == null) {
+                adoptFloor(List.of(report));
+              }
+            },
+            group.loop());
+  }
+
+  private void adoptFloor(List<ReplicaReport> reports) {
+    boolean first = floor == null;
+    floor = VoteFloor.fromReports(reports);
+    waitReason =
+        "catching up to logTerm=%d, logIndex=%d"
+            .formatted(floor.position().getTerm(), floor.position().getIndex());
+    if (first) {
+      firstFloorListener.accept(floor);
+    }
+    checkCompletion();
+  }
+
+  private CompletableFuture<ReplicaReport> callPeer(
+      String peerId, RpcMethod<GroupRequest, ReplicaReport> method) {
+    return group.getChannel(peerId).call(method, group.createRequest(), CALL_TIMEOUT);
+  }
+}

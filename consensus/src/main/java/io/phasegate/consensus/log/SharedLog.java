@@ -1,0 +1,93 @@
+package io.phasegate.consensus.log;
+
+import io.phasegate.consensus.protocol.GroupState;
+import io.phasegate.consensus.protocol.LogRecord;
+import io.phasegate.core.runtime.Disk;
+import io.phasegate.core.runtime.Environment;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** A sequence of segment files that holds the logs of all groups of a node. */
+public final class SharedLog implements AutoCloseable {
+  private final SegmentFiles files;
+  private final LogWriter writer;
+  private final Map<Integer, LogIndex> indexes = new TreeMap<>();
+  private boolean intact;
+  private int firstSegment;
+
+  /** Creates a log whose groups start empty with nothing lost. Keeps an existing log unchanged. */
+  public static void bootstrapLog(Disk disk, Path directory) {
+    try (SegmentFiles files = new SegmentFiles(disk, directory)) {
+      if (files.listSegments().isEmpty()) {
+        files.replaceSuffix(1, 0, LogRecord.newBuilder().setBootstrapped(true).build());
+      }
+    }
+  }
+
+  /** Reads the log in {@code directory}, which may be absent, torn or corrupt. */
+  public SharedLog(Environment environment, Disk disk, Path directory, int segmentBytes) {
+    files = new SegmentFiles(disk, directory);
+    LogScanner.Extent extent;
+    try {
+      extent = new LogScanner(files, this::replayRecord).scanLog();
+    } catch (RuntimeException e) {
+      files.close();
+      throw e;
+    }
+    firstSegment = extent.firstSegment();
+    writer = new LogWriter(files, extent, segmentBytes, environment.createEventLoop("raft-log"));
+  }
+
+  /** Returns the log of {@code groupId}. Call once for each group, from the opening thread. */
+  public GroupLog openGroup(int groupId) {
+    LogIndex index = getIndex(groupId);
+    index.finishReplay();
+    return new GroupLog(groupId, index, writer, files);
+  }
+
+  /** Returns the oldest segment. Confined to the thread that deletes segments. */
+  public int getFirstSegment() {
+    return firstSegment;
+  }
+
+  /** Returns the segment that is being written. Thread-safe. */
+  public int getLastSegment() {
+    return writer.getLastSegment();
+  }
+
+  /** Deletes the oldest segment, which every group must have released. */
+  public void deleteFirstSegment() {
+    files.deleteSegment(firstSegment);
+    firstSegment++;
+  }
+
+  /** Returns why the log cannot be written at present. Thread-safe. */
+  public Optional<String> findFailure() {
+    return writer.findFailure();
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+    files.close();
+  }
+
+  private LogIndex getIndex(int groupId) {
+    return indexes.computeIfAbsent(
+        groupId, id -> new LogIndex(GroupState.newBuilder().setDataLost(!intact).build()));
+  }
+
+  private void replayRecord(LogRecord record, RecordLocation location) {
+    switch (record.getBodyCase()) {
+      case ENTRY, STATE -> getIndex(record.getGroupId()).addRecord(record, location);
+      case BOOTSTRAPPED -> intact = true;
+      case DAMAGED -> {
+        intact = false;
+        indexes.values().forEach(LogIndex::markDataLost);
+      }
+      default -> {}
+    }
+  }
+}

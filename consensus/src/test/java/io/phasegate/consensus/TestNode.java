@@ -1,0 +1,80 @@
+package io.phasegate.consensus;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.runtime.Disk;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.rpc.Listener;
+import io.phasegate.rpc.NodeContext;
+import io.phasegate.rpc.RpcHandlers;
+import io.phasegate.rpc.Transport;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+
+/** A listening node with a replica of every group. Group g prefers node g as its leader. */
+final class TestNode<S extends HeapStateMachine.State<Integer>> implements AutoCloseable {
+  final RaftHost host;
+  final List<RaftGroup<Integer>> groups = new ArrayList<>();
+  final List<S> states = new ArrayList<>();
+  final List<Boolean> leadershipChanges = new CopyOnWriteArrayList<>();
+  private final Listener listener;
+
+  TestNode(
+      NodeContext context,
+      Disk disk,
+      RaftOptions options,
+      int groupCount,
+      Supplier<S> stateFactory) {
+    host = RaftHost.open(context, disk, options);
+    for (int groupId = 0; groupId < groupCount; groupId++) {
+      List<NodeConfig> replicas = new ArrayList<>(context.cluster().coordinator().nodes());
+      Collections.rotate(replicas, -groupId);
+      S state = stateFactory.get();
+      Path directory = context.getDataDirectory().resolve("state-" + groupId);
+      states.add(state);
+      groups.add(
+          host.addGroup(
+              groupId,
+              replicas,
+              new HeapStateMachine<>(disk, directory, state),
+              leadershipChanges::add));
+    }
+    host.start();
+    listener = context.transport().listen(context.node().address(), context.handlers());
+  }
+
+  static NodeContext createContext(
+      List<NodeConfig> nodes,
+      int nodeIndex,
+      Path dataDirectory,
+      Environment environment,
+      Transport transport) {
+    CoordinatorConfig coordinator =
+        new CoordinatorConfig(nodes, CoordinatorConfig.DEFAULT_SESSION_TIMEOUT);
+    ClusterConfig cluster = new ClusterConfig("test", dataDirectory, null, coordinator, Map.of());
+    return new NodeContext(
+        cluster,
+        nodes.get(nodeIndex),
+        environment,
+        transport,
+        new RpcHandlers(),
+        new SimpleMeterRegistry());
+  }
+
+  boolean isReady() {
+    return host.findUnreadyReason().isEmpty();
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+    host.close();
+  }
+}
