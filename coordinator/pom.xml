@@ -12,6 +12,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.phasegate</groupId>
       <artifactId>phasegate-consensus</artifactId>
       <version>${project.version}</version>

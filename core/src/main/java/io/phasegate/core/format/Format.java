@@ -115,7 +115,9 @@ public final class Format<T> {
    * the stored record carries no residual: a newer build can add one in any state.
    */
   public boolean isReadRequired(FormatState state) {
-    return getOldestLiveVersion(state) < getNewestVersion();
+    return upConversions.stream()
+        .anyMatch(
+            up -> up.source().number() >= getOldestLiveVersion(state) && !up.forward().lossless);
   }
 
   /** Returns the record in the newest version, with the residuals of newer versions merged in. */

@@ -28,6 +28,13 @@ final class ResidualMerge {
   private Object merged;
   private Object mergedSourceForm;
 
+  /** The weakest evidence on which a set of fields is restored. */
+  private enum Evidence {
+    UNCHANGED_SOURCE,
+    /** Valid only for a set with all the fields that affect the same source fields. */
+    UNEDITED_SOURCE
+  }
+
   /** Fields that were not restored, because restoring them changes {@code sourcePaths}. */
   private record Conflict(List<ResidualField> fields, Set<List<String>> sourcePaths) {}
 
@@ -41,25 +48,38 @@ final class ResidualMerge {
   }
 
   Object restoreFields(List<ResidualField> fields) throws IOException {
-    restoreByBisection(fields);
-    for (Conflict conflict : conflicts) {
-      if (conflict.fields().size() > 1) {
-        tryRestore(conflict.fields());
-      }
+    if (tryRestore(fields, Evidence.UNEDITED_SOURCE) != null) {
+      restoreSeparately(ElementFilter.filterFields(conversion, merged, fields));
     }
     return merged;
   }
 
-  private void restoreByBisection(List<ResidualField> fields) throws IOException {
-    Conflict conflict = tryRestore(fields);
+  /** Restores as many of {@code fields} as possible, and returns the others. */
+  List<ResidualField> restoreSeparately(List<ResidualField> fields) throws IOException {
+    if (!fields.isEmpty()) {
+      restoreByBisection(fields, Evidence.UNEDITED_SOURCE);
+    }
+    List<ResidualField> discarded = new ArrayList<>();
+    for (Conflict conflict : conflicts) {
+      if (tryRestore(conflict.fields(), Evidence.UNEDITED_SOURCE) != null) {
+        discarded.addAll(conflict.fields());
+      }
+    }
+    return discarded;
+  }
+
+  private void restoreByBisection(List<ResidualField> fields, Evidence evidence)
+      throws IOException {
+    Conflict conflict = tryRestore(fields, evidence);
     if (conflict == null) {
       return;
     }
     if (fields.size() == 1) {
       addConflict(conflict);
     } else {
-      restoreByBisection(fields.subList(0, fields.size() / 2));
-      restoreByBisection(fields.subList(fields.size() / 2, fields.size()));
+      restoreByBisection(fields.subList(0, fields.size() / 2), Evidence.UNCHANGED_SOURCE);
+      restoreByBisection(
+          fields.subList(fields.size() / 2, fields.size()), Evidence.UNCHANGED_SOURCE);
     }
   }
 
@@ -80,13 +100,16 @@ final class ResidualMerge {
   }
 
   /** Restores all of {@code fields} and returns null, or restores none and returns the conflict. */
-  private @Nullable Conflict tryRestore(List<ResidualField> fields) throws IOException {
+  private @Nullable Conflict tryRestore(List<ResidualField> fields, Evidence evidence)
+      throws IOException {
     Set<List<String>> changedPaths = new HashSet<>();
     try {
       Object candidate = FieldPatch.applyFields(targetShape, merged, fields);
       Object sourceForm = conversion.convertBackward(candidate);
       changedPaths = findChangedSourcePaths(sourceForm);
-      if (changedPaths.isEmpty() || isSourceUnedited(fields, candidate, sourceForm)) {
+      if (changedPaths.isEmpty()
+          || (evidence == Evidence.UNEDITED_SOURCE
+              && isSourceUnedited(fields, candidate, sourceForm))) {
         merged = candidate;
         mergedSourceForm = sourceForm;
         return null;

@@ -1,0 +1,208 @@
+package io.phasegate.coordinator.backfill;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.FencedStore;
+import io.phasegate.protocol.AcquireTaskRequest;
+import io.phasegate.protocol.BackfillCommand;
+import io.phasegate.protocol.BackfillProgress;
+import io.phasegate.protocol.BackfillTask;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.LatencyReport;
+import io.phasegate.protocol.LeaseReport;
+import io.phasegate.protocol.LeaseTerms;
+import io.phasegate.protocol.ListQuarantineRequest;
+import io.phasegate.protocol.ListQuarantineResponse;
+import io.phasegate.protocol.QuarantineRequest;
+import io.phasegate.protocol.QuarantineResponse;
+import io.phasegate.protocol.RepairReport;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.Peer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Converts every format's records to its write version for as long as one coordinator replica
+ * leads. Confined to that replica's event loop.
+ */
+public final class BackfillService implements AutoCloseable {
+  private static final Duration SCHEDULING_INTERVAL = Duration.ofMillis(100);
+  private static final Duration BUDGET_WINDOW = Duration.ofSeconds(1);
+  private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
+
+  private final BackfillContext context;
+  private final AdaptiveBudget budget;
+  private final WorkerQueue workers;
+  private final LeaseScheduler scheduler;
+  private final Map<String, FormatJob> jobs = new TreeMap<>();
+  private final Map<Long, CompletableFuture<?>> openResponses = new TreeMap<>();
+  private long responseCount;
+  private FleetState completedState = FleetState.getDefaultInstance();
+  private boolean closed;
+
+  public BackfillService(
+      Environment environment,
+      Executor eventLoop,
+      Map<StoreKind, ? extends FencedStore> stores,
+      BackfillState state,
+      BackfillHost host) {
+    Executor executor = task -> eventLoop.execute(() -> runUnlessClosed(task));
+    this.context = new BackfillContext(environment, executor, new TreeMap<>(stores), state, host);
+    this.budget = new AdaptiveBudget(state.getBaselines());
+    this.workers = new WorkerQueue(context);
+    this.scheduler = new LeaseScheduler(context, workers, budget);
+    scheduleRepeatedly(SCHEDULING_INTERVAL, this::scheduleWork);
+    scheduleRepeatedly(BUDGET_WINDOW, this::closeBudgetWindow);
+    scheduleRepeatedly(
+        CHECKPOINT_INTERVAL, () -> jobs.values().forEach(FormatJob::saveCheckpointIfChanged));
+  }
+
+  /**
+   * Sets the state of the latest completed step, and the settings of the formats that have any.
+   * Idempotent.
+   */
+  public void updateTargets(FleetState state, Map<String, BackfillPolicy> policies) {
+    completedState = state;
+    state
+        .getFormatsMap()
+        .forEach(
+            (format, target) -> {
+              FormatJob job = jobs.get(format);
+              if (job == null || !job.target.equals(target)) {
+                if (job != null) {
+                  job.close();
+                }
+                job = new FormatJob(context, format, target, job, scheduler::offerRanges);
+                jobs.put(format, job);
+              }
+              job.updateSettings(
+                  state.getEpoch(), policies.getOrDefault(format, BackfillPolicy.DEFAULT));
+            });
+  }
+
+  public void recordLatencies(List<LatencyReport> reports) {
+    reports.forEach(budget::recordLatency);
+  }
+
+  /** Returns the latest p99 of each operation type, over all clients. */
+  public Map<String, Long> getForegroundP99Micros() {
+    return budget.getP99Micros();
+  }
+
+  public BackfillProgress getProgress(String format) {
+    FormatJob job = jobs.get(format);
+    if (job == null) {
+      return BackfillProgress.getDefaultInstance();
+    }
+    BackfillProgress.Builder progress =
+        job.getProgress().setWorkerCount(scheduler.countWorkers(job));
+    return progress
+        .setThrottleReason(
+            progress.getRemainingRecordCount() > 0 ? scheduler.describeLimit(job) : "")
+        .build();
+  }
+
+  /** Returns the latest number of records of each version, over the shards that have answered. */
+  public Map<Integer, Long> getRecordCounts(String format) {
+    Map<Integer, Long> totals = new TreeMap<>();
+    FormatJob job = jobs.get(format);
+    if (job != null) {
+      for (ShardJob shard : job.getShards()) {
+        shard
+            .getCounts()
+            .getRecordCountsMap()
+            .forEach((version, count) -> totals.merge(version, count, Long::sum));
+      }
+    }
+    return totals;
+  }
+
+  /** Ends this leader's backfill, and sends the callers that it holds to the next leader. */
+  @Override
+  public void close() {
+    closed = true;
+    PhasegateException failure =
+        PhasegateException.createUnknownOutcome(
+            ErrorCode.NOT_LEADER, "the coordinator's leader changed");
+    openResponses.values().forEach(response -> response.completeExceptionally(failure));
+  }
+
+  CompletableFuture<BackfillTask> acquireTask(Peer peer, AcquireTaskRequest request) {
+    return trackResponse(scheduler.acquireTask(peer, request));
+  }
+
+  LeaseTerms reportLease(LeaseReport report) {
+    return scheduler.handleReport(report);
+  }
+
+  Empty reportRepair(RepairReport report) {
+    workers.handleRepairReport(report);
+    return Empty.getDefaultInstance();
+  }
+
+  ListQuarantineResponse listQuarantine(ListQuarantineRequest request) {
+    return ListQuarantineResponse.newBuilder()
+        .addAllRecords(getJob(request.getFormat()).quarantine.getRecords())
+        .build();
+  }
+
+  CompletableFuture<QuarantineResponse> manageQuarantine(QuarantineRequest request) {
+    return trackResponse(
+        new QuarantineAction(context, workers, completedState, getJob(request.getFormat()), request)
+            .execute());
+  }
+
+  private FormatJob getJob(String format) {
+    FormatJob job = jobs.get(format);
+    if (job == null) {
+      throw new PhasegateException(
+          ErrorCode.UNKNOWN_FORMAT, "format=" + format + " is not one of " + jobs.keySet());
+    }
+    return job;
+  }
+
+  private <R> CompletableFuture<R> trackResponse(CompletableFuture<R> response) {
+    long responseId = responseCount++;
+    openResponses.put(responseId, response);
+    response.whenCompleteAsync(
+        (result, error) -> openResponses.remove(responseId), context.executor());
+    return response;
+  }
+
+  private void scheduleWork() {
+    jobs.values().forEach(job -> job.getShards().forEach(ShardJob::countIfDue));
+    scheduler.rebalanceLeases(jobs.values());
+  }
+
+  private void closeBudgetWindow() {
+    // A leader elected during the backfill cannot measure the baselines itself.
+    if (budget.isActive() && !budget.getBaselines().equals(context.state().getBaselines())) {
+      context
+          .host()
+          .submitCommand(BackfillCommand.newBuilder().setBaselines(budget.getBaselines()).build());
+    }
+    budget.closeWindow();
+    jobs.values().forEach(FormatJob::sampleRate);
+  }
+
+  private void scheduleRepeatedly(Duration interval, Runnable task) {
+    Runnable iteration =
+        () -> {
+          scheduleRepeatedly(interval, task);
+          task.run();
+        };
+    context.environment().schedule(interval, () -> context.executor().execute(iteration));
+  }
+
+  private void runUnlessClosed(Runnable task) {
+    if (!closed) {
+      task.run();
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.phasegate.coordinator.backfill;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.protocol.BackfillCheckpoint;
+import io.phasegate.protocol.BackfillCommand;
+import io.phasegate.protocol.BackfillSnapshot;
+import io.phasegate.protocol.FormatBackfill;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.LatencyBaselines;
+import io.phasegate.protocol.QuarantinedRecord;
+import io.phasegate.protocol.StoreKind;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The replicated part of the backfill: checkpoints, quarantine lists and latency baselines. */
+public final class BackfillState {
+  /** The limit for each format. A backfill that reaches it stops. */
+  static final int MAX_QUARANTINED_RECORDS = 10_000;
+
+  private final Map<String, FormatBackfill> formats = new TreeMap<>();
+  private LatencyBaselines baselines = LatencyBaselines.getDefaultInstance();
+
+  /** Applies a committed command and returns its audit description, which may be empty. */
+  public String apply(BackfillCommand command) {
+    switch (command.getCommandCase()) {
+      case CHECKPOINT -> applyCheckpoint(command.getFormat(), command.getCheckpoint());
+      case RELEASE ->
+          releaseRecords(command.getFormat(), new HashSet<>(command.getRelease().getIdsList()));
+      case BASELINES -> baselines = command.getBaselines();
+      case COMMAND_NOT_SET -> {}
+    }
+    return command.getAuditDescription();
+  }
+
+  public BackfillSnapshot toSnapshot() {
+    return BackfillSnapshot.newBuilder().putAllFormats(formats).setBaselines(baselines).build();
+  }
+
+  public void restore(BackfillSnapshot snapshot) {
+    formats.clear();
+    formats.putAll(snapshot.getFormatsMap());
+    baselines = snapshot.getBaselines();
+  }
+
+  LatencyBaselines getBaselines() {
+    return baselines;
+  }
+
+  FormatBackfill getStoredBackfill(String format) {
+    return formats.getOrDefault(format, FormatBackfill.getDefaultInstance());
+  }
+
+  /** Returns the part of the format's state that is valid for a backfill towards {@code target}. */
+  FormatBackfill getBackfill(String format, FormatState target) {
+    FormatBackfill stored = getStoredBackfill(format);
+    if (stored.getTarget().equals(target)) {
+      return stored;
+    }
+    FormatBackfill.Builder valid = stored.toBuilder().setTarget(target).clearCheckpoints();
+    if (stored.getTarget().getWriteVersion() != target.getWriteVersion()) {
+      valid.clearQuarantinedRecords().clearConvertedRecordCount();
+    }
+    return valid.build();
+  }
+
+  private void applyCheckpoint(String format, BackfillCheckpoint checkpoint) {
+    FormatBackfill.Builder next =
+        getBackfill(format, checkpoint.getTarget()).toBuilder()
+            .setConvertedRecordCount(checkpoint.getConvertedRecordCount());
+    checkpoint
+        .getCheckpointsMap()
+        .forEach(
+            (shardName, shard) -> {
+              if (shard.getRangesCount() == 0) {
+                next.removeCheckpoints(shardName);
+              } else {
+                next.putCheckpoints(shardName, shard);
+              }
+            });
+    if (checkpoint.getQuarantinedRecordsCount() > 0) {
+      addQuarantinedRecords(next, checkpoint.getQuarantinedRecordsList());
+    }
+    formats.put(format, next.build());
+  }
+
+  /** A record that is reported again keeps its ID only while it has the same revision. */
+  private static void addQuarantinedRecords(
+      FormatBackfill.Builder backfill, List<QuarantinedRecord> reported) {
+    Map<RecordAddress, QuarantinedRecord> records = new LinkedHashMap<>();
+    backfill
+        .getQuarantinedRecordsList()
+        .forEach(record -> records.put(RecordAddress.of(record), record));
+    for (QuarantinedRecord record : reported) {
+      QuarantinedRecord existing = records.get(RecordAddress.of(record));
+      if (existing == null
+          ? records.size() < MAX_QUARANTINED_RECORDS
+          : existing.getRevision() != record.getRevision()) {
+        backfill.setLastQuarantineId(backfill.getLastQuarantineId() + 1);
+        records.put(
+            RecordAddress.of(record),
+            record.toBuilder().setId(backfill.getLastQuarantineId()).build());
+      }
+    }
+    backfill.clearQuarantinedRecords().addAllQuarantinedRecords(records.values());
+  }
+
+  private void releaseRecords(String format, Set<Long> ids) {
+    FormatBackfill stored = getStoredBackfill(format);
+    List<QuarantinedRecord> kept =
+        stored.getQuarantinedRecordsList().stream()
+            .filter(record -> !ids.contains(record.getId()))
+            .toList();
+    formats.put(
+        format,
+        stored.toBuilder().clearQuarantinedRecords().addAllQuarantinedRecords(kept).build());
+  }
+
+  private record RecordAddress(StoreKind store, int shard, ByteString locator) {
+    static RecordAddress of(QuarantinedRecord record) {
+      return new RecordAddress(record.getStore(), record.getShard(), record.getLocator());
+    }
+  }
+}

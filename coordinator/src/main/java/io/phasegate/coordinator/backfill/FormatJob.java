@@ -1,0 +1,207 @@
+package io.phasegate.coordinator.backfill;
+
+import io.phasegate.protocol.BackfillCheckpoint;
+import io.phasegate.protocol.BackfillCommand;
+import io.phasegate.protocol.BackfillProgress;
+import io.phasegate.protocol.FormatBackfill;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.QuarantinedRecord;
+import io.phasegate.protocol.ShardCheckpoint;
+import io.phasegate.protocol.VersionCounts;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The backfill of one format towards one target state, over all shards of all stores. */
+final class FormatJob {
+  private static final Duration RATE_WINDOW = Duration.ofSeconds(3);
+
+  final String format;
+  final FormatState target;
+  final Quarantine quarantine;
+  private final BackfillContext context;
+  private final Consumer<ShardJob> rangeListener;
+  private final Map<ShardId, ShardJob> shards = new LinkedHashMap<>();
+  private final Set<ShardJob> changedShards = new LinkedHashSet<>();
+  private final Deque<RateSample> rateSamples = new ArrayDeque<>();
+  private BackfillPolicy policy = BackfillPolicy.DEFAULT;
+  private long completedEpoch;
+  private long convertedCount;
+  private boolean closed;
+
+  /**
+   * Resumes from the replicated checkpoints. {@code rangeListener} is told of new pending ranges.
+   */
+  FormatJob(
+      BackfillContext context,
+      String format,
+      FormatState target,
+      @Nullable FormatJob predecessor,
+      Consumer<ShardJob> rangeListener) {
+    this.context = context;
+    this.format = format;
+    this.target = target;
+    this.rangeListener = rangeListener;
+    this.quarantine = new Quarantine(context, format, target);
+    FormatBackfill stored = context.state().getBackfill(format, target);
+    this.convertedCount =
+        predecessor != null && predecessor.target.getWriteVersion() == target.getWriteVersion()
+            ? predecessor.convertedCount
+            : stored.getConvertedRecordCount();
+    context
+        .stores()
+        .forEach(
+            (kind, store) -> {
+              for (int index = 0; index < store.getShardCount(); index++) {
+                ShardId id = new ShardId(kind, index);
+                ShardCheckpoint checkpoint =
+                    stored.getCheckpointsOrDefault(
+                        id.getName(), ShardCheckpoint.getDefaultInstance());
+                shards.put(id, new ShardJob(context, this, id, checkpoint.getRangesList()));
+              }
+            });
+    rateSamples.add(new RateSample(context.getNowNanos(), convertedCount));
+  }
+
+  /**
+   * Counts again after every step while several versions are live, even if {@code target} is
+   * unchanged: a switch and its rollback can complete as one step and leave records behind.
+   */
+  void updateSettings(long newCompletedEpoch, BackfillPolicy newPolicy) {
+    policy = newPolicy;
+    if (newCompletedEpoch > completedEpoch
+        && (completedEpoch == 0 || target.getLiveVersionsCount() > 1)) {
+      completedEpoch = newCompletedEpoch;
+      shards.values().forEach(ShardJob::restartWithoutDelay);
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  long getCompletedEpoch() {
+    return completedEpoch;
+  }
+
+  BackfillPolicy getPolicy() {
+    return policy;
+  }
+
+  Collection<ShardJob> getShards() {
+    return shards.values();
+  }
+
+  ShardJob getShard(ShardId id) {
+    return Objects.requireNonNull(shards.get(id));
+  }
+
+  /** Returns why no range may be leased, or an empty string. */
+  String getStopReason() {
+    return quarantine.getRecords().size() >= BackfillState.MAX_QUARANTINED_RECORDS
+        ? "the quarantine list has reached its limit of "
+            + BackfillState.MAX_QUARANTINED_RECORDS
+            + " records"
+        : policy.stopReason();
+  }
+
+  boolean isRunnable() {
+    return !closed && getStopReason().isEmpty();
+  }
+
+  /** Returns the number of records of other versions, plus the residuals of contracted versions. */
+  long countRemaining(VersionCounts counts) {
+    Stream<Map.Entry<Integer, Long>> records =
+        Stream.concat(
+                counts.getRecordCountsMap().entrySet().stream(),
+                counts.getRecomputableCountsMap().entrySet().stream())
+            .filter(entry -> entry.getKey() != target.getWriteVersion());
+    Stream<Map.Entry<Integer, Long>> residuals =
+        counts.getResidualCountsMap().entrySet().stream()
+            .filter(entry -> entry.getKey() < target.getLiveVersions(0));
+    return Stream.concat(records, residuals).mapToLong(Map.Entry::getValue).sum();
+  }
+
+  void announceRanges(ShardJob shard) {
+    changedShards.add(shard);
+    rangeListener.accept(shard);
+  }
+
+  void recordProgress(ShardJob shard, long recordCount) {
+    changedShards.add(shard);
+    convertedCount += recordCount;
+  }
+
+  void saveCheckpointIfChanged() {
+    if (changedShards.isEmpty()
+        && context.state().getStoredBackfill(format).getTarget().equals(target)) {
+      return;
+    }
+    BackfillCheckpoint.Builder checkpoint = BackfillCheckpoint.newBuilder();
+    changedShards.forEach(
+        shard -> checkpoint.putCheckpoints(shard.id.getName(), shard.getCheckpoint()));
+    changedShards.clear();
+    submitCheckpoint(checkpoint);
+  }
+
+  /** Replicates a worker's failed records, and halts the change if too many have failed. */
+  void addQuarantinedRecords(ShardId shard, List<QuarantinedRecord> records) {
+    BackfillCheckpoint.Builder checkpoint = BackfillCheckpoint.newBuilder();
+    records.forEach(
+        record ->
+            checkpoint.addQuarantinedRecords(
+                record.toBuilder().setStore(shard.store()).setShard(shard.index())));
+    submitCheckpoint(checkpoint)
+        .thenRunAsync(() -> quarantine.haltIfFailuresRise(convertedCount), context.executor());
+  }
+
+  void sampleRate() {
+    rateSamples.add(new RateSample(context.getNowNanos(), convertedCount));
+    while (rateSamples.size() > 1
+        && context.hasElapsed(rateSamples.element().timeNanos(), RATE_WINDOW)) {
+      rateSamples.remove();
+    }
+  }
+
+  BackfillProgress.Builder getProgress() {
+    RateSample oldest = rateSamples.element();
+    long rate =
+        Math.round(
+            (convertedCount - oldest.convertedCount())
+                * 1e9
+                / Math.max(1, context.getNowNanos() - oldest.timeNanos()));
+    long remainingCount = shards.values().stream().mapToLong(ShardJob::getRemainingCount).sum();
+    BackfillProgress.Builder progress =
+        BackfillProgress.newBuilder()
+            .setConvertedRecordCount(convertedCount)
+            .setRemainingRecordCount(remainingCount)
+            .setRecordsPerSecond(rate)
+            .setQuarantinedRecordCount(quarantine.getRecords().size());
+    return rate == 0 ? progress : progress.setEtaSeconds((remainingCount + rate - 1) / rate);
+  }
+
+  private CompletableFuture<?> submitCheckpoint(BackfillCheckpoint.Builder checkpoint) {
+    checkpoint.setTarget(target).setConvertedRecordCount(convertedCount);
+    return context
+        .host()
+        .submitCommand(
+            BackfillCommand.newBuilder().setFormat(format).setCheckpoint(checkpoint).build());
+  }
+
+  private record RateSample(long timeNanos, long convertedCount) {}
+}

@@ -1,0 +1,91 @@
+package io.phasegate.coordinator.backfill;
+
+import io.phasegate.protocol.LatencyReport;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.HdrHistogram.Histogram;
+
+/** The fleet's latency for one operation type, and its baseline from times with no backfill. */
+final class OperationLatency {
+  private static final int MIN_SAMPLE_COUNT = 200;
+  private static final int BASELINE_WINDOW_COUNT = 20;
+  private static final double LIMIT_RATIO = 1.2;
+  private static final long LIMIT_MARGIN_MICROS = 1000;
+
+  /** The budget oscillates around its target, so the target lies below the limit. */
+  private static final double TARGET_SHARE_OF_HEADROOM = 0.7;
+
+  private final Histogram window = new Histogram(Integer.MAX_VALUE, 2);
+  private final Deque<Long> baselineWindows = new ArrayDeque<>();
+  private long p99Micros;
+
+  enum Verdict {
+    /** Too few samples for a p99. */
+    UNKNOWN,
+    BELOW_TARGET,
+    /** Above the target by no more than sampling noise. */
+    NEAR_TARGET,
+    ABOVE_TARGET
+  }
+
+  void recordReport(LatencyReport report) {
+    for (int index = 0;
+        index < Math.min(report.getBucketMicrosCount(), report.getBucketCountsCount());
+        index++) {
+      window.recordValueWithCount(
+          Math.min(Integer.toUnsignedLong(report.getBucketMicros(index)), Integer.MAX_VALUE),
+          Integer.toUnsignedLong(report.getBucketCounts(index)));
+    }
+  }
+
+  /** Ends the window unless it has too few samples. A first window always becomes the baseline. */
+  Verdict closeWindow(boolean isBaseline) {
+    long sampleCount = window.getTotalCount();
+    if (sampleCount < MIN_SAMPLE_COUNT) {
+      return Verdict.UNKNOWN;
+    }
+    p99Micros = window.getValueAtPercentile(99);
+    if (isBaseline || !hasBaseline()) {
+      addBaselineWindow(p99Micros);
+    }
+    long baseline = getBaselineMicros();
+    long target = baseline + (long) ((getLimitMicros() - baseline) * TARGET_SHARE_OF_HEADROOM);
+    long slowCount = sampleCount - window.getCountBetweenValues(0, target);
+    window.reset();
+    double permittedCount = sampleCount * 0.01;
+    if (slowCount <= permittedCount) {
+      return Verdict.BELOW_TARGET;
+    }
+    return slowCount <= permittedCount + 2 * Math.sqrt(permittedCount)
+        ? Verdict.NEAR_TARGET
+        : Verdict.ABOVE_TARGET;
+  }
+
+  void addBaselineWindow(long windowP99Micros) {
+    baselineWindows.add(windowP99Micros);
+    if (baselineWindows.size() > BASELINE_WINDOW_COUNT) {
+      baselineWindows.remove();
+    }
+  }
+
+  boolean hasBaseline() {
+    return !baselineWindows.isEmpty();
+  }
+
+  /**
+   * Returns the upper tercile of the windows: it ignores warm-up, yet includes recurring spikes.
+   */
+  long getBaselineMicros() {
+    return baselineWindows.stream().sorted().toList().get((baselineWindows.size() - 1) * 2 / 3);
+  }
+
+  long getLimitMicros() {
+    long baseline = getBaselineMicros();
+    return Math.max((long) (baseline * LIMIT_RATIO), baseline + LIMIT_MARGIN_MICROS);
+  }
+
+  /** Returns the p99 of the latest window, or 0 before the first. */
+  long getP99Micros() {
+    return p99Micros;
+  }
+}

@@ -1,0 +1,261 @@
+package io.phasegate.coordinator.backfill;
+
+import io.phasegate.core.store.Locators;
+import io.phasegate.protocol.CountVersionsRequest;
+import io.phasegate.protocol.LocatorRange;
+import io.phasegate.protocol.ShardCheckpoint;
+import io.phasegate.protocol.SplitRangeRequest;
+import io.phasegate.protocol.VersionCounts;
+import io.phasegate.rpc.Peer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The backfill of one format on one shard: count, divide into ranges, convert, and count again.
+ * Only a count ends the job, so a lost lease or an old checkpoint costs time and nothing else.
+ */
+final class ShardJob {
+  private static final Duration COUNT_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration COUNT_RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration MAX_PASS_DELAY = Duration.ofMinutes(1);
+  private static final Duration MAX_FAILURE_DELAY = Duration.ofSeconds(2);
+  private static final int MIN_RANGE_RECORDS = 5_000;
+
+  final FormatJob job;
+  final ShardId id;
+  private final BackfillContext context;
+  private final Deque<LocatorRange> pendingRanges = new ArrayDeque<>();
+  private final List<Lease> leases = new ArrayList<>();
+  private VersionCounts counts = VersionCounts.getDefaultInstance();
+  private long remainingCount;
+  private boolean countCurrent;
+  private boolean counting;
+  private boolean recountRequested;
+  private boolean splitting;
+  private long nextCountNanos;
+  private long nextPassNanos;
+  private long nextLeaseNanos;
+  private int unproductivePassCount;
+  private int failureCount;
+
+  ShardJob(BackfillContext context, FormatJob job, ShardId id, List<LocatorRange> checkpoint) {
+    this.context = context;
+    this.job = job;
+    this.id = id;
+    pendingRanges.addAll(checkpoint);
+    nextCountNanos = context.getNowNanos();
+    nextPassNanos = nextCountNanos;
+    nextLeaseNanos = nextCountNanos;
+  }
+
+  VersionCounts getCounts() {
+    return counts;
+  }
+
+  long getRemainingCount() {
+    return remainingCount;
+  }
+
+  List<Lease> getLeases() {
+    return leases;
+  }
+
+  boolean hasAvailableRange() {
+    return !pendingRanges.isEmpty() && context.getNowNanos() - nextLeaseNanos >= 0;
+  }
+
+  ShardCheckpoint getCheckpoint() {
+    ShardCheckpoint.Builder checkpoint = ShardCheckpoint.newBuilder().addAllRanges(pendingRanges);
+    leases.forEach(lease -> checkpoint.addRanges(lease.remainingRange));
+    return checkpoint.build();
+  }
+
+  /**
+   * Counts periodically while records remain, because applications also rewrite and remove them.
+   */
+  void countIfDue() {
+    if (!counting
+        && (!countCurrent || remainingCount > 0 || isPassRunning())
+        && context.getNowNanos() - nextCountNanos >= 0) {
+      startCount();
+    }
+  }
+
+  /** Counts at once, and starts a pass without delay if records remain. */
+  void restartWithoutDelay() {
+    unproductivePassCount = 0;
+    nextPassNanos = context.getNowNanos();
+    startCount();
+  }
+
+  Lease grantLease(Peer worker) {
+    Lease lease =
+        new Lease(
+            context.environment().nextRandomLong(),
+            this,
+            worker,
+            pendingRanges.remove(),
+            context.getNowNanos());
+    leases.add(lease);
+    return lease;
+  }
+
+  void recordConversions(long recordCount) {
+    if (recordCount > 0) {
+      remainingCount = Math.max(0, remainingCount - recordCount);
+      unproductivePassCount = 0;
+      failureCount = 0;
+    }
+    job.recordProgress(this, recordCount);
+  }
+
+  void recordFailure() {
+    nextLeaseNanos = computeBackoffDeadline(++failureCount, MAX_FAILURE_DELAY);
+  }
+
+  /** Makes the remaining range of {@code lease} available to another worker. */
+  void returnLease(Lease lease) {
+    leases.remove(lease);
+    if (Locators.isBeforeEnd(lease.remainingRange.getStart(), lease.remainingRange.getEnd())) {
+      pendingRanges.add(lease.remainingRange);
+    }
+    finishPassIfComplete();
+  }
+
+  void finishLease(Lease lease) {
+    leases.remove(lease);
+    finishPassIfComplete();
+  }
+
+  /** Halves the range that has run longest without a split, if that is at least {@code minAge}. */
+  void splitSlowestLease(Duration minAge) {
+    if (splitting || !pendingRanges.isEmpty() || leases.isEmpty()) {
+      return;
+    }
+    Lease lease =
+        Collections.min(leases, Comparator.comparingLong(candidate -> candidate.lastSplitNanos));
+    if (context.hasElapsed(lease.lastSplitNanos, minAge)) {
+      lease.lastSplitNanos = context.getNowNanos();
+      splitRange(
+          lease.remainingRange,
+          2,
+          ranges -> {
+            if (ranges.size() == 2 && leases.contains(lease)) {
+              lease.remainingRange =
+                  lease.remainingRange.toBuilder().setEnd(ranges.get(0).getEnd()).build();
+              pendingRanges.add(ranges.get(1));
+            }
+          });
+    }
+  }
+
+  private boolean isPassRunning() {
+    return !pendingRanges.isEmpty() || !leases.isEmpty();
+  }
+
+  private void finishPassIfComplete() {
+    if (!isPassRunning()) {
+      nextPassNanos = computeBackoffDeadline(unproductivePassCount++, MAX_PASS_DELAY);
+      startCount();
+    }
+  }
+
+  private void startCount() {
+    countCurrent = false;
+    recountRequested = counting;
+    if (counting) {
+      return;
+    }
+    counting = true;
+    context
+        .getStore(id.store())
+        .countVersions(
+            CountVersionsRequest.newBuilder().setShard(id.index()).setFormat(job.format).build())
+        .whenCompleteAsync(
+            (result, error) -> {
+              counting = false;
+              nextCountNanos = context.getNowNanos() + COUNT_RETRY_DELAY.toNanos();
+              if (job.isClosed()) {
+                return;
+              }
+              if (recountRequested) {
+                startCount();
+              } else if (error == null && result.getFenceEpoch() >= job.getCompletedEpoch()) {
+                acceptCounts(result);
+              }
+              if (error == null) {
+                context.host().handleCounts(job.format, id.store(), id.index(), result);
+              }
+            },
+            context.executor());
+  }
+
+  private void acceptCounts(VersionCounts result) {
+    counts = result;
+    countCurrent = true;
+    remainingCount = job.countRemaining(result);
+    nextCountNanos = context.getNowNanos() + COUNT_INTERVAL.toNanos();
+    if (remainingCount == 0) {
+      if (!pendingRanges.isEmpty()) {
+        pendingRanges.clear();
+        job.recordProgress(this, 0);
+      }
+      job.quarantine.releaseShard(id);
+    } else if (!isPassRunning()) {
+      job.quarantine.releaseReplacedRecords(id);
+      if (context.getNowNanos() - nextPassNanos >= 0) {
+        startPass();
+      }
+    }
+  }
+
+  private void startPass() {
+    long rangeCount =
+        Math.min(
+            1 + remainingCount / MIN_RANGE_RECORDS,
+            LeaseSizing.getMaxLeaseCount(context.getStore(id.store())));
+    splitRange(
+        LocatorRange.getDefaultInstance(),
+        (int) rangeCount,
+        ranges -> {
+          if (!isPassRunning()) {
+            pendingRanges.addAll(ranges);
+          }
+        });
+  }
+
+  private void splitRange(
+      LocatorRange range, int maxRangeCount, Consumer<List<LocatorRange>> handler) {
+    splitting = true;
+    context
+        .getStore(id.store())
+        .splitRange(
+            SplitRangeRequest.newBuilder()
+                .setShard(id.index())
+                .setFormat(job.format)
+                .setRange(range)
+                .setMaxRangeCount(maxRangeCount)
+                .build())
+        .whenCompleteAsync(
+            (response, error) -> {
+              splitting = false;
+              if (!job.isClosed()) {
+                handler.accept(error == null ? response.getRangesList() : List.of(range));
+                job.announceRanges(this);
+              }
+            },
+            context.executor());
+  }
+
+  /** Returns the time after a delay of 0, 60, 300, 1260 ms and so on, up to {@code maxDelay}. */
+  private long computeBackoffDeadline(int attemptCount, Duration maxDelay) {
+    Duration delay = Duration.ofMillis(20 * ((1L << (2 * Math.min(attemptCount, 8))) - 1));
+    return context.getNowNanos() + Math.min(delay.toNanos(), maxDelay.toNanos());
+  }
+}

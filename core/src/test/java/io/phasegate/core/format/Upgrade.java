@@ -1,0 +1,34 @@
+package io.phasegate.core.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.protocol.Envelope;
+import java.util.function.Function;
+
+/** The old and the new build of a change from version 1 to version 2. */
+record Upgrade<O, N>(Format<O> oldBuild, Format<N> newBuild) {
+  static <O, N> Upgrade<O, N> of(
+      Class<O> oldType, Class<N> newType, Function<O, N> up, Function<N, O> down) {
+    return of(JsonCodec.of(oldType), JsonCodec.of(newType), up, down);
+  }
+
+  static <O, N> Upgrade<O, N> of(
+      Codec<O> oldCodec, Codec<N> newCodec, Function<O, N> up, Function<N, O> down) {
+    Format<O> oldBuild = Format.define("record", 1, oldCodec);
+    return new Upgrade<>(oldBuild, oldBuild.addVersion(2, newCodec, up, down));
+  }
+
+  /**
+   * Returns the record after the new build writes {@code written} and the old one {@code edited}.
+   */
+  Envelope writeThenEdit(N written, O edited) {
+    Envelope stored = newBuild.encode(written, States.ONLY_V1, null);
+    assertThat(newBuild.encode(newBuild.decode(stored), States.CONTRACTED, null))
+        .isEqualTo(newBuild.encode(written, States.CONTRACTED, null));
+    return oldBuild.encode(edited, States.ONLY_V1, stored);
+  }
+
+  N readAfterEdit(N written, O edited) {
+    return newBuild.decode(writeThenEdit(written, edited));
+  }
+}
