@@ -8,6 +8,8 @@ import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.ListDeadLettersRequest;
 import io.phasegate.protocol.ProducerId;
+import io.phasegate.protocol.QueuePartition;
+import io.phasegate.protocol.QueuedMessage;
 import io.phasegate.protocol.ReceiveRequest;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
 import io.phasegate.protocol.SettleRequest;
@@ -24,6 +26,7 @@ public final class QueueRules {
 
   public static final int MAX_UNSETTLED_COUNT = 4_096;
   public static final int MAX_REASON_LENGTH = 1_024;
+  public static final int MAX_STEP_COUNT = 64;
   public static final int MAX_AWAIT_MILLIS = 10_000;
   public static final long MAX_DELAY_MILLIS = Duration.ofDays(3_650).toMillis();
 
@@ -33,7 +36,7 @@ public final class QueueRules {
   /** The reason of a dead letter whose last delivery ended without a settlement. */
   public static final String ATTEMPTS_EXHAUSTED_REASON = "attemptCount reached maxAttempts";
 
-  private static final Pattern QUEUE_NAME = Pattern.compile("[A-Za-z0-9._-]{1,128}");
+  private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9._-]{1,128}");
 
   private QueueRules() {}
 
@@ -46,10 +49,31 @@ public final class QueueRules {
     return shard + "-" + source + "-" + producerSequence;
   }
 
-  public static void checkQueueName(String queue) {
-    if (!QUEUE_NAME.matcher(queue).matches()) {
+  /**
+   * Returns the state of {@code message} after its delivery to {@code request}. The request's steps
+   * replace the message's only if they include them all, because otherwise its handler will not
+   * run.
+   */
+  public static QueuedMessage recordDelivery(QueuedMessage message, ReceiveRequest request) {
+    QueuedMessage.Builder delivered =
+        message.toBuilder()
+            .setAttemptCount(message.getAttemptCount() + 1)
+            .setDeliveryCount(message.getDeliveryCount() + 1);
+    if (request.getStepFingerprintsList().containsAll(message.getStepFingerprintsList())) {
+      delivered.clearStepFingerprints().addAllStepFingerprints(request.getStepFingerprintsList());
+    }
+    return delivered.build();
+  }
+
+  /** Returns the name under which a table keeps the markers and watermark of {@code partition}. */
+  public static String formatInboxSource(QueuePartition partition) {
+    return partition.getFormat() + "/" + partition.getQueue() + "/" + partition.getShard();
+  }
+
+  public static void checkName(String parameter, String name) {
+    if (!NAME_PATTERN.matcher(name).matches()) {
       throw new PhasegateException(
-          ErrorCode.INVALID_ARGUMENT, "queue=\"" + queue + "\" must match " + QUEUE_NAME);
+          ErrorCode.INVALID_ARGUMENT, parameter + "=\"" + name + "\" must match " + NAME_PATTERN);
     }
   }
 
@@ -58,7 +82,7 @@ public final class QueueRules {
   }
 
   public static void checkRequest(EnqueueRequest request) {
-    checkQueueName(request.getPartition().getQueue());
+    checkName("queue", request.getPartition().getQueue());
     checkDelay(request.getDelayMillis());
     checkRange("messageCount", request.getEnvelopesCount(), 1, MAX_ENQUEUE_COUNT);
     long sequenceLimit =
@@ -82,6 +106,7 @@ public final class QueueRules {
 
   public static void checkRequest(ReceiveRequest request) {
     checkRange("maxCount", request.getMaxCount(), 1, MAX_PAGE_COUNT);
+    checkRange("stepCount", request.getStepFingerprintsCount(), 0, MAX_STEP_COUNT);
     checkRange("maxAttempts", request.getMaxAttempts(), 1, Integer.MAX_VALUE);
     checkRange(
         "visibilityTimeoutMillis", request.getVisibilityTimeoutMillis(), 1, MAX_DELAY_MILLIS);

@@ -30,14 +30,15 @@ public interface QueueStore extends FencedStore {
 
   /**
    * Atomically and durably adds the messages whose IDs the shard has not accepted before, even if
-   * those were acknowledged since. Fenced, unless every message is a duplicate. Fails with
-   * HISTORY_EXPIRED if the shard no longer has the producer's deduplication history.
+   * those were acknowledged since. Fenced; a STALE_EPOCH with an unknown outcome is resolved by
+   * sending the same IDs again. Fails with HISTORY_EXPIRED if the shard no longer has the
+   * producer's deduplication history.
    */
   CompletableFuture<Empty> enqueueMessages(EnqueueRequest request);
 
   /**
-   * Completes when the partition may have a ready message, or after the request's timeout. The
-   * response is a hint, and the call changes nothing.
+   * Completes when the partition may have a ready message, and at the latest after the request's
+   * timeout. The response is a hint, and the call changes nothing.
    */
   CompletableFuture<AwaitMessagesResponse> awaitMessages(AwaitMessagesRequest request);
 

@@ -27,6 +27,7 @@ import io.phasegate.protocol.VersionCounts;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.LeaderClient;
 import io.phasegate.rpc.RpcMethod;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,12 @@ public abstract class ReplicatedStoreDriver implements FencedStore {
   protected final <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       int shard, RpcMethod<Q, R> method, Q request) {
     return callShard(shard, client -> client.call(method, request));
+  }
+
+  /** Calls an idempotent method whose attempts may each take {@code attemptTimeout}. */
+  protected final <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      int shard, RpcMethod<Q, R> method, Q request, Duration attemptTimeout) {
+    return callShard(shard, client -> client.call(method, request, attemptTimeout));
   }
 
   /** Calls a method that the store registered as deduplicated. It takes effect at most once. */

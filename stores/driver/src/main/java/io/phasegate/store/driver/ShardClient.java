@@ -48,6 +48,12 @@ final class ShardClient {
         : leader.call(method, request, FOREGROUND_ATTEMPT_TIMEOUT, FOREGROUND_TOTAL_TIMEOUT);
   }
 
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      RpcMethod<Q, R> method, Q request, Duration attemptTimeout) {
+    return leader.call(
+        method, request, attemptTimeout, FOREGROUND_TOTAL_TIMEOUT.plus(attemptTimeout));
+  }
+
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callDeduplicated(
       RpcMethod<Q, R> method, Q request) {
     return getHistoryPosition()

@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -98,6 +99,15 @@ public final class ShardOperations {
       RpcMethod<Q, R> method,
       ToIntFunction<Q> shardOf,
       BiFunction<ShardTransaction, Q, R> operation) {
+    addWrite(method, shardOf, operation, (request, response) -> {});
+  }
+
+  /** Serves an idempotent write, and calls {@code successListener} on the node that answers it. */
+  public <Q extends Message, R extends MessageLite> void addWrite(
+      RpcMethod<Q, R> method,
+      ToIntFunction<Q> shardOf,
+      BiFunction<ShardTransaction, Q, R> operation,
+      BiConsumer<Q, R> successListener) {
     commandHandlers.put(
         method.id(),
         (transaction, bytes) ->
@@ -106,7 +116,21 @@ public final class ShardOperations {
     handlers.register(
         method,
         (peer, request) ->
-            runWrite(method, request, shardOf.applyAsInt(request), findHeader(request)));
+            runWrite(method, request, shardOf.applyAsInt(request), findHeader(request))
+                .thenApply(
+                    response -> {
+                      successListener.accept(request, response);
+                      return response;
+                    }));
+  }
+
+  /**
+   * Serves a method with {@code handler}, which runs on an I/O thread and may call {@link
+   * #runRead}.
+   */
+  public <Q extends Message, R extends MessageLite> void addHandler(
+      RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    handlers.register(method, (peer, request) -> handler.apply(request));
   }
 
   /**
@@ -168,7 +192,8 @@ public final class ShardOperations {
     return commandHandlers;
   }
 
-  private <Q extends Message, T> CompletableFuture<T> runRead(
+  /** Runs a linearizable read on {@code shard}, or fails if this node is not its leader. */
+  public <Q extends Message, T> CompletableFuture<T> runRead(
       int shard, Q request, BiFunction<ShardTransaction, Q, T> operation) {
     ShardReplica replica = replicas.apply(shard);
     observeRequest(replica, findHeader(request));

@@ -1,0 +1,324 @@
+package io.phasegate.store.conformance;
+
+import static io.phasegate.store.conformance.QueueFixtures.PARTITION;
+import static io.phasegate.store.conformance.QueueFixtures.VISIBILITY_TIMEOUT;
+import static io.phasegate.store.conformance.QueueFixtures.createAwait;
+import static io.phasegate.store.conformance.QueueFixtures.createEnqueue;
+import static io.phasegate.store.conformance.QueueFixtures.createReceive;
+import static io.phasegate.store.conformance.QueueFixtures.createSettlement;
+import static io.phasegate.store.conformance.QueueFixtures.getPayloads;
+import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
+import static io.phasegate.store.conformance.StoreFixtures.createHeader;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.core.store.QueueStore;
+import io.phasegate.protocol.DeadLetterEntry;
+import io.phasegate.protocol.DescribeQueuesRequest;
+import io.phasegate.protocol.EnqueueRequest;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.ListDeadLettersRequest;
+import io.phasegate.protocol.OpenProducerRequest;
+import io.phasegate.protocol.PartitionStatus;
+import io.phasegate.protocol.ProducerId;
+import io.phasegate.protocol.QueuedMessage;
+import io.phasegate.protocol.ReceiveRequest;
+import io.phasegate.protocol.ReceivedMessage;
+import io.phasegate.protocol.ReplayDeadLettersRequest;
+import io.phasegate.protocol.Settlement.Action;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** The contract of {@link QueueStore}. */
+public abstract class QueueConformance extends FencedStoreConformance {
+  private static final Duration SHORT_WAIT = Duration.ofMillis(50);
+
+  @Override
+  protected abstract QueueStore getStore();
+
+  /** Lets {@code duration} pass on the store's clock. */
+  protected abstract void advanceTime(Duration duration);
+
+  @Override
+  protected CompletableFuture<?> writeRecord(long epoch, String key, Envelope envelope) {
+    return getStore()
+        .enqueueMessages(
+            createEnqueue(openProducer(), 0)
+                .setHeader(createHeader(epoch))
+                .addEnvelopes(envelope)
+                .build());
+  }
+
+  @Test
+  void deliversInOrderAndRemovesAcknowledgedMessages() {
+    enqueuePayloads("1", "2", "3");
+    enqueuePayloads("4");
+
+    List<ReceivedMessage> first = receiveMessages(createReceive(1).setMaxCount(2));
+    List<ReceivedMessage> second = receiveMessages(createReceive(1));
+
+    assertThat(getPayloads(first)).containsExactly("1", "2");
+    assertThat(getPayloads(second)).containsExactly("3", "4");
+    assertThat(second.get(0).getMessage().getProducerSequence()).isEqualTo(2);
+    assertThat(receiveMessages(createReceive(1))).isEmpty();
+    settleMessages(Action.ACKNOWLEDGE, first);
+    assertThat(getStatus().getPendingCount()).isEqualTo(2);
+    settleMessages(Action.ACKNOWLEDGE, second);
+    settleMessages(Action.ACKNOWLEDGE, second);
+    assertThat(getStatus().getPendingCount()).isZero();
+    assertThat(countRecords()).isEmpty();
+  }
+
+  @Test
+  void separatesQueuesOfOneFormat() {
+    enqueuePayloads("1");
+
+    assertThat(
+            receiveMessages(createReceive(1).setPartition(PARTITION.toBuilder().setQueue("other"))))
+        .isEmpty();
+    assertThat(receiveMessages(createReceive(1))).hasSize(1);
+  }
+
+  @Test
+  void ignoresRepeatedMessageIdsEvenAfterAcknowledgement() {
+    raiseFence(1, 1, 1);
+    for (ProducerId producer :
+        List.of(openProducer(), ProducerId.newBuilder().setOutboxShard(0).build())) {
+      sendEnqueue(createEnqueue(producer, 2, "2", "3"));
+      settleMessages(Action.ACKNOWLEDGE, receiveMessages(createReceive(1)));
+
+      sendEnqueue(createEnqueue(producer, 1, "1", "2", "3", "4"));
+      sendEnqueue(createEnqueue(producer, 4, "4"));
+
+      assertThat(getPayloads(receiveMessages(createReceive(1)))).containsExactly("1", "4");
+    }
+  }
+
+  @Test
+  void refusesProducerWithoutHistory() {
+    raiseFence(1, 1, 1);
+    ProducerId unknown =
+        ProducerId.newBuilder().setAssignedId(openProducer().getAssignedId() + 1).build();
+
+    assertFailure(
+        getStore().enqueueMessages(createEnqueue(unknown, 0, "1").build()),
+        ErrorCode.HISTORY_EXPIRED);
+  }
+
+  @Test
+  void keepsIdsOfRefusedBatchUsable() {
+    raiseFence(1, 1, 1, 2);
+    EnqueueRequest.Builder valid = createEnqueue(openProducer(), 0, "1");
+
+    assertFailure(
+        getStore().enqueueMessages(valid.clone().addEnvelopes(createEnvelope(2, "2")).build()),
+        ErrorCode.WRONG_VERSION);
+    assertFailure(
+        getStore().enqueueMessages(valid.clone().setDelayMillis(-1).build()),
+        ErrorCode.INVALID_ARGUMENT);
+    assertThat(countRecords()).isEmpty();
+    sendEnqueue(valid);
+
+    assertThat(getPayloads(receiveMessages(createReceive(1)))).containsExactly("1");
+  }
+
+  @Test
+  void deliversDelayedMessageOnlyAfterItsDelay() {
+    raiseFence(1, 1, 1);
+    sendEnqueue(
+        createEnqueue(openProducer(), 0, "1").setDelayMillis(VISIBILITY_TIMEOUT.toMillis()));
+    assertThat(awaitResult(getStore().awaitMessages(createAwait(0))).getReady()).isFalse();
+    sendEnqueue(createEnqueue(openProducer(), 0, "2").setDelayMillis(1));
+
+    advanceTime(SHORT_WAIT);
+
+    assertThat(awaitResult(getStore().awaitMessages(createAwait(0))).getReady()).isTrue();
+    assertThat(getPayloads(receiveMessages(createReceive(1)))).containsExactly("2");
+  }
+
+  @Test
+  void acceptsOnlyAcknowledgementUnderExpiredLease() {
+    enqueuePayloads("1");
+    List<ReceivedMessage> expired = receiveMessages(createReceive(1).setVisibilityTimeoutMillis(1));
+    advanceTime(SHORT_WAIT);
+    List<ReceivedMessage> current = receiveMessages(createReceive(1));
+    assertThat(current.get(0).getMessage().getAttemptCount()).isEqualTo(2);
+
+    settleMessages(Action.RETRY, expired);
+    settleMessages(Action.DEAD_LETTER, expired);
+    assertThat(receiveMessages(createReceive(1))).isEmpty();
+    assertThat(listDeadLetters(0)).isEmpty();
+
+    settleMessages(Action.ACKNOWLEDGE, expired);
+    settleMessages(Action.RETRY, current);
+    assertThat(receiveMessages(createReceive(1))).isEmpty();
+    assertThat(countRecords()).isEmpty();
+  }
+
+  @Test
+  void countsRetryButNotReleaseAsAttempt() {
+    enqueuePayloads("1");
+    settleMessages(Action.RELEASE, receiveMessages(createReceive(1).setMaxAttempts(1)));
+    List<ReceivedMessage> second = receiveMessages(createReceive(1).setMaxAttempts(1));
+    settleMessages(Action.RETRY, second);
+
+    assertThat(receiveMessages(createReceive(1).setMaxAttempts(1))).isEmpty();
+    assertThat(listDeadLetters(0))
+        .extracting(DeadLetterEntry::getMessage)
+        .containsExactly(second.get(0).getMessage());
+
+    settleMessages(Action.ACKNOWLEDGE, second);
+    assertThat(listDeadLetters(0)).isEmpty();
+    assertThat(getStatus().getDeadLetterCount()).isZero();
+  }
+
+  @Test
+  void replaysDeadLetterOnceWithItsIdentityAndSteps() {
+    enqueuePayloads("1", "2");
+    List<ReceivedMessage> received = receiveMessages(createReceive(1).addStepFingerprints(7));
+    QueuedMessage original = received.get(1).getMessage();
+    settleMessages(Action.DEAD_LETTER, received);
+    assertThat(listDeadLetters(received.get(0).getMessage().getSequence()))
+        .containsExactly(
+            DeadLetterEntry.newBuilder().setMessage(original).setReason("handler failed").build());
+
+    replayDeadLetter(original);
+    replayDeadLetter(original);
+
+    assertThat(receiveMessages(createReceive(1).addStepFingerprints(8)))
+        .extracting(ReceivedMessage::getMessage)
+        .containsExactly(original.toBuilder().setDeliveryCount(2).build());
+    assertThat(getStatus().getDeadLetterCount()).isEqualTo(1);
+  }
+
+  @Test
+  @Tag("R7")
+  void keepsUnreadableMessageWithoutUsingAttemptOrBlockingOthers() {
+    raiseFence(1, 1, 1, 2);
+    awaitResult(writeRecord(2, "", createEnvelope(2, "1")));
+    enqueuePayloads("2");
+    ReceiveRequest.Builder oldConsumer =
+        createReceive(1)
+            .clearReadableVersions()
+            .addReadableVersions(1)
+            .setMaxCount(1)
+            .setMaxAttempts(1);
+
+    List<ReceivedMessage> readable = receiveMessages(oldConsumer);
+    assertThat(getPayloads(readable)).containsExactly("2");
+    settleMessages(Action.ACKNOWLEDGE, readable);
+    assertThat(receiveMessages(oldConsumer)).isEmpty();
+
+    assertThat(countRecords()).containsOnlyKeys(2);
+    assertThat(receiveMessages(createReceive(1)))
+        .extracting(received -> received.getMessage().getAttemptCount())
+        .containsExactly(1);
+  }
+
+  @Test
+  void refusesReceiveAndSettlementBelowFence() {
+    enqueuePayloads("1", "2");
+    List<ReceivedMessage> received = receiveMessages(createReceive(1).setMaxCount(1));
+    raiseFence(2, 1, 1, 2);
+
+    assertFailure(getStore().receiveMessages(createReceive(1).build()), ErrorCode.STALE_EPOCH);
+    assertFailure(
+        getStore().settleMessages(createSettlement(1, Action.ACKNOWLEDGE, received)),
+        ErrorCode.STALE_EPOCH);
+    assertThat(getStatus().getPendingCount()).isEqualTo(2);
+  }
+
+  @Test
+  void convertsMessagesInEveryStateAndKeepsOrderAndAttempts() {
+    enqueuePayloads("1", "2", "3", "4");
+    sendEnqueue(
+        createEnqueue(openProducer(), 0, "5").setDelayMillis(VISIBILITY_TIMEOUT.toMillis()));
+    List<ReceivedMessage> inFlight = receiveMessages(createReceive(1).setMaxCount(1));
+    List<ReceivedMessage> deadLetters = receiveMessages(createReceive(1).setMaxCount(1));
+    settleMessages(Action.DEAD_LETTER, deadLetters);
+
+    raiseFence(3, 2, 1, 2);
+    assertThat(sendConversions(prepareConversions(3, 2))).isEqualTo(5);
+    raiseFence(4, 2, 2);
+    awaitResult(getStore().settleMessages(createSettlement(4, Action.RETRY, inFlight)));
+    replayDeadLetter(deadLetters.get(0).getMessage());
+
+    List<ReceivedMessage> received =
+        receiveMessages(createReceive(4).clearReadableVersions().addReadableVersions(2));
+    assertThat(getPayloads(received)).containsExactly("3", "4", "1", "2");
+    assertThat(received)
+        .extracting(message -> message.getMessage().getAttemptCount())
+        .containsExactly(1, 1, 2, 1);
+    assertThat(countRecords()).containsOnlyKeys(2);
+  }
+
+  @Test
+  @Tag("C7")
+  void advancesWatermarkPastDeadLetterButNotPastUnsettledMessages() {
+    enqueuePayloads("1", "2", "3", "4", "5");
+    List<ReceivedMessage> received = receiveMessages(createReceive(1).setMaxCount(4));
+    settleMessages(Action.DEAD_LETTER, received.subList(0, 1));
+    settleMessages(Action.ACKNOWLEDGE, List.of(received.get(1), received.get(3)));
+
+    PartitionStatus status = getStatus();
+
+    assertThat(
+            LongStream.range(1, status.getSettledBelow())
+                .filter(sequence -> !status.getUnsettledSequencesList().contains(sequence)))
+        .containsExactly(
+            received.get(1).getMessage().getSequence(), received.get(3).getMessage().getSequence());
+  }
+
+  protected final ProducerId openProducer() {
+    return awaitResult(getStore().openProducer(OpenProducerRequest.getDefaultInstance()));
+  }
+
+  protected final void sendEnqueue(EnqueueRequest.Builder request) {
+    awaitResult(getStore().enqueueMessages(request.build()));
+  }
+
+  /** Enqueues version 1 messages, after raising the fence to epoch 1 if it is lower. */
+  protected final void enqueuePayloads(String... payloads) {
+    raiseFence(1, 1, 1);
+    sendEnqueue(createEnqueue(openProducer(), 0, payloads));
+  }
+
+  protected final List<ReceivedMessage> receiveMessages(ReceiveRequest.Builder request) {
+    return awaitResult(getStore().receiveMessages(request.build())).getMessagesList();
+  }
+
+  protected final void settleMessages(Action action, List<ReceivedMessage> messages) {
+    awaitResult(getStore().settleMessages(createSettlement(1, action, messages)));
+  }
+
+  protected final PartitionStatus getStatus() {
+    return awaitResult(getStore().describeQueues(DescribeQueuesRequest.getDefaultInstance()))
+        .getPartitions(0);
+  }
+
+  private List<DeadLetterEntry> listDeadLetters(long afterSequence) {
+    return awaitResult(
+            getStore()
+                .listDeadLetters(
+                    ListDeadLettersRequest.newBuilder()
+                        .setPartition(PARTITION)
+                        .setAfterSequence(afterSequence)
+                        .setMaxCount(10)
+                        .build()))
+        .getEntriesList();
+  }
+
+  private void replayDeadLetter(QueuedMessage message) {
+    awaitResult(
+        getStore()
+            .replayDeadLetters(
+                ReplayDeadLettersRequest.newBuilder()
+                    .setPartition(PARTITION)
+                    .addSequences(message.getSequence())
+                    .build()));
+  }
+}

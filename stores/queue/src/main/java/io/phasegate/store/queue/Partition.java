@@ -1,0 +1,216 @@
+package io.phasegate.store.queue;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.phasegate.core.Limits;
+import io.phasegate.core.store.QueueRules;
+import io.phasegate.protocol.DeadLetterEntry;
+import io.phasegate.protocol.EnqueueRequest;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ListDeadLettersResponse;
+import io.phasegate.protocol.PartitionStatus;
+import io.phasegate.protocol.QueuePartition;
+import io.phasegate.protocol.QueuedMessage;
+import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.protocol.Settlement;
+import io.phasegate.store.driver.Messages;
+import io.phasegate.store.queue.layout.PartitionState;
+import io.phasegate.store.replicated.Keys;
+import io.phasegate.store.replicated.ShardTransaction;
+import io.phasegate.store.replicated.VersionedRecords;
+import io.phasegate.store.replicated.storage.Cursor;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One transaction's view of a partition. Each message has a payload, which is a versioned record,
+ * and either a schedule entry or a dead letter entry. A change of state never touches the payload,
+ * so conversion treats all states alike.
+ */
+final class Partition {
+  private static final int MAX_QUEUE_COUNT = 1_024;
+
+  private final ShardTransaction transaction;
+  private final String format;
+  private final byte[] stateKey;
+  private final byte[] locatorPrefix;
+  private final byte[] deadLetterPrefix;
+  private final PartitionState.Builder state;
+  private final Schedule schedule;
+  private final UnsettledSequences unsettled;
+
+  Partition(ShardTransaction transaction, QueuePartition id) {
+    this.transaction = transaction;
+    this.format = id.getFormat();
+    this.stateKey = QueueKeys.createPrefix(QueueKeys.PARTITION, id);
+    this.locatorPrefix = Keys.encodeName(id.getQueue());
+    this.deadLetterPrefix = QueueKeys.createPrefix(QueueKeys.DEAD_LETTER, id);
+    this.state =
+        transaction
+            .findMessage(stateKey, PartitionState.parser())
+            .map(PartitionState::toBuilder)
+            .orElseGet(() -> PartitionState.newBuilder().setPartition(id));
+    this.schedule = new Schedule(transaction, id, state.getScheduleBuilder());
+    this.unsettled = new UnsettledSequences(transaction, id);
+  }
+
+  /** Writes the changes to the transaction. A partition that never had a message is not stored. */
+  void saveChanges() {
+    if (state.getLastSequence() > 0) {
+      unsettled.saveChanges();
+      transaction.put(stateKey, state.build().toByteArray());
+    }
+  }
+
+  Schedule getSchedule() {
+    return schedule;
+  }
+
+  boolean isReceiveDue() {
+    return state.getPendingCount() > 0 && schedule.isReceiveDue();
+  }
+
+  /** Adds the messages of {@code request} that have the producer sequences in {@code range}. */
+  void appendMessages(EnqueueRequest request, SequenceRange range) {
+    if (state.getLastSequence() == 0) {
+      byte[] countKey = Keys.createKey(QueueKeys.PARTITION_COUNT);
+      long queueCount = transaction.getLong(countKey) + 1;
+      Limits.checkSize("queueCount", queueCount, MAX_QUEUE_COUNT);
+      transaction.putLong(countKey, queueCount);
+    }
+    int messageCount = (int) (range.end() - range.start());
+    long firstSequence = state.getLastSequence() + 1;
+    // Every read precedes the payloads, because a read makes the transaction index its mutations.
+    for (int index = 0; index < messageCount; index++) {
+      unsettled.addSequence(firstSequence + index);
+    }
+    int firstEnvelopeIndex = (int) (range.start() - request.getFirstProducerSequence());
+    VersionedRecords records = transaction.getRecords();
+    for (int index = 0; index < messageCount; index++) {
+      Envelope envelope = request.getEnvelopes(firstEnvelopeIndex + index);
+      records.checkWrite(request.getHeader(), format, envelope);
+      records.insert(
+          format, createLocator(firstSequence + index), transaction.getCommandSequence(), envelope);
+    }
+    QueuedMessage firstMessage =
+        QueuedMessage.newBuilder()
+            .setSequence(firstSequence)
+            .setProducer(request.getProducer())
+            .setProducerSequence(range.start())
+            .build();
+    schedule.addRun(firstMessage, messageCount, request.getDelayMillis());
+    state.setLastSequence(state.getLastSequence() + messageCount);
+    addToCounts(messageCount, 0);
+  }
+
+  /** Returns the payload of a message, or empty if the message is settled. */
+  Optional<ScannedRecord> findPayload(long sequence) {
+    return transaction.getRecords().find(format, createLocator(sequence));
+  }
+
+  void settleMessage(Settlement settlement) {
+    long sequence = settlement.getSequence();
+    Optional<QueuedMessage> leased = schedule.removeLease(settlement.getLease(), sequence);
+    Optional<ScannedRecord> payload = findPayload(sequence);
+    if (payload.isEmpty()) {
+      return;
+    }
+    if (settlement.getAction() == Settlement.Action.ACKNOWLEDGE) {
+      transaction.getRecords().delete(format, payload.get());
+      recordRemoval(sequence);
+    } else if (settlement.getAction() == Settlement.Action.DEAD_LETTER) {
+      leased.ifPresent(message -> addDeadLetter(message, settlement.getReason()));
+    } else if (leased.isPresent()) {
+      QueuedMessage.Builder message = leased.get().toBuilder();
+      if (settlement.getAction() == Settlement.Action.RELEASE) {
+        message.setAttemptCount(Math.max(0, message.getAttemptCount() - 1));
+      }
+      schedule.addRun(message.build(), 1, settlement.getDelayMillis());
+    }
+  }
+
+  /**
+   * Settles a message whose payload was just deleted. If it still has a schedule entry, the receive
+   * that reaches the entry drops it.
+   */
+  void recordRemoval(long sequence) {
+    unsettled.removeSequence(sequence);
+    if (removeDeadLetter(sequence).isPresent()) {
+      addToCounts(0, -1);
+    } else {
+      addToCounts(-1, 0);
+    }
+  }
+
+  /** Makes a dead letter of {@code message}, which the caller has removed from the schedule. */
+  void addDeadLetter(QueuedMessage message, String reason) {
+    transaction.put(
+        QueueKeys.appendLong(deadLetterPrefix, message.getSequence()),
+        DeadLetterEntry.newBuilder().setMessage(message).setReason(reason).build().toByteArray());
+    addToCounts(-1, 1);
+  }
+
+  void replayDeadLetter(long sequence) {
+    removeDeadLetter(sequence)
+        .ifPresent(
+            entry -> {
+              schedule.addRun(entry.getMessage().toBuilder().clearAttemptCount().build(), 1, 0);
+              addToCounts(1, -1);
+            });
+  }
+
+  ListDeadLettersResponse listDeadLetters(long afterSequence, int maxCount) {
+    ListDeadLettersResponse.Builder response = ListDeadLettersResponse.newBuilder();
+    byte[] start = Keys.getSuccessor(QueueKeys.appendLong(deadLetterPrefix, afterSequence));
+    long entryLimit = Math.min(maxCount, state.getDeadLetterCount());
+    try (Cursor cursor = transaction.openCursor(start, Keys.getPrefixEnd(deadLetterPrefix))) {
+      while (response.getEntriesCount() < entryLimit && cursor.advance()) {
+        response.addEntries(Messages.parseMessage(DeadLetterEntry.parser(), cursor.getValue()));
+      }
+    }
+    return response.build();
+  }
+
+  PartitionStatus computeStatus() {
+    List<Long> sequences = unsettled.listLowest(QueueRules.MAX_UNSETTLED_COUNT + 1);
+    int exceptionCount = Math.min(sequences.size(), QueueRules.MAX_UNSETTLED_COUNT);
+    long settledBelow =
+        exceptionCount < sequences.size()
+            ? sequences.get(exceptionCount)
+            : state.getLastSequence() + 1;
+    // A backlog directly below the watermark needs no exceptions if the watermark precedes it.
+    while (exceptionCount > 0 && sequences.get(exceptionCount - 1) == settledBelow - 1) {
+      exceptionCount--;
+      settledBelow--;
+    }
+    return PartitionStatus.newBuilder()
+        .setPartition(state.getPartition())
+        .setPendingCount(state.getPendingCount())
+        .setDeadLetterCount(state.getDeadLetterCount())
+        .setSettledBelow(settledBelow)
+        .addAllUnsettledSequences(sequences.subList(0, exceptionCount))
+        .build();
+  }
+
+  private Optional<DeadLetterEntry> removeDeadLetter(long sequence) {
+    if (state.getDeadLetterCount() == 0) {
+      return Optional.empty();
+    }
+    byte[] key = QueueKeys.appendLong(deadLetterPrefix, sequence);
+    Optional<DeadLetterEntry> entry = transaction.findMessage(key, DeadLetterEntry.parser());
+    if (entry.isPresent()) {
+      transaction.delete(key);
+    }
+    return entry;
+  }
+
+  private void addToCounts(int pendingDelta, int deadLetterDelta) {
+    state.setPendingCount(state.getPendingCount() + pendingDelta);
+    state.setDeadLetterCount(state.getDeadLetterCount() + deadLetterDelta);
+  }
+
+  /** Returns the queue name followed by {@code sequence}. */
+  private ByteString createLocator(long sequence) {
+    return UnsafeByteOperations.unsafeWrap(QueueKeys.appendLong(locatorPrefix, sequence));
+  }
+}

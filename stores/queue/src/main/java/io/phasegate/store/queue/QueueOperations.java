@@ -1,0 +1,88 @@
+package io.phasegate.store.queue;
+
+import io.phasegate.core.store.QueueRules;
+import io.phasegate.protocol.DescribeQueuesResponse;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.EnqueueRequest;
+import io.phasegate.protocol.ListDeadLettersRequest;
+import io.phasegate.protocol.ListDeadLettersResponse;
+import io.phasegate.protocol.ProducerId;
+import io.phasegate.protocol.ReceiveRequest;
+import io.phasegate.protocol.ReceiveResponse;
+import io.phasegate.protocol.ReplayDeadLettersRequest;
+import io.phasegate.protocol.SettleRequest;
+import io.phasegate.store.driver.Messages;
+import io.phasegate.store.queue.layout.PartitionState;
+import io.phasegate.store.replicated.Keys;
+import io.phasegate.store.replicated.ShardTransaction;
+import io.phasegate.store.replicated.storage.Cursor;
+
+/** Applies each {@code QueueStore} request to a shard. Deterministic; holds no state of a shard. */
+final class QueueOperations {
+  private final ProducerHistory producers;
+
+  QueueOperations(ProducerHistory producers) {
+    this.producers = producers;
+  }
+
+  ProducerId openProducer(ShardTransaction transaction) {
+    return producers.openProducer(transaction);
+  }
+
+  Empty enqueueMessages(ShardTransaction transaction, EnqueueRequest request) {
+    QueueRules.checkRequest(request);
+    long firstSequence = request.getFirstProducerSequence();
+    SequenceRange range =
+        new SequenceRange(firstSequence, firstSequence + request.getEnvelopesCount());
+    Partition partition = new Partition(transaction, request.getPartition());
+    for (SequenceRange added :
+        producers.acceptSequences(transaction, request.getProducer(), range)) {
+      partition.appendMessages(request, added);
+    }
+    partition.saveChanges();
+    return Empty.getDefaultInstance();
+  }
+
+  ReceiveResponse receiveMessages(ShardTransaction transaction, ReceiveRequest request) {
+    QueueRules.checkRequest(request);
+    Partition partition = new Partition(transaction, request.getPartition());
+    ReceiveResponse response = new ReceiveOperation(partition, request).leaseMessages();
+    partition.saveChanges();
+    return response;
+  }
+
+  Empty settleMessages(ShardTransaction transaction, SettleRequest request) {
+    QueueRules.checkRequest(request);
+    Partition partition = new Partition(transaction, request.getPartition());
+    request.getSettlementsList().forEach(partition::settleMessage);
+    partition.saveChanges();
+    return Empty.getDefaultInstance();
+  }
+
+  ListDeadLettersResponse listDeadLetters(
+      ShardTransaction transaction, ListDeadLettersRequest request) {
+    QueueRules.checkRequest(request);
+    return new Partition(transaction, request.getPartition())
+        .listDeadLetters(request.getAfterSequence(), request.getMaxCount());
+  }
+
+  Empty replayDeadLetters(ShardTransaction transaction, ReplayDeadLettersRequest request) {
+    QueueRules.checkRequest(request);
+    Partition partition = new Partition(transaction, request.getPartition());
+    request.getSequencesList().forEach(partition::replayDeadLetter);
+    partition.saveChanges();
+    return Empty.getDefaultInstance();
+  }
+
+  DescribeQueuesResponse describeQueues(ShardTransaction transaction) {
+    DescribeQueuesResponse.Builder response = DescribeQueuesResponse.newBuilder();
+    byte[] prefix = Keys.createKey(QueueKeys.PARTITION);
+    try (Cursor cursor = transaction.openCursor(prefix, Keys.getPrefixEnd(prefix))) {
+      while (cursor.advance()) {
+        PartitionState state = Messages.parseMessage(PartitionState.parser(), cursor.getValue());
+        response.addPartitions(new Partition(transaction, state.getPartition()).computeStatus());
+      }
+    }
+    return response.build();
+  }
+}

@@ -1,0 +1,76 @@
+package io.phasegate.store.queue;
+
+import io.phasegate.core.Limits;
+import io.phasegate.core.store.QueueRules;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.QueuedMessage;
+import io.phasegate.protocol.ReceiveRequest;
+import io.phasegate.protocol.ReceiveResponse;
+import io.phasegate.protocol.ReceivedMessage;
+import io.phasegate.protocol.ScannedRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Selects and leases the messages of one receive. */
+final class ReceiveOperation {
+  /** Bounds the work on messages that are settled, unreadable or out of attempts. */
+  private static final int MAX_EXAMINED_COUNT = 2 * QueueRules.MAX_PAGE_COUNT;
+
+  private static final int MAX_EXAMINED_BYTES = Limits.MAX_BATCH_BYTES / 2;
+
+  private record Candidate(QueuedMessage message, Envelope envelope) {}
+
+  private final Partition partition;
+  private final ReceiveRequest request;
+  private final List<Candidate> deliverable = new ArrayList<>();
+  private final List<QueuedMessage> unreadable = new ArrayList<>();
+  private int examinedCount;
+  private int examinedBytes;
+
+  ReceiveOperation(Partition partition, ReceiveRequest request) {
+    this.partition = partition;
+    this.request = request;
+  }
+
+  ReceiveResponse leaseMessages() {
+    Schedule schedule = partition.getSchedule();
+    schedule.removeReadyMessages(this::examineMessage);
+    // An unreadable message stays ready, behind the messages that are ready now.
+    unreadable.forEach(message -> schedule.addRun(message, 1, 0));
+    ReceiveResponse.Builder response = ReceiveResponse.newBuilder().setHasMore(isFull());
+    for (Candidate candidate : deliverable) {
+      QueuedMessage message = QueueRules.recordDelivery(candidate.message(), request);
+      response.addMessages(
+          ReceivedMessage.newBuilder()
+              .setMessage(message)
+              .setLease(schedule.addRun(message, 1, request.getVisibilityTimeoutMillis()))
+              .setEnvelope(candidate.envelope()));
+    }
+    return response.build();
+  }
+
+  /** Classifies a ready message, and returns whether the receive takes another. */
+  private boolean examineMessage(QueuedMessage message) {
+    examinedCount++;
+    Optional<ScannedRecord> payload = partition.findPayload(message.getSequence());
+    if (payload.isPresent()) {
+      Envelope envelope = payload.get().getEnvelope();
+      examinedBytes += envelope.getSerializedSize();
+      if (!request.getReadableVersionsList().contains(envelope.getVersion())) {
+        unreadable.add(message);
+      } else if (message.getAttemptCount() >= request.getMaxAttempts()) {
+        partition.addDeadLetter(message, QueueRules.ATTEMPTS_EXHAUSTED_REASON);
+      } else {
+        deliverable.add(new Candidate(message, envelope));
+      }
+    }
+    return !isFull();
+  }
+
+  private boolean isFull() {
+    return deliverable.size() == request.getMaxCount()
+        || examinedCount == MAX_EXAMINED_COUNT
+        || examinedBytes >= MAX_EXAMINED_BYTES;
+  }
+}
