@@ -2,7 +2,10 @@ package io.phasegate.client.operation;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.protocol.Envelope;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +36,16 @@ public final class ClientMetrics {
     result.whenComplete(
         (value, error) -> recordLatency(type, environment.getMonotonicNanos() - startNanos));
     return result;
+  }
+
+  /** Decodes a stored record, and counts a failure before throwing it. */
+  public <T> T decodeRecord(Format<T> format, Envelope envelope) {
+    try {
+      return format.decode(envelope);
+    } catch (PhasegateException e) {
+      recordDecodeFailure(format.getName());
+      throw e;
+    }
   }
 
   /** Counts a stored record of {@code format} that a codec or converter rejected. */

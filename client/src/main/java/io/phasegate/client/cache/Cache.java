@@ -1,0 +1,142 @@
+package io.phasegate.client.cache;
+
+import io.phasegate.client.operation.Attempt;
+import io.phasegate.client.operation.OperationRunner;
+import io.phasegate.client.operation.OperationType;
+import io.phasegate.client.result.ReadResult;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
+import io.phasegate.protocol.CacheBinding;
+import io.phasegate.protocol.CacheEntry;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Entries of one format that have no table behind them, such as logins. Thread-safe.
+ *
+ * <p>An entry can be evicted at any time. A read never returns a value that an acknowledged {@code
+ * set} or {@code delete} has replaced. The futures of the asynchronous methods never fail, and
+ * complete on an I/O thread, so their callbacks must not block.
+ */
+public final class Cache<T> {
+  private static final int MAX_READ_COUNT = 3;
+  private static final Duration MAX_TTL = Duration.ofDays(3650);
+
+  private final OperationRunner runner;
+  private final CacheQuorum quorum;
+  private final Format<T> format;
+  private final HitDecoder<T> decoder;
+
+  /** Applications get an instance from {@code Phasegate.getCache}. */
+  public Cache(OperationRunner runner, CacheQuorum quorum, Format<T> format) {
+    this.runner = runner;
+    this.quorum = quorum;
+    this.format = format;
+    this.decoder = new HitDecoder<>(runner, format);
+  }
+
+  public ReadResult<T> get(String key) {
+    return getAsync(key).join();
+  }
+
+  public CompletableFuture<ReadResult<T>> getAsync(String key) {
+    return runner
+        .run(
+            OperationType.CACHE_READ,
+            attempt -> quorum.retryOperation(() -> readEntry(attempt, key, 1)))
+        .exceptionally(ReadResult::fromError);
+  }
+
+  /** Stores {@code value} with no expiry. */
+  public WriteResult set(String key, T value) {
+    return setAsync(key, value).join();
+  }
+
+  /** Stores {@code value} until {@code ttl} has passed. */
+  public WriteResult set(String key, T value, Duration ttl) {
+    return setAsync(key, value, ttl).join();
+  }
+
+  public CompletableFuture<WriteResult> setAsync(String key, T value) {
+    return writeEntry(key, value, 0);
+  }
+
+  public CompletableFuture<WriteResult> setAsync(String key, T value, Duration ttl) {
+    if (ttl.compareTo(Duration.ofMillis(1)) < 0 || ttl.compareTo(MAX_TTL) > 0) {
+      return CompletableFuture.completedFuture(
+          new WriteResult.Refused(
+              ErrorCode.INVALID_ARGUMENT,
+              "ttl=" + ttl + " must be from 1 ms to " + MAX_TTL.toDays() + " days"));
+    }
+    return writeEntry(key, value, ttl.toMillis());
+  }
+
+  public WriteResult delete(String key) {
+    return deleteAsync(key).join();
+  }
+
+  public CompletableFuture<WriteResult> deleteAsync(String key) {
+    return runner
+        .<WriteResult>run(
+            OperationType.CACHE_WRITE,
+            attempt ->
+                quorum
+                    .deleteEntry(attempt, format.getName(), key)
+                    .thenApply(
+                        unused -> new WriteResult.Acknowledged(0, attempt.state().getEpoch(), 0)))
+        .exceptionally(WriteResult::fromError);
+  }
+
+  private CompletableFuture<ReadResult<T>> readEntry(Attempt attempt, String key, int readCount) {
+    return quorum
+        .readEntry(attempt, format, key)
+        .thenCompose(
+            read -> {
+              CacheEntry hit = read.findHit();
+              if (hit != null) {
+                return CompletableFuture.completedFuture(decoder.decodeHit(attempt, read, hit));
+              }
+              // Replicas disagree while a write is in flight.
+              return read.isAbsent() || readCount == MAX_READ_COUNT
+                  ? CompletableFuture.completedFuture(new ReadResult.Miss<>())
+                  : readEntry(attempt, key, readCount + 1);
+            });
+  }
+
+  private CompletableFuture<WriteResult> writeEntry(String key, T value, long ttlMillis) {
+    return runner
+        .<WriteResult>run(
+            OperationType.CACHE_WRITE,
+            attempt -> {
+              checkCacheOnly(attempt.state(), key);
+              int version = attempt.getFormatState(format.getName()).getWriteVersion();
+              return quorum
+                  .writeEntry(attempt, format, key, value, ttlMillis)
+                  .thenApply(
+                      revision ->
+                          new WriteResult.Acknowledged(
+                              revision, attempt.state().getEpoch(), version));
+            })
+        .exceptionally(WriteResult::fromError);
+  }
+
+  private void checkCacheOnly(FleetState state, String key) {
+    for (CacheBinding binding : state.getCacheBindingsList()) {
+      if (binding.getCacheFormat().equals(format.getName())
+          && key.startsWith(binding.getKeyPrefix())) {
+        throw new PhasegateException(
+            ErrorCode.FAILED_PRECONDITION,
+            "key="
+                + key
+                + " of format="
+                + format.getName()
+                + " caches a row of format="
+                + binding.getTableFormat()
+                + "; write the row instead");
+      }
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.phasegate.core.store;
+
+import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.FillEntryRequest;
+import io.phasegate.protocol.InvalidateEntryRequest;
+import io.phasegate.protocol.ReadEntryRequest;
+import io.phasegate.protocol.ReadEntryResponse;
+import io.phasegate.protocol.WriteEntryRequest;
+import io.phasegate.protocol.WriteEntryResponse;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The atomic operations of independent cache replicas, over which the client runs its quorum logic.
+ * Each replica is a shard; group {@code g} consists of the {@link #getReplicaCount} shards from
+ * {@code g * getReplicaCount()}.
+ *
+ * <p>A replica keeps a minimum token counter for each key, which survives the removal of the entry
+ * and may be shared by several keys. A token is valid for a key if it has the replica's incarnation
+ * and at least that counter. A replica may drop any entry at any time.
+ *
+ * <p>Each method makes one attempt on one replica.
+ */
+public interface CacheStore extends FencedStore {
+  int getReplicaCount();
+
+  /** Returns the number of replicas that form a majority of one group. */
+  default int getQuorumSize() {
+    return getReplicaCount() / 2 + 1;
+  }
+
+  @Override
+  default boolean isQuorum(Set<Integer> shards) {
+    int[] memberCounts = new int[getShardCount() / getReplicaCount()];
+    shards.forEach(shard -> memberCounts[shard / getReplicaCount()]++);
+    return Arrays.stream(memberCounts).allMatch(count -> count >= getQuorumSize());
+  }
+
+  /** Sends later requests to the addresses of {@code replicaMap}, unless a newer map is in use. */
+  void adoptReplicaMap(CacheReplicaMap replicaMap);
+
+  /** Returns the entry, unless it is expired or not of a readable version, and a token. Fenced. */
+  CompletableFuture<ReadEntryResponse> readEntry(ReadEntryRequest request);
+
+  /**
+   * Stores a table-backed entry, unless the token is invalid or the replica holds a table-backed
+   * entry with a higher revision. Fenced. Revokes no token.
+   */
+  CompletableFuture<Empty> fillEntry(FillEntryRequest request);
+
+  /**
+   * Writes a cache-only entry. Fenced. The first rule that matches decides:
+   *
+   * <ol>
+   *   <li>The stored entry must be merged: not applied, and the entry is returned.
+   *   <li>The token has another incarnation: not applied.
+   *   <li>The stored entry has the same revision: its order is raised; applied.
+   *   <li>The stored entry has a higher (order, revision): applied if {@code first_counter} is not
+   *       0 and at most the counter of the token with which that entry was written.
+   *   <li>The token is invalid: not applied.
+   *   <li>The entry is stored; applied.
+   * </ol>
+   *
+   * <p>If the write is applied, the key's minimum counter rises to {@code first_counter} or, if
+   * that is 0, to the counter of the response's token.
+   */
+  CompletableFuture<WriteEntryResponse> writeEntry(WriteEntryRequest request);
+
+  /**
+   * Drops the entry and revokes every token issued so far for its key. Fenced if it has a header.
+   */
+  CompletableFuture<Empty> invalidateEntry(InvalidateEntryRequest request);
+}

@@ -1,0 +1,49 @@
+package io.phasegate.core.store;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.StoreKind;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The open stores of one cluster. Thread-safe; several sessions may share an instance. */
+public final class Stores implements AutoCloseable {
+  private final Map<StoreKind, FencedStore> stores;
+
+  public Stores(Map<StoreKind, ? extends FencedStore> stores) {
+    this.stores = Collections.unmodifiableMap(new TreeMap<>(stores));
+  }
+
+  /** Returns the stores that the cluster has, in the order table, queue, cache. */
+  public Map<StoreKind, FencedStore> getAll() {
+    return stores;
+  }
+
+  /** Returns the store of {@code kind}, or throws FAILED_PRECONDITION if the cluster has none. */
+  public FencedStore getStore(StoreKind kind) {
+    FencedStore store = stores.get(kind);
+    if (store == null) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION, "the cluster has no store of kind=" + kind);
+    }
+    return store;
+  }
+
+  public TableStore getTable() {
+    return (TableStore) getStore(StoreKind.TABLE);
+  }
+
+  public QueueStore getQueue() {
+    return (QueueStore) getStore(StoreKind.QUEUE);
+  }
+
+  public CacheStore getCache() {
+    return (CacheStore) getStore(StoreKind.CACHE);
+  }
+
+  @Override
+  public void close() {
+    stores.values().forEach(FencedStore::close);
+  }
+}
