@@ -22,10 +22,6 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.phasegate</groupId>
       <artifactId>phasegate-store-conformance</artifactId>
       <version>${project.version}</version>

@@ -11,7 +11,15 @@ import java.util.TreeMap;
 public final class Stores implements AutoCloseable {
   private final Map<StoreKind, FencedStore> stores;
 
+  private final Runnable closeAction;
+
   public Stores(Map<StoreKind, ? extends FencedStore> stores) {
+    this(stores, () -> {});
+  }
+
+  /** Creates an instance that runs {@code closeAction} to release what the stores share. */
+  public Stores(Map<StoreKind, ? extends FencedStore> stores, Runnable closeAction) {
+    this.closeAction = closeAction;
     this.stores = Collections.unmodifiableMap(new TreeMap<>(stores));
   }
 
@@ -45,5 +53,6 @@ public final class Stores implements AutoCloseable {
   @Override
   public void close() {
     stores.values().forEach(FencedStore::close);
+    closeAction.run();
   }
 }

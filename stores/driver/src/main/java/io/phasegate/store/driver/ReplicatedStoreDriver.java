@@ -1,29 +1,9 @@
 package io.phasegate.store.driver;
 
 import com.google.protobuf.MessageLite;
-import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Environment;
-import io.phasegate.core.store.FencedStore;
-import io.phasegate.protocol.AdmitProcessRequest;
-import io.phasegate.protocol.ConfirmProposalRequest;
-import io.phasegate.protocol.ConfirmProposalResponse;
-import io.phasegate.protocol.ConvertRequest;
-import io.phasegate.protocol.ConvertResponse;
-import io.phasegate.protocol.CountVersionsRequest;
-import io.phasegate.protocol.Empty;
-import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.FleetState;
-import io.phasegate.protocol.InspectRecordRequest;
-import io.phasegate.protocol.InspectRecordResponse;
-import io.phasegate.protocol.RaiseFenceRequest;
-import io.phasegate.protocol.RepairRecordRequest;
-import io.phasegate.protocol.ScanRequest;
-import io.phasegate.protocol.ScanResponse;
-import io.phasegate.protocol.SplitRangeRequest;
-import io.phasegate.protocol.SplitRangeResponse;
-import io.phasegate.protocol.VersionCounts;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.LeaderClient;
 import io.phasegate.rpc.RpcMethod;
@@ -34,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
-/** The routing, retries and {@link FencedStore} operations of the table and queue drivers. */
-public abstract class ReplicatedStoreDriver implements FencedStore {
+/** The routing and retries of the table and queue drivers. */
+public abstract class ReplicatedStoreDriver extends StoreDriver {
   private final Environment environment;
   private final ChannelPool channelPool;
   private final StoreConfig config;
@@ -50,6 +30,7 @@ public abstract class ReplicatedStoreDriver implements FencedStore {
   }
 
   /** Calls an idempotent method on the leader of {@code shard}. */
+  @Override
   protected final <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       int shard, RpcMethod<Q, R> method, Q request) {
     return callShard(shard, client -> client.call(method, request));
@@ -70,10 +51,7 @@ public abstract class ReplicatedStoreDriver implements FencedStore {
   private <R> CompletableFuture<R> callShard(
       int shard, Function<ShardClient, CompletableFuture<R>> call) {
     if (shard < 0 || shard >= config.shardCount()) {
-      return CompletableFuture.failedFuture(
-          new PhasegateException(
-              ErrorCode.INVALID_ARGUMENT,
-              "shard=" + shard + " must be from 0 to below shardCount=" + config.shardCount()));
+      return refuseShard(shard);
     }
     return call.apply(shardClients.computeIfAbsent(shard, this::createShardClient));
   }
@@ -92,53 +70,4 @@ public abstract class ReplicatedStoreDriver implements FencedStore {
   public List<String> getNodeIds(int shard) {
     return config.getReplicas(shard).stream().map(NodeConfig::id).toList();
   }
-
-  @Override
-  public CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
-    return call(request.getShard(), StoreMethods.RAISE_FENCE, request);
-  }
-
-  @Override
-  public CompletableFuture<VersionCounts> countVersions(CountVersionsRequest request) {
-    return call(request.getShard(), StoreMethods.COUNT_VERSIONS, request);
-  }
-
-  @Override
-  public CompletableFuture<ConfirmProposalResponse> confirmProposal(
-      ConfirmProposalRequest request) {
-    return call(request.getShard(), StoreMethods.CONFIRM_PROPOSAL, request);
-  }
-
-  @Override
-  public CompletableFuture<FleetState> admitProcess(AdmitProcessRequest request) {
-    return call(request.getShard(), StoreMethods.ADMIT_PROCESS, request);
-  }
-
-  @Override
-  public CompletableFuture<SplitRangeResponse> splitRange(SplitRangeRequest request) {
-    return call(request.getShard(), StoreMethods.SPLIT_RANGE, request);
-  }
-
-  @Override
-  public CompletableFuture<ScanResponse> scanRecords(ScanRequest request) {
-    return call(request.getShard(), StoreMethods.SCAN_RECORDS, request);
-  }
-
-  @Override
-  public CompletableFuture<ConvertResponse> convertRecords(ConvertRequest request) {
-    return call(request.getShard(), StoreMethods.CONVERT_RECORDS, request);
-  }
-
-  @Override
-  public CompletableFuture<InspectRecordResponse> inspectRecord(InspectRecordRequest request) {
-    return call(request.getShard(), StoreMethods.INSPECT_RECORD, request);
-  }
-
-  @Override
-  public CompletableFuture<Empty> repairRecord(RepairRecordRequest request) {
-    return call(request.getShard(), StoreMethods.REPAIR_RECORD, request);
-  }
-
-  @Override
-  public void close() {}
 }

@@ -1,0 +1,110 @@
+package io.phasegate.store.cache;
+
+import io.phasegate.core.Limits;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.FenceRules;
+import io.phasegate.protocol.CacheEntry;
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.ConvertResponse;
+import io.phasegate.protocol.ConvertedRecord;
+import io.phasegate.protocol.CountVersionsRequest;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.InspectRecordRequest;
+import io.phasegate.protocol.InspectRecordResponse;
+import io.phasegate.protocol.RepairRecordRequest;
+import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.VersionCounts;
+
+/** Counts, converts and repairs entries, with the contracts of {@code FencedStore}. Thread-safe. */
+final class BackfillOperations {
+  private final ReplicaMemory memory;
+  private final ReplicaFence fence;
+
+  BackfillOperations(ReplicaMemory memory, ReplicaFence fence) {
+    this.memory = memory;
+    this.fence = fence;
+  }
+
+  VersionCounts countVersions(CountVersionsRequest request) {
+    VersionCounts.Builder counts =
+        VersionCounts.newBuilder().setFenceEpoch(fence.getFence().getEpoch());
+    memory.visitSegments(segment -> segment.addCounts(request.getFormat(), counts));
+    return counts.build();
+  }
+
+  ConvertResponse convertRecords(ConvertRequest request) {
+    FenceRules.checkEpoch(fence.getFence(), request.getHeader());
+    long nowNanos = memory.getElapsedNanos();
+    int convertedCount = 0;
+    for (ConvertedRecord converted : request.getRecordsList()) {
+      EntryKey key = new EntryKey(request.getFormat(), converted.getLocator().toStringUtf8());
+      Segment segment = memory.getSegment(key);
+      synchronized (segment) {
+        checkWrite(request.getHeader(), key, converted.getEnvelope());
+        StoredEntry entry = segment.findEntry(key, nowNanos);
+        if (entry != null
+            && entry.revision == converted.getExpectedRevision()
+            && entry.version == converted.getExpectedVersion()) {
+          replaceEnvelope(segment, entry, converted.getEnvelope());
+          convertedCount++;
+        }
+      }
+    }
+    return ConvertResponse.newBuilder().setConvertedCount(convertedCount).build();
+  }
+
+  InspectRecordResponse inspectRecord(InspectRecordRequest request) {
+    EntryKey key = new EntryKey(request.getFormat(), request.getLocator().toStringUtf8());
+    InspectRecordResponse.Builder response = InspectRecordResponse.newBuilder().setKey(key.key());
+    Segment segment = memory.getSegment(key);
+    synchronized (segment) {
+      StoredEntry entry = segment.findEntry(key, memory.getElapsedNanos());
+      return (entry == null ? response : response.setRecord(entry.toScannedRecord())).build();
+    }
+  }
+
+  Empty repairRecord(RepairRecordRequest request) {
+    EntryKey key = new EntryKey(request.getFormat(), request.getLocator().toStringUtf8());
+    Segment segment = memory.getSegment(key);
+    synchronized (segment) {
+      FenceRules.checkEpoch(fence.getFence(), request.getHeader());
+      if (request.hasReplacement()) {
+        checkWrite(request.getHeader(), key, request.getReplacement());
+      }
+      StoredEntry entry = segment.findEntry(key, memory.getElapsedNanos());
+      if (entry == null || entry.revision != request.getExpectedRevision()) {
+        throw new PhasegateException(
+            ErrorCode.CONFLICT,
+            "key="
+                + key.key()
+                + " does not have expectedRevision="
+                + request.getExpectedRevision());
+      }
+      // A table-backed entry must equal its row, so a repair can only remove it.
+      if (request.hasReplacement() && !entry.tableBacked) {
+        replaceEnvelope(segment, entry, request.getReplacement());
+      } else {
+        segment.removeEntry(key);
+      }
+    }
+    return Empty.getDefaultInstance();
+  }
+
+  private void checkWrite(RequestHeader header, EntryKey key, Envelope envelope) {
+    FenceRules.checkWrite(fence.getFence(), header, key.format(), envelope.getVersion());
+    Limits.checkEnvelope(envelope);
+  }
+
+  private static void replaceEnvelope(Segment segment, StoredEntry entry, Envelope envelope) {
+    segment.storeEntry(
+        entry.key,
+        entry,
+        CacheEntry.newBuilder()
+            .setRevision(entry.revision)
+            .setTableBacked(entry.tableBacked)
+            .setEnvelope(envelope)
+            .build());
+  }
+}

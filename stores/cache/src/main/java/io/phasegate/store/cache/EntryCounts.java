@@ -1,0 +1,60 @@
+package io.phasegate.store.cache;
+
+import io.phasegate.protocol.Residual;
+import io.phasegate.protocol.VersionCounts;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The exact number of entries of one format in one segment, by version. */
+final class EntryCounts {
+  /** The one instance of the format name that all entries of the segment share. */
+  final String format;
+
+  private final Map<Integer, Counters> countersByVersion = new HashMap<>();
+
+  EntryCounts(String format) {
+    this.format = format;
+  }
+
+  /** Adds {@code delta}, which is 1 or -1, to every count that includes {@code entry}. */
+  void updateCounts(StoredEntry entry, int delta) {
+    Counters counters = getCounters(entry.version);
+    if (entry.tableBacked) {
+      counters.tableBackedCount += delta;
+    } else {
+      counters.cacheOnlyCount += delta;
+    }
+    for (Residual residual : entry.residuals) {
+      getCounters(residual.getVersion()).residualCount += delta;
+    }
+  }
+
+  void addTo(VersionCounts.Builder totals) {
+    countersByVersion.forEach(
+        (version, counters) -> {
+          if (counters.cacheOnlyCount > 0) {
+            totals.putRecordCounts(
+                version, totals.getRecordCountsOrDefault(version, 0) + counters.cacheOnlyCount);
+          }
+          if (counters.tableBackedCount > 0) {
+            totals.putRecomputableCounts(
+                version,
+                totals.getRecomputableCountsOrDefault(version, 0) + counters.tableBackedCount);
+          }
+          if (counters.residualCount > 0) {
+            totals.putResidualCounts(
+                version, totals.getResidualCountsOrDefault(version, 0) + counters.residualCount);
+          }
+        });
+  }
+
+  private Counters getCounters(int version) {
+    return countersByVersion.computeIfAbsent(version, unused -> new Counters());
+  }
+
+  private static final class Counters {
+    long cacheOnlyCount;
+    long tableBackedCount;
+    long residualCount;
+  }
+}

@@ -1,0 +1,73 @@
+package io.phasegate.store.cache;
+
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.protocol.FillToken;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The segments and the token counter of one incarnation of a replica. Thread-safe. */
+final class ReplicaMemory {
+  static final int SEGMENT_COUNT = 1 << Segment.INDEX_BITS;
+
+  private final Environment environment;
+  private final long startNanos;
+  private final long incarnation;
+  private final AtomicLong tokenCounter = new AtomicLong();
+  private final List<Segment> segments;
+
+  ReplicaMemory(Environment environment, long maxBytes) {
+    this.environment = environment;
+    this.startNanos = environment.getMonotonicNanos();
+    this.incarnation = environment.nextRandomLong() | 1;
+    this.segments =
+        Stream.generate(() -> new Segment(maxBytes / SEGMENT_COUNT)).limit(SEGMENT_COUNT).toList();
+  }
+
+  List<Segment> getSegments() {
+    return segments;
+  }
+
+  Segment getSegment(EntryKey key) {
+    return segments.get(Segment.getSegmentIndex(key));
+  }
+
+  long getElapsedNanos() {
+    return environment.getMonotonicNanos() - startNanos;
+  }
+
+  FillToken issueToken() {
+    return FillToken.newBuilder()
+        .setIncarnation(incarnation)
+        .setCounter(tokenCounter.incrementAndGet())
+        .build();
+  }
+
+  /** Makes the counter of every later token higher than {@code order}. */
+  void advanceTokenCounter(long order) {
+    if (order > tokenCounter.get()) {
+      tokenCounter.accumulateAndGet(order, Math::max);
+    }
+  }
+
+  boolean isOwnToken(FillToken token) {
+    return token.getIncarnation() == incarnation;
+  }
+
+  /** Calls {@code action} with each segment, holding that segment's lock. */
+  void visitSegments(Consumer<Segment> action) {
+    for (Segment segment : segments) {
+      synchronized (segment) {
+        action.accept(segment);
+      }
+    }
+  }
+
+  long getUsedBytes() {
+    LongAdder usedBytes = new LongAdder();
+    visitSegments(segment -> usedBytes.add(segment.getUsedBytes()));
+    return usedBytes.sum();
+  }
+}

@@ -1,0 +1,121 @@
+package io.phasegate.store.driver;
+
+import com.google.protobuf.MessageLite;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.store.CacheStore;
+import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.FillEntryRequest;
+import io.phasegate.protocol.InvalidateEntryRequest;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.ReadEntryRequest;
+import io.phasegate.protocol.ReadEntryResponse;
+import io.phasegate.protocol.WriteEntryRequest;
+import io.phasegate.protocol.WriteEntryResponse;
+import io.phasegate.rpc.ChannelPool;
+import io.phasegate.rpc.Priority;
+import io.phasegate.rpc.RpcChannel;
+import io.phasegate.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The client side of the built-in cache. Shard {@code i} is node {@code i} of the cluster file. */
+public final class CacheDriver extends StoreDriver implements CacheStore {
+  private static final Duration FOREGROUND_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(5);
+
+  private final ChannelPool channelPool;
+  private final StoreConfig config;
+  private volatile Routes routes;
+
+  /** Creates a driver that uses, but does not close, {@code channelPool}. */
+  public CacheDriver(ChannelPool channelPool, StoreConfig config) {
+    this.channelPool = channelPool;
+    this.config = config;
+    this.routes = createRoutes(CacheReplicaMap.getDefaultInstance());
+  }
+
+  @Override
+  public void adoptReplicaMap(CacheReplicaMap replicaMap) {
+    if (replicaMap.getGeneration() > routes.generation()) {
+      replaceRoutes(createRoutes(replicaMap));
+    }
+  }
+
+  private synchronized void replaceRoutes(Routes newRoutes) {
+    if (newRoutes.generation() > routes.generation()) {
+      routes = newRoutes;
+    }
+  }
+
+  private Routes createRoutes(CacheReplicaMap replicaMap) {
+    return new Routes(
+        replicaMap.getGeneration(),
+        config.nodes().stream()
+            .map(
+                node ->
+                    replicaMap.getReplacedAddressesOrDefault(node.id(), node.address().toString()))
+            .map(address -> channelPool.getChannel(Address.parse(address)))
+            .toList());
+  }
+
+  @Override
+  protected <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      int shard, RpcMethod<Q, R> method, Q request) {
+    if (shard < 0 || shard >= getShardCount()) {
+      return refuseShard(shard);
+    }
+    return routes
+        .channels()
+        .get(shard)
+        .call(
+            method,
+            request,
+            method.priority() == Priority.BACKGROUND ? BACKGROUND_TIMEOUT : FOREGROUND_TIMEOUT);
+  }
+
+  @Override
+  public int getShardCount() {
+    return config.nodes().size();
+  }
+
+  @Override
+  public int getReplicaCount() {
+    return config.replicaCount();
+  }
+
+  @Override
+  public List<String> getNodeIds(int shard) {
+    return List.of(config.nodes().get(shard).id());
+  }
+
+  @Override
+  public CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
+    adoptReplicaMap(request.getState().getCacheReplicaMap());
+    return super.raiseFence(request);
+  }
+
+  @Override
+  public CompletableFuture<ReadEntryResponse> readEntry(ReadEntryRequest request) {
+    return call(request.getAddress().getShard(), CacheMethods.READ_ENTRY, request);
+  }
+
+  @Override
+  public CompletableFuture<Empty> fillEntry(FillEntryRequest request) {
+    return call(request.getAddress().getShard(), CacheMethods.FILL_ENTRY, request);
+  }
+
+  @Override
+  public CompletableFuture<WriteEntryResponse> writeEntry(WriteEntryRequest request) {
+    return call(request.getAddress().getShard(), CacheMethods.WRITE_ENTRY, request);
+  }
+
+  @Override
+  public CompletableFuture<Empty> invalidateEntry(InvalidateEntryRequest request) {
+    return call(request.getAddress().getShard(), CacheMethods.INVALIDATE_ENTRY, request);
+  }
+
+  private record Routes(long generation, List<RpcChannel> channels) {}
+}

@@ -1,0 +1,74 @@
+package io.phasegate.store.driver;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.FencedStore;
+import io.phasegate.core.store.StoreProvider;
+import io.phasegate.core.store.Stores;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.ChannelPool;
+import io.phasegate.rpc.Transport;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
+
+/** Opens the stores of a cluster with the built-in drivers or the adapters on the class path. */
+public final class StoreConnector {
+  private StoreConnector() {}
+
+  public static Stores openStores(
+      ClusterConfig cluster, Environment environment, Transport transport) {
+    return openStores(cluster, environment, new ChannelPool(transport));
+  }
+
+  /** Opens the stores over {@code channelPool}, which closes with them. */
+  public static Stores openStores(
+      ClusterConfig cluster, Environment environment, ChannelPool channelPool) {
+    Map<StoreKind, FencedStore> stores = new EnumMap<>(StoreKind.class);
+    try {
+      cluster
+          .stores()
+          .forEach(
+              (kind, config) ->
+                  stores.put(kind, openStore(kind, config, environment, channelPool)));
+    } catch (RuntimeException e) {
+      new Stores(stores, channelPool::close).close();
+      throw e;
+    }
+    return new Stores(stores, channelPool::close);
+  }
+
+  private static FencedStore openStore(
+      StoreKind kind, StoreConfig config, Environment environment, ChannelPool channelPool) {
+    if (!config.type().equals(StoreConfig.BUILT_IN)) {
+      return findProvider(config.type()).openStore(kind, config, environment);
+    }
+    return switch (kind) {
+      case TABLE -> new TableDriver(environment, channelPool, config);
+      case QUEUE -> new QueueDriver(environment, channelPool, config);
+      case CACHE -> new CacheDriver(channelPool, config);
+      default -> throw new IllegalArgumentException("kind=" + kind + " is not a store");
+    };
+  }
+
+  private static StoreProvider findProvider(String type) {
+    List<String> knownTypes = new ArrayList<>(List.of(StoreConfig.BUILT_IN));
+    for (StoreProvider provider : ServiceLoader.load(StoreProvider.class)) {
+      if (provider.getType().equals(type)) {
+        return provider;
+      }
+      knownTypes.add(provider.getType());
+    }
+    throw new PhasegateException(
+        ErrorCode.INVALID_ARGUMENT,
+        "no adapter for store type="
+            + type
+            + " is on the class path; available types: "
+            + knownTypes);
+  }
+}
