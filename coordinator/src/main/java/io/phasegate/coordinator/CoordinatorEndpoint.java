@@ -1,0 +1,107 @@
+package io.phasegate.coordinator;
+
+import io.phasegate.coordinator.backfill.BackfillEndpoint;
+import io.phasegate.coordinator.liveness.NodeRoster;
+import io.phasegate.coordinator.log.LogCommand;
+import io.phasegate.coordinator.state.CoordinatorState;
+import io.phasegate.coordinator.state.RequestChecks;
+import io.phasegate.coordinator.status.DeploymentCheck;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.membership.AdminMethods;
+import io.phasegate.membership.SessionMethods;
+import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.AdminResult;
+import io.phasegate.protocol.Directive;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.MemberKind;
+import io.phasegate.protocol.RegisterRequest;
+import io.phasegate.rpc.Peer;
+import io.phasegate.rpc.Role;
+import io.phasegate.rpc.RpcHandlers;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Serves the session and operator methods by passing each request to the replica's loop. */
+final class CoordinatorEndpoint {
+  private final Replica replica;
+  private final NodeRoster roster;
+
+  CoordinatorEndpoint(Replica replica, NodeRoster roster) {
+    this.replica = replica;
+    this.roster = roster;
+  }
+
+  void registerMethods(RpcHandlers handlers) {
+    handlers.register(SessionMethods.REGISTER, this::registerMember);
+    handlers.register(
+        SessionMethods.HEARTBEAT,
+        (peer, heartbeat) -> replica.callLeader(leader -> leader.handleHeartbeat(peer, heartbeat)));
+    handlers.registerOneWay(
+        SessionMethods.REPORT,
+        (peer, heartbeat) -> replica.callLeader(leader -> leader.recordHeartbeat(peer, heartbeat)));
+    handlers.registerOneWay(
+        SessionMethods.REPORT_PROBE,
+        (peer, report) ->
+            replica.callLeader(
+                leader -> {
+                  leader.handleProbeReport(report);
+                  return Empty.getDefaultInstance();
+                }));
+    handlers.register(
+        SessionMethods.DEREGISTER,
+        (peer, request) ->
+            replica
+                .appendCommand(
+                    LogCommand.newBuilder().setDeregisterSessionId(request.getSessionId()))
+                .thenApply(result -> Empty.getDefaultInstance()));
+
+    handlers.register(AdminMethods.EXECUTE, (peer, command) -> executeCommand(command));
+    handlers.register(
+        AdminMethods.GET_STATUS,
+        (peer, request) -> replica.queryLeader(leader -> leader.getStatus(request)));
+    handlers.register(
+        AdminMethods.LIST_MEMBERS, (peer, request) -> replica.queryLeader(Leader::listMembers));
+    handlers.register(
+        AdminMethods.GET_HISTORY,
+        (peer, request) -> queryState(state -> state.getAuditLog().getHistory(request)));
+    handlers.register(
+        AdminMethods.CAN_DEPLOY,
+        (peer, build) -> {
+          RequestChecks.checkBuild(build);
+          return queryState(state -> DeploymentCheck.checkBuild(state, build));
+        });
+
+    BackfillEndpoint.register(handlers, replica.getLoop(), () -> replica.getLeader().getBackfill());
+  }
+
+  private CompletableFuture<Directive> registerMember(Peer peer, RegisterRequest request) {
+    RequestChecks.checkRegistration(request);
+    if (request.getKind() == MemberKind.NODE
+        && !peer.hasRole(Role.NODE)
+        && !peer.hasRole(Role.COORDINATOR)) {
+      throw new PhasegateException(
+          ErrorCode.PERMISSION_DENIED,
+          "kind=NODE requires a certificate with role NODE or COORDINATOR");
+    }
+    return replica
+        .appendCommand(LogCommand.newBuilder().setRegister(request))
+        .thenCompose(
+            result -> replica.callLeader(leader -> leader.handleRegistration(peer, request)));
+  }
+
+  private CompletableFuture<AdminResult> executeCommand(AdminCommand command) {
+    RequestChecks.checkCommand(command);
+    LogCommand.Builder logCommand = LogCommand.newBuilder().setAdmin(command);
+    if (command.hasEvict()) {
+      logCommand.addAllEvictedNodeIds(roster.selectNodeIds(command.getEvict()));
+    } else if (command.hasReplaceCacheReplica()) {
+      roster.checkCacheNode(command.getReplaceCacheReplica().getNodeId());
+    }
+    return replica.appendCommand(logCommand);
+  }
+
+  private <R> CompletableFuture<R> queryState(Function<CoordinatorState, R> query) {
+    return replica.queryLeader(leader -> query.apply(leader.getTerm().getState()));
+  }
+}

@@ -1,0 +1,76 @@
+package io.phasegate.coordinator;
+
+import io.phasegate.consensus.RaftHost;
+import io.phasegate.consensus.SystemDisk;
+import io.phasegate.coordinator.hook.OrchestratorHook;
+import io.phasegate.coordinator.liveness.NodeRoster;
+import io.phasegate.core.runtime.Disk;
+import io.phasegate.core.runtime.WorkerPool;
+import io.phasegate.core.store.Stores;
+import io.phasegate.membership.NodeMember;
+import io.phasegate.rpc.NodeContext;
+import io.phasegate.rpc.NodeService;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** A running coordinator replica. */
+public final class CoordinatorNode implements NodeService {
+  private final Stores stores;
+  private final WorkerPool hookPool;
+  private final RaftHost host;
+  private final NodeMember member;
+
+  private CoordinatorNode(
+      NodeContext context,
+      Stores stores,
+      Disk disk,
+      Function<Executor, OrchestratorHook> hookFactory) {
+    this.stores = stores;
+    hookPool =
+        context
+            .environment()
+            .createWorkerPool("orchestrator-hook", OrchestratorHook.MAX_CONCURRENT_CALLS);
+    OrchestratorHook hook = hookFactory.apply(hookPool);
+    host = RaftHost.open(context, disk);
+    Replica replica =
+        new Replica(context, host, disk, term -> new Leader(context, term, stores, hook));
+    new CoordinatorEndpoint(replica, new NodeRoster(context.cluster()))
+        .registerMethods(context.handlers());
+    member = NodeMember.start(context);
+    host.start();
+  }
+
+  /** Starts a replica on the system's disk. Closing it closes {@code stores}. */
+  public static NodeService start(NodeContext context, Stores stores) {
+    return start(context, stores, new SystemDisk());
+  }
+
+  /** Starts a replica on {@code disk}, with the orchestrator hook of the cluster file. */
+  public static NodeService start(NodeContext context, Stores stores, Disk disk) {
+    return new CoordinatorNode(
+        context,
+        stores,
+        disk,
+        executor -> OrchestratorHook.create(context.cluster().coordinator(), executor));
+  }
+
+  /** Starts a replica with its own implementation of the orchestrator hook. */
+  public static NodeService start(
+      NodeContext context, Stores stores, Disk disk, OrchestratorHook hook) {
+    return new CoordinatorNode(context, stores, disk, executor -> hook);
+  }
+
+  @Override
+  public Optional<String> findUnreadyReason() {
+    return host.findUnreadyReason();
+  }
+
+  @Override
+  public void close() {
+    member.close();
+    host.close();
+    hookPool.close();
+    stores.close();
+  }
+}

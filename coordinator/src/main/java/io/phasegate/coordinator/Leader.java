@@ -1,0 +1,190 @@
+package io.phasegate.coordinator;
+
+import io.phasegate.coordinator.backfill.BackfillService;
+import io.phasegate.coordinator.barrier.Barrier;
+import io.phasegate.coordinator.barrier.Directives;
+import io.phasegate.coordinator.barrier.ZeroCountCollector;
+import io.phasegate.coordinator.hook.OrchestratorHook;
+import io.phasegate.coordinator.liveness.Connection;
+import io.phasegate.coordinator.liveness.ConnectionTable;
+import io.phasegate.coordinator.liveness.FailureDetector;
+import io.phasegate.coordinator.liveness.NodeRoster;
+import io.phasegate.coordinator.liveness.Prober;
+import io.phasegate.coordinator.state.CoordinatorState;
+import io.phasegate.coordinator.state.Member;
+import io.phasegate.coordinator.state.MembershipListener;
+import io.phasegate.coordinator.status.FailureRateMonitor;
+import io.phasegate.coordinator.status.StaleWriterLog;
+import io.phasegate.coordinator.status.StatusReporter;
+import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.coordinator.term.SessionTiming;
+import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.core.store.Stores;
+import io.phasegate.protocol.Directive;
+import io.phasegate.protocol.FleetStatus;
+import io.phasegate.protocol.Heartbeat;
+import io.phasegate.protocol.MemberList;
+import io.phasegate.protocol.ProbeReport;
+import io.phasegate.protocol.RegisterRequest;
+import io.phasegate.protocol.StatusRequest;
+import io.phasegate.rpc.NodeContext;
+import io.phasegate.rpc.Peer;
+import java.time.Duration;
+
+/** The services that a replica runs while it leads. Confined to the coordinator's loop. */
+final class Leader implements MembershipListener, AutoCloseable {
+  private final LeaderTerm term;
+  private final CoordinatorState state;
+  private final String nodeId;
+  private final Prober prober;
+  private final ConnectionTable connections;
+  private final Directives directives;
+  private final Barrier barrier;
+  private final ZeroCountCollector zeroCounts;
+  private final BackfillControl backfillControl;
+  private final BackfillService backfill;
+  private final FailureRateMonitor failureRates;
+  private final StaleWriterLog staleWriters = new StaleWriterLog();
+  private final StatusReporter statusReporter;
+
+  Leader(NodeContext context, LeaderTerm term, Stores stores, OrchestratorHook hook) {
+    CoordinatorConfig config = context.cluster().coordinator();
+    SessionTiming timing = new SessionTiming(config.sessionTimeout());
+    NodeRoster roster = new NodeRoster(context.cluster());
+    this.term = term;
+    state = term.getState();
+    nodeId = context.node().id();
+    prober =
+        new Prober(
+            term, context.transport(), context.node().address().host(), timing.getProbeTimeout());
+    FailureDetector detector = new FailureDetector(term, config, prober, hook);
+    connections = new ConnectionTable(term, timing, detector);
+    directives = new Directives(state.getSteps(), timing, connections, detector);
+    barrier =
+        new Barrier(
+            term,
+            timing,
+            stores.getAll(),
+            connections,
+            directives,
+            () ->
+                detector.isAdvanceBlocked()
+                    || !roster.listUnknownNodes(state.getMembers()).isEmpty());
+    zeroCounts = new ZeroCountCollector(term, stores.getAll());
+    backfillControl = new BackfillControl(term, zeroCounts);
+    backfill =
+        new BackfillService(
+            context.environment(), term, stores.getAll(), state.getBackfill(), backfillControl);
+    failureRates = new FailureRateMonitor(state.getChanges());
+    statusReporter = new StatusReporter(term, roster, detector, barrier, backfill);
+    state.getMembers().setListener(this);
+    term.setEvaluator(this::evaluateState);
+    evaluateState();
+    scheduleRepeatedly(timing.getTickInterval(), this::checkTimeouts);
+    scheduleRepeatedly(FailureRateMonitor.WINDOW, failureRates::closeWindow);
+  }
+
+  /** Returns the response to a registration that has been applied. */
+  Directive handleRegistration(Peer peer, RegisterRequest request) {
+    if (request.getAdmittedByShard()) {
+      barrier.requestShardSweep();
+    }
+    return directives.createRegistrationResponse(
+        connections.recordContact(request.getIdentity().getSessionId(), peer));
+  }
+
+  Directive handleHeartbeat(Peer peer, Heartbeat heartbeat) {
+    return directives.createHeartbeatResponse(recordHeartbeat(peer, heartbeat));
+  }
+
+  Connection recordHeartbeat(Peer peer, Heartbeat heartbeat) {
+    Connection connection = connections.recordContact(heartbeat.getSessionId(), peer);
+    if (connections.recordProgress(connection, heartbeat)) {
+      barrier.recordHeartbeat(heartbeat);
+      backfill.recordLatencies(heartbeat.getLatenciesList());
+      heartbeat.getStaleWritersList().forEach(staleWriters::recordRefusals);
+      heartbeat.getConversionFailureCountsMap().forEach(this::recordFailures);
+    }
+    return connection;
+  }
+
+  void handleProbeReport(ProbeReport report) {
+    prober.handleReport(report);
+  }
+
+  FleetStatus getStatus(StatusRequest request) {
+    return statusReporter
+        .createStatus(request.getFormat())
+        .setLeaderNodeId(nodeId)
+        .addAllStaleWriters(staleWriters.listWriters())
+        .build();
+  }
+
+  MemberList listMembers() {
+    return MemberList.newBuilder()
+        .addAllMembers(
+            connections.getConnections().stream().map(statusReporter::describeMember).toList())
+        .build();
+  }
+
+  LeaderTerm getTerm() {
+    return term;
+  }
+
+  BackfillService getBackfill() {
+    return backfill;
+  }
+
+  @Override
+  public void onMemberRegistered(Member member) {
+    connections.addMember(member);
+  }
+
+  @Override
+  public void onMemberImported(Member member) {
+    connections.addUnconnectedMember(member);
+    barrier.awaitMember(member.getSessionId());
+  }
+
+  @Override
+  public void onMemberRemoved(Member member) {
+    connections.removeMember(member);
+    barrier.removeMember(member.getSessionId());
+  }
+
+  @Override
+  public void close() {
+    state.getMembers().setListener(MembershipListener.NONE);
+    backfill.close();
+    term.end();
+  }
+
+  private void evaluateState() {
+    barrier.advanceStep();
+    zeroCounts.submitProofs();
+    backfill.updateTargets(state.getSteps().getCompletedState(), backfillControl.getPolicies());
+  }
+
+  private void checkTimeouts() {
+    connections.checkTimeouts();
+    evaluateState();
+    barrier.sweepShards();
+  }
+
+  private void recordFailures(String format, int failureCount) {
+    if (state.getSteps().getCommittedState().containsFormats(format)) {
+      failureRates
+          .recordFailures(format, Integer.toUnsignedLong(failureCount))
+          .ifPresent(reason -> backfillControl.haltChange(format, reason));
+    }
+  }
+
+  private void scheduleRepeatedly(Duration interval, Runnable task) {
+    term.schedule(
+        interval,
+        () -> {
+          scheduleRepeatedly(interval, task);
+          task.run();
+        });
+  }
+}

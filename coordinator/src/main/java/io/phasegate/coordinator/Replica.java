@@ -1,0 +1,133 @@
+package io.phasegate.coordinator;
+
+import io.phasegate.consensus.HeapStateMachine;
+import io.phasegate.consensus.RaftGroup;
+import io.phasegate.consensus.RaftHost;
+import io.phasegate.coordinator.log.LogCommand;
+import io.phasegate.coordinator.state.CoordinatorState;
+import io.phasegate.coordinator.term.CommandLog;
+import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Disk;
+import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.protocol.AdminResult;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
+import io.phasegate.rpc.NodeContext;
+import io.phasegate.rpc.Priority;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica of the coordinator's Raft group. It runs a {@link Leader} while it leads. */
+final class Replica implements CommandLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+  private static final int GROUP_ID = 0;
+  private static final Duration BEGIN_TERM_RETRY_DELAY = Duration.ofMillis(100);
+
+  private final NodeContext context;
+  private final Function<LeaderTerm, Leader> leaderFactory;
+  private final ReplicatedState replicatedState = new ReplicatedState(this::handleAppliedCommand);
+  private final RaftGroup<CompletableFuture<AdminResult>> group;
+  private @Nullable Leader leader;
+  private long leadershipChangeCount;
+
+  Replica(
+      NodeContext context, RaftHost host, Disk disk, Function<LeaderTerm, Leader> leaderFactory) {
+    this.context = context;
+    this.leaderFactory = leaderFactory;
+    this.group =
+        host.addGroup(
+            GROUP_ID,
+            context.cluster().coordinator().nodes(),
+            new HeapStateMachine<>(
+                disk, context.getDataDirectory().resolve("coordinator"), replicatedState),
+            this::handleLeadershipChange);
+  }
+
+  EventLoop getLoop() {
+    return group.getLoop();
+  }
+
+  /** Returns the leader's services, or throws NOT_LEADER. Call it on the loop. */
+  Leader getLeader() {
+    if (leader == null) {
+      throw new PhasegateException(
+          Failure.newBuilder()
+              .setCode(ErrorCode.NOT_LEADER)
+              .setMessage("nodeId=" + context.node().id() + " is not the coordinator's leader")
+              .setLeaderNodeId(group.findLeaderNodeId().orElse(""))
+              .build());
+    }
+    return leader;
+  }
+
+  /** Runs {@code call} on the loop. A deposed leader may still run it. */
+  <R> CompletableFuture<R> callLeader(Function<Leader, R> call) {
+    return CompletableFuture.supplyAsync(() -> call.apply(getLeader()), getLoop());
+  }
+
+  /** Runs {@code query} on a state that includes every acknowledged command. */
+  <R> CompletableFuture<R> queryLeader(Function<Leader, R> query) {
+    return group.readLinearizable(() -> query.apply(getLeader()));
+  }
+
+  @Override
+  public CompletableFuture<AdminResult> appendCommand(LogCommand.Builder command) {
+    command
+        .setEncodingVersion(CoordinatorState.ENCODING_VERSION)
+        .setTimeMillis(context.environment().getWallClockMillis());
+    return group
+        .proposeCommand(command.build().toByteString(), Priority.CONTROL)
+        .thenCompose(Function.identity());
+  }
+
+  private void handleAppliedCommand() {
+    if (leader != null) {
+      leader.getTerm().requestEvaluation();
+    }
+  }
+
+  private void handleLeadershipChange(boolean isLeader) {
+    leadershipChangeCount++;
+    if (leader != null) {
+      leader.close();
+      leader = null;
+    }
+    if (isLeader) {
+      beginTerm(leadershipChangeCount);
+    }
+  }
+
+  /** Appends a command first, which numbers this term's rounds above those of earlier leaders. */
+  private void beginTerm(long changeCount) {
+    appendCommand(LogCommand.newBuilder().setBeginTerm(Empty.getDefaultInstance()))
+        .whenComplete(
+            (result, error) ->
+                getLoop()
+                    .execute(
+                        () -> {
+                          if (changeCount != leadershipChangeCount) {
+                            return;
+                          }
+                          if (error == null) {
+                            LOGGER.info(
+                                "nodeId={} is the coordinator's leader", context.node().id());
+                            leader =
+                                leaderFactory.apply(
+                                    new LeaderTerm(
+                                        context.environment(),
+                                        getLoop(),
+                                        replicatedState.getState(),
+                                        this));
+                          } else {
+                            getLoop()
+                                .schedule(BEGIN_TERM_RETRY_DELAY, () -> beginTerm(changeCount));
+                          }
+                        }));
+  }
+}

@@ -1,0 +1,63 @@
+package io.phasegate.coordinator.barrier;
+
+import io.phasegate.coordinator.liveness.Connection;
+import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.protocol.Heartbeat;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * The wait for application sessions to finish their operations of older epochs. It only avoids
+ * retries: the fence is safe without it, so it ends at a deadline.
+ */
+final class Adoption {
+  private final LeaderTerm term;
+  private final long epoch;
+  private final long deadlineNanos;
+  private final Set<Long> awaitedSessionIds = new LinkedHashSet<>();
+
+  /** Awaits the sessions of {@code connections}, except those silent for {@code sessionTimeout}. */
+  Adoption(
+      LeaderTerm term,
+      Collection<Connection> connections,
+      Duration sessionTimeout,
+      Duration maxWait) {
+    long nowNanos = term.getNowNanos();
+    this.term = term;
+    this.epoch = term.getState().getSteps().getCommittedEpoch();
+    this.deadlineNanos = nowNanos + maxWait.toNanos();
+    for (Connection connection : connections) {
+      if (!connection.getMember().isNode()
+          && connection.getAdoptedEpoch() < epoch
+          && connection.getSilence(nowNanos).compareTo(sessionTimeout) < 0) {
+        awaitedSessionIds.add(connection.getMember().getSessionId());
+      }
+    }
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  Set<Long> getAwaitedSessionIds() {
+    return awaitedSessionIds;
+  }
+
+  void recordHeartbeat(Heartbeat heartbeat) {
+    if (heartbeat.getAdoptedEpoch() >= epoch) {
+      removeMember(heartbeat.getSessionId());
+    }
+  }
+
+  void removeMember(long sessionId) {
+    if (awaitedSessionIds.remove(sessionId) && awaitedSessionIds.isEmpty()) {
+      term.requestEvaluation();
+    }
+  }
+
+  boolean isOver() {
+    return awaitedSessionIds.isEmpty() || term.getNowNanos() - deadlineNanos >= 0;
+  }
+}

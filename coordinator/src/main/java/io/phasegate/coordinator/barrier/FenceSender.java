@@ -1,0 +1,63 @@
+package io.phasegate.coordinator.barrier;
+
+import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.core.store.FencedStore;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.StoreKind;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the log's fence to every shard, and keeps sending it to those that lag. */
+final class FenceSender {
+  private static final Duration CACHE_REFRESH_INTERVAL = Duration.ofSeconds(1);
+
+  private final LeaderTerm term;
+  private final Map<StoreKind, FencedStore> stores;
+  private FleetState fence = FleetState.getDefaultInstance();
+  private @Nullable ShardBroadcast broadcast;
+
+  FenceSender(LeaderTerm term, Map<StoreKind, FencedStore> stores) {
+    this.term = term;
+    this.stores = stores;
+    Optional.ofNullable(stores.get(StoreKind.CACHE)).ifPresent(this::refreshCacheFence);
+  }
+
+  /** Starts to send the log's fence, unless it is being sent already. */
+  void sendLatestFence() {
+    FleetState latestFence = term.getState().getSteps().getFence();
+    if (latestFence.getEpoch() == fence.getEpoch()) {
+      return;
+    }
+    fence = latestFence;
+    if (broadcast != null) {
+      broadcast.cancel();
+    }
+    broadcast = new ShardBroadcast(term, stores, this::raiseFence);
+    broadcast.start(term::requestEvaluation);
+  }
+
+  boolean isFenceStored() {
+    return broadcast != null && broadcast.hasQuorum();
+  }
+
+  Optional<String> describeMissingShards() {
+    return Optional.ofNullable(broadcast).flatMap(ShardBroadcast::describeMissingShards);
+  }
+
+  /** A cache replica loses its fence in a restart, and an external one cannot ask for it. */
+  private void refreshCacheFence(FencedStore cache) {
+    if (fence.getEpoch() > 0) {
+      IntStream.range(0, cache.getShardCount()).forEach(shard -> raiseFence(cache, shard));
+    }
+    term.schedule(CACHE_REFRESH_INTERVAL, () -> refreshCacheFence(cache));
+  }
+
+  private CompletableFuture<?> raiseFence(FencedStore store, int shard) {
+    return store.raiseFence(RaiseFenceRequest.newBuilder().setShard(shard).setState(fence).build());
+  }
+}

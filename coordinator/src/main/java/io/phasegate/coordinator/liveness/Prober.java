@@ -1,0 +1,80 @@
+package io.phasegate.coordinator.liveness;
+
+import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.core.config.Address;
+import io.phasegate.membership.SessionMethods;
+import io.phasegate.protocol.DelegatedProbe;
+import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.protocol.ProbeReport;
+import io.phasegate.rpc.ProbeResult;
+import io.phasegate.rpc.Transport;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Probes members, from the leader's host or through a member of their own host. */
+public final class Prober {
+  private final LeaderTerm term;
+  private final Transport transport;
+  private final String localHost;
+  private final Duration timeout;
+  private final Map<Long, CompletableFuture<ProbeResult>> delegatedProbes = new HashMap<>();
+  private long lastProbeId;
+
+  public Prober(LeaderTerm term, Transport transport, String localHost, Duration timeout) {
+    this.term = term;
+    this.transport = transport;
+    this.localHost = localHost;
+    this.timeout = timeout;
+    this.lastProbeId = term.getState().getTermCount() << Integer.SIZE;
+  }
+
+  public void handleReport(ProbeReport report) {
+    completeProbe(
+        report.getProbeId(),
+        switch (report.getOutcome()) {
+          case ANSWERED -> new ProbeResult.Answered(report.getAnsweredSessionId());
+          case SILENT -> new ProbeResult.Silent();
+          case REFUSED -> new ProbeResult.Refused();
+          default -> new ProbeResult.Unreachable();
+        });
+  }
+
+  boolean isLocal(MemberIdentity target) {
+    return target.getHost().equals(localHost);
+  }
+
+  /** Completes on the loop. */
+  CompletableFuture<ProbeResult> probeDirectly(MemberIdentity target) {
+    return transport
+        .probe(new Address(target.getHost(), target.getProbePort()), timeout)
+        .thenApplyAsync(Function.identity(), term);
+  }
+
+  /** Completes on the loop, as unreachable if {@code witness} does not report in time. */
+  CompletableFuture<ProbeResult> probeThrough(Connection witness, MemberIdentity target) {
+    long probeId = ++lastProbeId;
+    CompletableFuture<ProbeResult> result = new CompletableFuture<>();
+    delegatedProbes.put(probeId, result);
+    witness.push(
+        SessionMethods.PROBE,
+        DelegatedProbe.newBuilder()
+            .setProbeId(probeId)
+            .setHost(target.getHost())
+            .setPort(target.getProbePort())
+            .setTimeoutMillis((int) timeout.toMillis())
+            .build());
+    term.schedule(
+        timeout.multipliedBy(2), () -> completeProbe(probeId, new ProbeResult.Unreachable()));
+    return result;
+  }
+
+  private void completeProbe(long probeId, ProbeResult result) {
+    CompletableFuture<ProbeResult> future = delegatedProbes.remove(probeId);
+    if (future != null) {
+      future.complete(result);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.phasegate.coordinator.liveness;
+
+import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.protocol.MemberStatus.Verdict;
+import io.phasegate.rpc.ProbeResult;
+import org.jspecify.annotations.Nullable;
+
+/** The evidence on one member since it was last heard from. */
+final class Suspicion {
+  final Connection connection;
+  Verdict verdict = Verdict.SUSPECT;
+  boolean closedByMember;
+  @Nullable ProbeResult probe;
+  @Nullable ProbeResult localProbe;
+  int probeCount;
+  long heardByStoreUntilNanos;
+  long nextHookCallNanos;
+  boolean terminated;
+  boolean evicting;
+
+  Suspicion(Connection connection, long nowNanos) {
+    this.connection = connection;
+    this.heardByStoreUntilNanos = nowNanos;
+    this.nextHookCallNanos = nowNanos;
+  }
+
+  MemberIdentity getIdentity() {
+    return connection.member.identity();
+  }
+
+  void recordProbe(ProbeResult newProbe, @Nullable ProbeResult newLocalProbe) {
+    // A member that still answers only reconnected; a later refusal could come from a firewall.
+    closedByMember &= !(newProbe instanceof ProbeResult.Answered);
+    probe = newProbe;
+    localProbe = newLocalProbe;
+    probeCount++;
+  }
+
+  Evidence getEvidence(long nowNanos) {
+    return new Evidence(
+        getIdentity().getSessionId(),
+        connection.getSilence(nowNanos),
+        closedByMember,
+        probe,
+        localProbe,
+        heardByStoreUntilNanos - nowNanos > 0,
+        terminated);
+  }
+}

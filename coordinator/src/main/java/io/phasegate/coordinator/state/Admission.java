@@ -1,0 +1,195 @@
+package io.phasegate.coordinator.state;
+
+import io.phasegate.coordinator.log.Operation;
+import io.phasegate.coordinator.log.VersionRecord;
+import io.phasegate.core.Limits;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Layouts;
+import io.phasegate.core.store.FenceRules;
+import io.phasegate.protocol.CacheBinding;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.protocol.RegisterRequest;
+import io.phasegate.protocol.ServiceBuild;
+import io.phasegate.protocol.UnregisteredProcess;
+import io.phasegate.protocol.VersionLayout;
+import java.util.List;
+import java.util.Optional;
+
+/** Admits processes, and registers the formats and cache bindings that they introduce. */
+public final class Admission {
+  private static final int MAX_FORMAT_COUNT = 4096;
+  private static final int MAX_BINDING_COUNT = 4096;
+
+  private final Steps steps;
+  private final MemberRegistry members;
+  private final VersionRegistry versions;
+  private final AuditLog auditLog;
+
+  Admission(Steps steps, MemberRegistry members, VersionRegistry versions, AuditLog auditLog) {
+    this.steps = steps;
+    this.members = members;
+    this.versions = versions;
+    this.auditLog = auditLog;
+  }
+
+  /** Returns the NOT_ADMITTED or FINGERPRINT_MISMATCH refusal that {@code build} would get now. */
+  public Optional<PhasegateException> findRefusal(ServiceBuild build) {
+    return FenceRules.findMissingCodec(steps.getCommittedState(), build.getCapabilitiesList())
+        .map(reason -> new PhasegateException(ErrorCode.NOT_ADMITTED, reason))
+        .or(
+            () ->
+                findLayoutConflict(build)
+                    .map(reason -> new PhasegateException(ErrorCode.FINGERPRINT_MISMATCH, reason)));
+  }
+
+  void registerMember(RegisterRequest request, long timeMillis) {
+    MemberIdentity identity = request.getIdentity();
+    ServiceBuild build = Builds.createBuild(identity, request.getCapabilitiesList());
+    Optional<Member> existingMember = members.findMember(identity.getSessionId());
+    if (members.isDeregistered(identity.getSessionId())
+        || existingMember.filter(member -> !member.build().equals(build)).isPresent()) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "sessionId=%x has deregistered or belongs to another build"
+              .formatted(identity.getSessionId()));
+    }
+    Optional<PhasegateException> refusal = findRefusal(build);
+    if (refusal.isPresent()) {
+      throw refusal.get();
+    }
+    members.checkCapacity(build);
+    registerDefinitions(request, timeMillis);
+    if (existingMember.isEmpty()) {
+      cancelUnsupportedProposal(build);
+      members.registerMember(identity, request.getKind(), build);
+    }
+  }
+
+  /** Makes a member of a process that a shard admitted, so that steps and verdicts include it. */
+  void importProcess(UnregisteredProcess process) {
+    long sessionId = process.getIdentity().getSessionId();
+    if (members.findMember(sessionId).isEmpty() && !members.isDeregistered(sessionId)) {
+      ServiceBuild build = Builds.createBuild(process.getIdentity(), process.getCapabilitiesList());
+      cancelUnsupportedProposal(build);
+      members.importMember(process.getIdentity(), build);
+    }
+  }
+
+  /** Commits epoch 1, because a shard serves nothing until it has a fence. */
+  void commitInitialState() {
+    if (steps.getCommittedEpoch() == 0) {
+      commitRegistration(FleetState.newBuilder());
+    }
+  }
+
+  private void cancelUnsupportedProposal(ServiceBuild build) {
+    if (steps
+        .findProposal()
+        .flatMap(
+            proposal ->
+                FenceRules.findMissingCodec(proposal.getState(), build.getCapabilitiesList()))
+        .isPresent()) {
+      steps.cancelProposal();
+    }
+  }
+
+  private Optional<String> findLayoutConflict(ServiceBuild build) {
+    for (FormatCapability capability : build.getCapabilitiesList()) {
+      for (VersionLayout layout : capability.getVersionsList()) {
+        Optional<String> difference =
+            findEstablishedLayout(capability.getFormat(), layout.getVersion())
+                .flatMap(established -> Layouts.findDifference(established, layout));
+        if (difference.isPresent()) {
+          return Optional.of(
+              "build=%s changes the layout of version=%d of format=%s: %s"
+                  .formatted(
+                      build.getBuild(),
+                      layout.getVersion(),
+                      capability.getFormat(),
+                      difference.get()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A version that was never used has a layout only while a process that declares it runs. */
+  private Optional<VersionLayout> findEstablishedLayout(String format, int version) {
+    return versions
+        .findRecord(format, version)
+        .map(VersionRecord::getLayout)
+        .or(
+            () ->
+                members.getRunningBuilds().stream()
+                    .flatMap(build -> Builds.findLayout(build, format, version).stream())
+                    .findFirst());
+  }
+
+  private void registerDefinitions(RegisterRequest request, long timeMillis) {
+    FleetState committedState = steps.getCommittedState();
+    List<FormatCapability> newFormats =
+        request.getCapabilitiesList().stream()
+            .filter(capability -> !committedState.containsFormats(capability.getFormat()))
+            .toList();
+    List<CacheBinding> newBindings =
+        request.getCacheBindingsList().stream()
+            .filter(binding -> !isBindingRegistered(binding))
+            .map(
+                binding -> binding.toBuilder().setFirstEpoch(committedState.getEpoch() + 1).build())
+            .distinct()
+            .toList();
+    if (newFormats.isEmpty() && newBindings.isEmpty()) {
+      return;
+    }
+    Limits.checkSize(
+        "formatCount",
+        (long) committedState.getFormatsCount() + newFormats.size(),
+        MAX_FORMAT_COUNT);
+    Limits.checkSize(
+        "cacheBindingCount",
+        (long) committedState.getCacheBindingsCount() + newBindings.size(),
+        MAX_BINDING_COUNT);
+    FleetState.Builder state = committedState.toBuilder().addAllCacheBindings(newBindings);
+    for (FormatCapability capability : newFormats) {
+      int version = capability.getVersions(0).getVersion();
+      state.putFormats(
+          capability.getFormat(),
+          FormatState.newBuilder().addLiveVersions(version).setWriteVersion(version).build());
+    }
+    commitRegistration(state);
+    newFormats.forEach(capability -> recordFirstVersion(capability, timeMillis));
+    for (CacheBinding binding : newBindings) {
+      auditLog.appendEntry(
+          timeMillis,
+          binding.getCacheFormat(),
+          "registered a cache binding to tableFormat=%s with keyPrefix=\"%s\""
+              .formatted(binding.getTableFormat(), binding.getKeyPrefix()));
+    }
+  }
+
+  private void recordFirstVersion(FormatCapability capability, long timeMillis) {
+    String format = capability.getFormat();
+    int version = capability.getVersions(0).getVersion();
+    versions.addVersion(format, capability.getVersions(0), steps.getCommittedEpoch());
+    versions.switchVersion(format, version, version, steps.getCommittedEpoch());
+    auditLog.appendEntry(timeMillis, format, "registered at version=" + version);
+  }
+
+  private boolean isBindingRegistered(CacheBinding binding) {
+    return steps.getCommittedState().getCacheBindingsList().stream()
+        .anyMatch(
+            other ->
+                other.getTableFormat().equals(binding.getTableFormat())
+                    && other.getCacheFormat().equals(binding.getCacheFormat())
+                    && other.getKeyPrefix().equals(binding.getKeyPrefix()));
+  }
+
+  private void commitRegistration(FleetState.Builder state) {
+    steps.commitState(
+        state, List.of(Operation.newBuilder().setKind(Operation.Kind.REGISTER).build()));
+  }
+}

@@ -1,0 +1,42 @@
+package io.phasegate.coordinator.state;
+
+import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.protocol.ServiceBuild;
+import io.phasegate.protocol.VersionLayout;
+import java.util.List;
+import java.util.Optional;
+
+/** Queries on the capabilities of a build. */
+public final class Builds {
+  private Builds() {}
+
+  /** Returns whether {@code build} uses {@code format} but has no codec for {@code version}. */
+  public static boolean lacksCodec(ServiceBuild build, String format, int version) {
+    return !listLayouts(build, format).isEmpty() && findLayout(build, format, version).isEmpty();
+  }
+
+  public static Optional<VersionLayout> findLayout(ServiceBuild build, String format, int version) {
+    return listLayouts(build, format).stream()
+        .filter(layout -> layout.getVersion() == version)
+        .findFirst();
+  }
+
+  /** Returns the layouts of {@code format}, or none if {@code build} does not use it. */
+  static List<VersionLayout> listLayouts(ServiceBuild build, String format) {
+    for (FormatCapability capability : build.getCapabilitiesList()) {
+      if (capability.getFormat().equals(format)) {
+        return capability.getVersionsList();
+      }
+    }
+    return List.of();
+  }
+
+  static ServiceBuild createBuild(MemberIdentity identity, List<FormatCapability> capabilities) {
+    return ServiceBuild.newBuilder()
+        .setService(identity.getService())
+        .setBuild(identity.getBuild())
+        .addAllCapabilities(capabilities)
+        .build();
+  }
+}

@@ -1,0 +1,208 @@
+package io.phasegate.coordinator.state;
+
+import io.phasegate.coordinator.backfill.BackfillState;
+import io.phasegate.coordinator.log.CoordinatorSnapshot;
+import io.phasegate.coordinator.log.Eviction;
+import io.phasegate.coordinator.log.LogCommand;
+import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.AdminResult;
+import io.phasegate.protocol.BackfillCommand;
+import io.phasegate.protocol.MemberStatus.Verdict;
+import java.util.Optional;
+
+/**
+ * Everything that the coordinator replicates. Confined to the coordinator's loop; only {@link
+ * #applyCommand} changes it. Heartbeats, confirmations and verdicts are not part of it, so a new
+ * leader collects them again.
+ */
+public final class CoordinatorState {
+  /** The version of log commands and snapshots. */
+  public static final int ENCODING_VERSION = 1;
+
+  private final Steps steps;
+  private final MemberRegistry members;
+  private final VersionRegistry versions;
+  private final AuditLog auditLog;
+  private final ChangeRegistry changes;
+  private final RecentIds recentRequestIds;
+  private final StepPlanner planner;
+  private final Admission admission;
+  private final StepTransitions transitions;
+  private final ChangeCommands changeCommands;
+  private final FleetCommands fleetCommands;
+  private final BackfillState backfill = new BackfillState();
+  private long termCount;
+
+  /** Creates the state of a new cluster. */
+  public CoordinatorState() {
+    this(CoordinatorSnapshot.newBuilder().setEncodingVersion(ENCODING_VERSION).build());
+  }
+
+  public CoordinatorState(CoordinatorSnapshot snapshot) {
+    checkEncodingVersion(snapshot.getEncodingVersion());
+    termCount = snapshot.getTermCount();
+    steps = new Steps(snapshot.getSteps());
+    members = new MemberRegistry(snapshot.getMembers());
+    versions = new VersionRegistry(snapshot.getVersionsList());
+    auditLog = new AuditLog(snapshot.getAuditEntriesList(), steps);
+    changes = new ChangeRegistry(snapshot.getChangesList(), steps, auditLog);
+    recentRequestIds = new RecentIds(snapshot.getRecentRequestIdsList());
+    planner = new StepPlanner(steps, members, changes);
+    admission = new Admission(steps, members, versions, auditLog);
+    transitions = new StepTransitions(steps, versions, changes, planner);
+    changeCommands = new ChangeCommands(steps, members, changes, transitions);
+    fleetCommands = new FleetCommands(steps, members, transitions);
+    backfill.restore(snapshot.getBackfill());
+  }
+
+  public Steps getSteps() {
+    return steps;
+  }
+
+  public MemberRegistry getMembers() {
+    return members;
+  }
+
+  public VersionRegistry getVersions() {
+    return versions;
+  }
+
+  public BackfillState getBackfill() {
+    return backfill;
+  }
+
+  public ChangeRegistry getChanges() {
+    return changes;
+  }
+
+  public AuditLog getAuditLog() {
+    return auditLog;
+  }
+
+  public StepPlanner getPlanner() {
+    return planner;
+  }
+
+  public Admission getAdmission() {
+    return admission;
+  }
+
+  /** Returns the number of times that a leader has begun to serve. */
+  public long getTermCount() {
+    return termCount;
+  }
+
+  /**
+   * Applies {@code command}, then proposes the next step if one is ready. So the entry that removes
+   * the last old process also proposes the expand.
+   *
+   * @throws PhasegateException if the command is refused, which leaves the state unchanged
+   */
+  public AdminResult applyCommand(LogCommand command) {
+    checkEncodingVersion(command.getEncodingVersion());
+    long timeMillis = command.getTimeMillis();
+    AdminResult result = AdminResult.getDefaultInstance();
+    switch (command.getActionCase()) {
+      case BEGIN_TERM -> {
+        termCount++;
+        admission.commitInitialState();
+      }
+      case REGISTER -> admission.registerMember(command.getRegister(), timeMillis);
+      case IMPORT_PROCESS -> admission.importProcess(command.getImportProcess());
+      case DEREGISTER_SESSION_ID -> members.deregisterMember(command.getDeregisterSessionId());
+      case EVICT -> evictMember(command.getEvict(), timeMillis);
+      case PROPOSE -> {}
+      case COMMIT_PROPOSAL_ID ->
+          transitions.commitProposal(command.getCommitProposalId(), timeMillis);
+      case FENCE_EPOCH -> steps.recordFence(command.getFenceEpoch());
+      case COMPLETE -> transitions.completeStep(command.getComplete(), timeMillis);
+      case ZERO_COUNT -> transitions.recordZeroCount(command.getZeroCount(), timeMillis);
+      case BACKFILL -> applyBackfillCommand(command.getBackfill(), timeMillis);
+      case ADMIN -> result = applyAdminCommand(command);
+      case ACTION_NOT_SET ->
+          throw new IllegalStateException("the log has a command that this release does not know");
+    }
+    transitions.proposeReadyStep(timeMillis);
+    return result;
+  }
+
+  public CoordinatorSnapshot toSnapshot() {
+    return CoordinatorSnapshot.newBuilder()
+        .setEncodingVersion(ENCODING_VERSION)
+        .setTermCount(termCount)
+        .setSteps(steps.toSnapshot())
+        .setMembers(members.toSnapshot())
+        .addAllVersions(versions.getRecords())
+        .addAllChanges(changes.listChanges())
+        .addAllAuditEntries(auditLog.getEntries())
+        .addAllRecentRequestIds(recentRequestIds.toList())
+        .setBackfill(backfill.toSnapshot())
+        .build();
+  }
+
+  private void applyBackfillCommand(BackfillCommand command, long timeMillis) {
+    backfill.apply(command);
+    if (!command.getAuditDescription().isEmpty()) {
+      auditLog.appendEntry(
+          timeMillis, command.getOperator(), command.getFormat(), command.getAuditDescription());
+    }
+  }
+
+  private void evictMember(Eviction eviction, long timeMillis) {
+    Optional<Member> member = members.findMember(eviction.getSessionId());
+    member.ifPresent(members::removeMember);
+    // Application crashes are routine, and would displace every other entry.
+    member
+        .filter(evicted -> evicted.isNode() || eviction.getVerdict() != Verdict.CRASHED)
+        .ifPresent(
+            evicted ->
+                auditLog.appendEntry(
+                    timeMillis,
+                    "",
+                    "evicted " + evicted + " with verdict=" + eviction.getVerdict()));
+  }
+
+  private AdminResult applyAdminCommand(LogCommand logCommand) {
+    AdminCommand command = logCommand.getAdmin();
+    long timeMillis = logCommand.getTimeMillis();
+    if (recentRequestIds.contains(command.getRequestId())) {
+      return AdminResults.createUnchanged("an earlier attempt of this command was applied").build();
+    }
+    AdminResult.Builder result =
+        switch (command.getActionCase()) {
+          case START -> changeCommands.startChange(command.getStart(), timeMillis);
+          case PROMOTE -> changeCommands.promoteChange(command.getPromote());
+          case CONTRACT -> changeCommands.contractChange(command.getContract());
+          case ROLLBACK -> changeCommands.rollBackChange(command.getRollback(), timeMillis);
+          case PAUSE -> changeCommands.pauseChange(command.getPause());
+          case RESUME -> changeCommands.resumeChange(command.getResume());
+          case THROTTLE -> changeCommands.throttleChange(command.getThrottle());
+          case EVICT ->
+              fleetCommands.evictMembers(command.getEvict(), logCommand.getEvictedNodeIdsList());
+          case RETIRE_SERVICE -> fleetCommands.retireService(command.getRetireService());
+          case RECORD_BUILD -> fleetCommands.recordBuild(command.getRecordBuild());
+          case AUDIT_NOTE -> AdminResults.createChanged(command.getAuditNote());
+          case REPLACE_CACHE_REPLICA ->
+              fleetCommands.replaceCacheReplica(command.getReplaceCacheReplica());
+          case ACTION_NOT_SET ->
+              throw new IllegalStateException(
+                  "the log has an operator command that this release does not know");
+        };
+    if (command.getRequestId() != 0) {
+      recentRequestIds.add(command.getRequestId());
+    }
+    if (result.getChanged()) {
+      auditLog.appendEntry(
+          timeMillis, command.getOperator(), result.getChange().getFormat(), result.getMessage());
+    }
+    return result.build();
+  }
+
+  private static void checkEncodingVersion(int encodingVersion) {
+    if (encodingVersion != ENCODING_VERSION) {
+      throw new IllegalStateException(
+          "the coordinator's data has encodingVersion=%d; this release reads only %d"
+              .formatted(encodingVersion, ENCODING_VERSION));
+    }
+  }
+}

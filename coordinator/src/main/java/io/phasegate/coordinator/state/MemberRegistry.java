@@ -1,0 +1,182 @@
+package io.phasegate.coordinator.state;
+
+import io.phasegate.coordinator.log.MembersSnapshot;
+import io.phasegate.core.Limits;
+import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.protocol.MemberKind;
+import io.phasegate.protocol.ServiceBuild;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The members, grouped by build so that a precondition costs time in proportion to the number of
+ * builds. A service with no member is represented by its remembered build.
+ */
+public final class MemberRegistry {
+  private static final int MAX_MEMBER_COUNT = 100_000;
+  private static final int MAX_BUILD_COUNT = 10_000;
+
+  private final Map<Long, Member> members = new LinkedHashMap<>();
+  private final Map<ServiceBuild, Set<Long>> sessionIdsByBuild = new LinkedHashMap<>();
+  private final Map<String, ServiceBuild> rememberedBuilds = new TreeMap<>();
+  private final Set<String> knownNodeIds;
+  private final RecentIds deregisteredIds;
+  private MembershipListener listener = MembershipListener.NONE;
+
+  MemberRegistry(MembersSnapshot snapshot) {
+    knownNodeIds = new LinkedHashSet<>(snapshot.getKnownNodeIdsList());
+    deregisteredIds = new RecentIds(snapshot.getDeregisteredSessionIdsList());
+    for (MembersSnapshot.Entry entry : snapshot.getMembersList()) {
+      addMember(
+          entry.getIdentity(), entry.getKind(), snapshot.getRunningBuilds(entry.getBuildIndex()));
+    }
+    snapshot
+        .getRememberedBuildsList()
+        .forEach(build -> rememberedBuilds.put(build.getService(), build));
+  }
+
+  public void setListener(MembershipListener listener) {
+    this.listener = listener;
+  }
+
+  public Optional<Member> findMember(long sessionId) {
+    return Optional.ofNullable(members.get(sessionId));
+  }
+
+  public Collection<Member> getMembers() {
+    return Collections.unmodifiableCollection(members.values());
+  }
+
+  public Set<ServiceBuild> getRunningBuilds() {
+    return Collections.unmodifiableSet(sessionIdsByBuild.keySet());
+  }
+
+  public int countMembers(ServiceBuild build) {
+    return sessionIdsByBuild.getOrDefault(build, Set.of()).size();
+  }
+
+  public List<Member> listMembers(ServiceBuild build) {
+    return listMembers(sessionIdsByBuild.getOrDefault(build, Set.of()));
+  }
+
+  /** Returns those of {@code sessionIds} that are still members. */
+  public List<Member> listMembers(Collection<Long> sessionIds) {
+    return sessionIds.stream().flatMap(sessionId -> findMember(sessionId).stream()).toList();
+  }
+
+  /** Returns the last build of each service that has no member. */
+  public Collection<ServiceBuild> getRememberedBuilds() {
+    return Collections.unmodifiableCollection(rememberedBuilds.values());
+  }
+
+  /** Returns the running builds, then the remembered ones. */
+  public Stream<ServiceBuild> streamBuilds() {
+    return Stream.concat(getRunningBuilds().stream(), getRememberedBuilds().stream());
+  }
+
+  /** Returns whether the node has ever registered or been evicted. */
+  public boolean isNodeKnown(String nodeId) {
+    return knownNodeIds.contains(nodeId);
+  }
+
+  boolean isDeregistered(long sessionId) {
+    return deregisteredIds.contains(sessionId);
+  }
+
+  boolean isServiceRunning(String service) {
+    return getRunningBuilds().stream().anyMatch(build -> build.getService().equals(service));
+  }
+
+  /** Throws LIMIT_EXCEEDED if there is no room for another member of {@code build}. */
+  void checkCapacity(ServiceBuild build) {
+    Limits.checkSize("memberCount", members.size() + 1L, MAX_MEMBER_COUNT);
+    if (!sessionIdsByBuild.containsKey(build)) {
+      Limits.checkSize(
+          "buildCount", sessionIdsByBuild.size() + 1L + rememberedBuilds.size(), MAX_BUILD_COUNT);
+    }
+  }
+
+  void registerMember(MemberIdentity identity, MemberKind kind, ServiceBuild build) {
+    listener.onMemberRegistered(addMember(identity, kind, build));
+  }
+
+  void importMember(MemberIdentity identity, ServiceBuild build) {
+    listener.onMemberImported(addMember(identity, MemberKind.APPLICATION, build));
+  }
+
+  /** Removes a member for good, so that a delayed registration cannot restore it. */
+  void deregisterMember(long sessionId) {
+    deregisteredIds.add(sessionId);
+    findMember(sessionId).ifPresent(this::removeMember);
+  }
+
+  void removeMember(Member member) {
+    ServiceBuild build = member.build();
+    members.remove(member.getSessionId());
+    Set<Long> sessionIds = Objects.requireNonNull(sessionIdsByBuild.get(build));
+    sessionIds.remove(member.getSessionId());
+    if (sessionIds.isEmpty()) {
+      sessionIdsByBuild.remove(build);
+      if (build.getCapabilitiesCount() > 0 && !isServiceRunning(build.getService())) {
+        rememberBuild(build);
+      }
+    }
+    listener.onMemberRemoved(member);
+  }
+
+  /** Returns whether the service's remembered build changed. */
+  boolean rememberBuild(ServiceBuild build) {
+    return !build.equals(rememberedBuilds.put(build.getService(), build));
+  }
+
+  /** Returns whether {@code service} had a remembered build. */
+  boolean forgetService(String service) {
+    return rememberedBuilds.remove(service) != null;
+  }
+
+  /** Returns whether the node was unknown. */
+  boolean markNodeKnown(String nodeId) {
+    return knownNodeIds.add(nodeId);
+  }
+
+  MembersSnapshot toSnapshot() {
+    MembersSnapshot.Builder snapshot =
+        MembersSnapshot.newBuilder()
+            .addAllRememberedBuilds(rememberedBuilds.values())
+            .addAllKnownNodeIds(knownNodeIds)
+            .addAllDeregisteredSessionIds(deregisteredIds.toList());
+    Map<ServiceBuild, Integer> buildIndexes = new LinkedHashMap<>();
+    for (Member member : members.values()) {
+      int nextIndex = buildIndexes.size();
+      snapshot
+          .addMembersBuilder()
+          .setIdentity(member.identity())
+          .setKind(member.kind())
+          .setBuildIndex(buildIndexes.computeIfAbsent(member.build(), build -> nextIndex));
+    }
+    return snapshot.addAllRunningBuilds(buildIndexes.keySet()).build();
+  }
+
+  private Member addMember(MemberIdentity identity, MemberKind kind, ServiceBuild build) {
+    Set<Long> sessionIds = sessionIdsByBuild.computeIfAbsent(build, key -> new LinkedHashSet<>());
+    ServiceBuild sharedBuild =
+        sessionIds.stream().findFirst().flatMap(this::findMember).map(Member::build).orElse(build);
+    Member member = new Member(identity, kind, sharedBuild);
+    members.put(member.getSessionId(), member);
+    sessionIds.add(member.getSessionId());
+    rememberedBuilds.remove(build.getService());
+    if (member.isNode()) {
+      markNodeKnown(identity.getInstance());
+    }
+    return member;
+  }
+}

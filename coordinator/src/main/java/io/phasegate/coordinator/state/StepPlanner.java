@@ -1,0 +1,99 @@
+package io.phasegate.coordinator.state;
+
+import io.phasegate.coordinator.log.Operation;
+import io.phasegate.protocol.Change;
+import io.phasegate.protocol.Hold;
+import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.ServiceBuild;
+import io.phasegate.protocol.VersionLayout;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides which forward operations have their preconditions met. Changes nothing. */
+public final class StepPlanner {
+  private final Steps steps;
+  private final MemberRegistry members;
+  private final ChangeRegistry changes;
+
+  StepPlanner(Steps steps, MemberRegistry members, ChangeRegistry changes) {
+    this.steps = steps;
+    this.members = members;
+    this.changes = changes;
+  }
+
+  /** Returns the time from {@code nowMillis} until a MIGRATED change may contract, at least 0. */
+  public static long getRemainingContractDelayMillis(Change change, long nowMillis) {
+    long migratedMillis = change.getTransitions(change.getTransitionsCount() - 1).getTimeMillis();
+    return Math.max(0, change.getContractDelayMillis() - Math.max(0, nowMillis - migratedMillis));
+  }
+
+  /** Returns the next step: at most one operation for each format, and none for a blocked one. */
+  public List<Operation> planStep(long nowMillis) {
+    return changes.listChangingFormats().stream()
+        .flatMap(format -> planFormat(format, nowMillis).stream())
+        .toList();
+  }
+
+  /** Returns the layout that an expand would pin, preferring that of the running builds. */
+  public Optional<VersionLayout> findTargetLayout(Change change) {
+    return findLayout(members.getRunningBuilds(), change)
+        .or(() -> findLayout(members.getRememberedBuilds(), change));
+  }
+
+  private static Optional<VersionLayout> findLayout(
+      Collection<ServiceBuild> builds, Change change) {
+    // The minimum does not depend on the order of the builds, which differs after a snapshot.
+    return builds.stream()
+        .flatMap(
+            build ->
+                Builds.findLayout(build, change.getFormat(), change.getTargetVersion()).stream())
+        .min(Comparator.comparingLong(VersionLayout::getFingerprint));
+  }
+
+  private Optional<Operation> planFormat(String format, long nowMillis) {
+    List<Change> chain = changes.listUnfinishedChanges(format);
+    if (changes.isRollingBack(format)
+        || chain.stream().anyMatch(change -> !change.getPauseReason().isEmpty())) {
+      return Optional.empty();
+    }
+    return chain.stream().flatMap(change -> planChange(change, nowMillis).stream()).findFirst();
+  }
+
+  private Optional<Operation> planChange(Change change, long nowMillis) {
+    if (change.getPhase() == Phase.PENDING && canExpand(change)) {
+      return Optional.of(
+          Operations.createOperation(Operation.Kind.EXPAND, change, change.getTargetVersion()));
+    }
+    if (change.getPhase() == Phase.EXPANDED && canSwitch(change)) {
+      return Optional.of(
+          Operations.createOperation(Operation.Kind.SWITCH, change, change.getTargetVersion()));
+    }
+    if (change.getPhase() == Phase.MIGRATED && canContract(change, nowMillis)) {
+      return Optional.of(
+          Operations.createOperation(Operation.Kind.CONTRACT, change, change.getFromVersion()));
+    }
+    return Optional.empty();
+  }
+
+  private boolean canExpand(Change change) {
+    return !change.getHoldsList().contains(Hold.BEFORE_EXPAND)
+        && members
+            .streamBuilds()
+            .noneMatch(
+                build -> Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion()))
+        && findTargetLayout(change).isPresent();
+  }
+
+  private boolean canSwitch(Change change) {
+    return !change.getHoldsList().contains(Hold.BEFORE_SWITCH)
+        && steps.getFormatState(change.getFormat()).getWriteVersion() == change.getFromVersion();
+  }
+
+  private boolean canContract(Change change, long nowMillis) {
+    return !change.getHoldsList().contains(Hold.BEFORE_CONTRACT)
+        && getRemainingContractDelayMillis(change, nowMillis) == 0
+        && steps.getFormatState(change.getFormat()).getLiveVersions(0) == change.getFromVersion();
+  }
+}

@@ -1,0 +1,86 @@
+package io.phasegate.coordinator.state;
+
+import io.phasegate.coordinator.log.VersionRecord;
+import io.phasegate.coordinator.log.ZeroCount;
+import io.phasegate.protocol.VersionLayout;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The layout of each version, and whether records of it can exist. */
+public final class VersionRegistry {
+  private record Key(String format, int version) {}
+
+  private final Map<Key, VersionRecord> records =
+      new TreeMap<>(Comparator.comparing(Key::format).thenComparingInt(Key::version));
+
+  VersionRegistry(List<VersionRecord> snapshot) {
+    snapshot.forEach(record -> putRecord(record.toBuilder()));
+  }
+
+  Optional<VersionRecord> findRecord(String format, int version) {
+    return Optional.ofNullable(records.get(new Key(format, version)));
+  }
+
+  /** Returns the record of a live version. */
+  VersionRecord getRecord(String format, int version) {
+    return findRecord(format, version).orElseThrow();
+  }
+
+  /** Records that {@code epoch} made a version live. */
+  void addVersion(String format, VersionLayout layout, long epoch) {
+    boolean written = findRecord(format, layout.getVersion()).isPresent();
+    putRecord(
+        VersionRecord.newBuilder()
+            .setFormat(format)
+            .setLayout(layout)
+            .setWritten(written)
+            .setUnwrittenSinceEpoch(epoch));
+  }
+
+  /** Records that {@code epoch} changed the write version. */
+  void switchVersion(String format, int previousVersion, int version, long epoch) {
+    putRecord(getRecord(format, previousVersion).toBuilder().setUnwrittenSinceEpoch(epoch));
+    putRecord(
+        getRecord(format, version).toBuilder()
+            .setWritten(true)
+            .clearUnwrittenSinceEpoch()
+            .clearDrained());
+  }
+
+  /**
+   * Returns whether {@code count} newly proves that no record of its version remains. It does not
+   * if the version was the write version in any epoch from the count's fence on, because a shard
+   * accepts that epoch's writes after it has counted.
+   */
+  public boolean isNewProof(ZeroCount count) {
+    return findRecord(count.getFormat(), count.getVersion())
+        .filter(record -> !record.getDrained() && record.getUnwrittenSinceEpoch() != 0)
+        .filter(record -> record.getUnwrittenSinceEpoch() <= count.getFenceEpoch())
+        .isPresent();
+  }
+
+  void recordZeroCount(ZeroCount count) {
+    if (isNewProof(count)) {
+      putRecord(getRecord(count.getFormat(), count.getVersion()).toBuilder().setDrained(true));
+    }
+  }
+
+  /** Frees the number of a contracted version for another layout, unless it was ever written. */
+  void releaseUnusedVersion(String format, int version) {
+    if (!getRecord(format, version).getWritten()) {
+      records.remove(new Key(format, version));
+    }
+  }
+
+  Collection<VersionRecord> getRecords() {
+    return records.values();
+  }
+
+  private void putRecord(VersionRecord.Builder record) {
+    records.put(new Key(record.getFormat(), record.getLayout().getVersion()), record.build());
+  }
+}

@@ -1,0 +1,161 @@
+package io.phasegate.coordinator.status;
+
+import io.phasegate.coordinator.state.Builds;
+import io.phasegate.coordinator.state.CoordinatorState;
+import io.phasegate.coordinator.state.MemberRegistry;
+import io.phasegate.coordinator.state.StepPlanner;
+import io.phasegate.protocol.Blocker;
+import io.phasegate.protocol.Change;
+import io.phasegate.protocol.ChangeStatus;
+import io.phasegate.protocol.Hold;
+import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.ServiceBuild;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Explains why a change has no step in progress. */
+final class ChangeBlockers {
+  private final CoordinatorState state;
+  private final ChangeStatus status;
+  private final Change change;
+  private final String format;
+  private final Blockers blockers = new Blockers();
+
+  private ChangeBlockers(CoordinatorState state, ChangeStatus status) {
+    this.state = state;
+    this.status = status;
+    this.change = status.getChange();
+    this.format = change.getFormat();
+  }
+
+  static List<Blocker> listBlockers(CoordinatorState state, ChangeStatus status, long nowMillis) {
+    ChangeBlockers explanation = new ChangeBlockers(state, status);
+    explanation.addBlockers(nowMillis);
+    return explanation.blockers.toList();
+  }
+
+  private void addBlockers(long nowMillis) {
+    for (Change other : state.getChanges().listUnfinishedChanges(format)) {
+      if (!other.getPauseReason().isEmpty()
+          && (other.equals(change) || change.getPauseReason().isEmpty())) {
+        blockers.add(
+            Blocker.Kind.PAUSED,
+            "paused: " + other.getPauseReason(),
+            "run `phasegate resume %s` or `phasegate rollback %s`".formatted(format, format));
+        break;
+      }
+    }
+    if (change.getPhase() != Phase.ROLLING_BACK && state.getChanges().isRollingBack(format)) {
+      blockers.add(
+          Blocker.Kind.EARLIER_CHANGE,
+          "the format is being rolled back",
+          "wait for the rollback to end");
+    }
+    switch (change.getPhase()) {
+      case PENDING -> addExpandBlockers();
+      case EXPANDED -> addSwitchBlockers();
+      case MIGRATING -> addBackfillBlockers(version -> version < change.getTargetVersion());
+      case ROLLING_BACK -> addBackfillBlockers(version -> version >= change.getTargetVersion());
+      case MIGRATED -> addContractBlockers(nowMillis);
+      default -> {}
+    }
+  }
+
+  private void addExpandBlockers() {
+    addHold(Hold.BEFORE_EXPAND, "promote");
+    MemberRegistry members = state.getMembers();
+    int version = change.getTargetVersion();
+    Predicate<ServiceBuild> lacksCodec = build -> Builds.lacksCodec(build, format, version);
+    String deployAction = "deploy a build with a codec for version=" + version;
+    blockers.addMembers(
+        members.getRunningBuilds().stream()
+            .filter(lacksCodec)
+            .flatMap(build -> members.listMembers(build).stream())
+            .toList(),
+        Blocker.Kind.MISSING_CODEC,
+        "the running build has no codec for version=" + version,
+        deployAction);
+    members.getRememberedBuilds().stream()
+        .filter(lacksCodec)
+        .forEach(
+            build ->
+                blockers.add(
+                    Blockers.createBlocker(
+                            Blocker.Kind.REMEMBERED_BUILD,
+                            "the service is not running, and its last build has no codec for version="
+                                + version,
+                            deployAction + ", or run `phasegate retire " + build.getService() + "`")
+                        .setService(build.getService())
+                        .setBuild(build.getBuild())));
+    if (state.getPlanner().findTargetLayout(change).isEmpty()
+        && members.streamBuilds().noneMatch(lacksCodec)) {
+      blockers.add(
+          Blocker.Kind.MISSING_CODEC, "no build has a codec for version=" + version, deployAction);
+    }
+  }
+
+  private void addSwitchBlockers() {
+    addHold(Hold.BEFORE_SWITCH, "promote");
+    if (state.getSteps().getFormatState(format).getWriteVersion() != change.getFromVersion()) {
+      blockers.add(
+          Blocker.Kind.EARLIER_CHANGE,
+          "writers must switch to version=" + change.getFromVersion() + " first",
+          "promote the earlier change");
+    }
+  }
+
+  private void addBackfillBlockers(Predicate<Integer> isObsoleteVersion) {
+    addHold(Hold.BEFORE_BACKFILL, "promote");
+    long quarantinedCount = status.getBackfill().getQuarantinedRecordCount();
+    if (quarantinedCount > 0) {
+      blockers.add(
+          Blocker.Kind.QUARANTINE,
+          "recordCount=" + quarantinedCount + " could not be converted",
+          "run `phasegate quarantine list " + format + "`, then repair, retry or discard them");
+    }
+    long remainingCount =
+        status.getRecordCountsMap().entrySet().stream()
+            .filter(entry -> isObsoleteVersion.test(entry.getKey()))
+            .mapToLong(Map.Entry::getValue)
+            .sum();
+    if (remainingCount > quarantinedCount) {
+      blockers.add(
+          Blocker.Kind.OLD_RECORDS,
+          "recordCount=" + remainingCount + " remain to be converted",
+          status.getBackfill().getWorkerCount() > 0
+              ? "wait for the backfill"
+              : "check that a process runs the backfill worker");
+    } else if (quarantinedCount == 0) {
+      blockers.add(
+          Blocker.Kind.SHARD,
+          "not every shard has reported a count of zero",
+          "wait, or restore the quorum of any unavailable shard");
+    }
+  }
+
+  private void addContractBlockers(long nowMillis) {
+    addHold(Hold.BEFORE_CONTRACT, "contract");
+    long remainingMillis = StepPlanner.getRemainingContractDelayMillis(change, nowMillis);
+    if (remainingMillis > 0) {
+      blockers.add(
+          Blocker.Kind.CONTRACT_DELAY,
+          "the contract delay has remainingMillis=" + remainingMillis,
+          "wait, or run `phasegate contract " + format + "`");
+    }
+    int oldestVersion = state.getSteps().getFormatState(format).getLiveVersions(0);
+    if (oldestVersion != change.getFromVersion()) {
+      blockers.add(
+          Blocker.Kind.EARLIER_CHANGE,
+          "version=" + oldestVersion + " must be contracted first",
+          "finish the earlier change");
+    }
+  }
+
+  private void addHold(Hold hold, String command) {
+    if (change.getHoldsList().contains(hold)) {
+      blockers.add(
+          Blocker.Kind.HOLD, "hold=" + hold, "run `phasegate %s %s`".formatted(command, format));
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.phasegate.coordinator.status;
+
+import io.phasegate.coordinator.state.Builds;
+import io.phasegate.coordinator.state.CoordinatorState;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.Blocker;
+import io.phasegate.protocol.CanDeployResponse;
+import io.phasegate.protocol.Change;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.ServiceBuild;
+import io.phasegate.protocol.VersionLayout;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/** Answers whether a build can be deployed, or rolled back to, now. */
+public final class DeploymentCheck {
+  private DeploymentCheck() {}
+
+  public static CanDeployResponse checkBuild(CoordinatorState state, ServiceBuild build) {
+    CanDeployResponse.Builder response = CanDeployResponse.newBuilder();
+    for (FormatCapability capability : build.getCapabilitiesList()) {
+      String format = capability.getFormat();
+      List<Change> unsupportedChanges =
+          state.getChanges().listUnfinishedChanges(format).stream()
+              .filter(change -> Builds.lacksCodec(build, format, change.getTargetVersion()))
+              .toList();
+      Optional<PhasegateException> refusal =
+          state
+              .getAdmission()
+              .findRefusal(
+                  build.toBuilder().clearCapabilities().addCapabilities(capability).build());
+      if (refusal.isPresent()) {
+        String nextAction =
+            refusal.get().getCode() == ErrorCode.FINGERPRINT_MISMATCH
+                ? "give the new layout a new version number"
+                : describeNextAction(state, capability);
+        response.addBlockers(
+            Blockers.createBlocker(
+                    Blocker.Kind.MISSING_CODEC, refusal.get().getFailure().getMessage(), nextAction)
+                .setService(build.getService())
+                .setBuild(build.getBuild()));
+      } else {
+        unsupportedChanges.forEach(
+            change ->
+                response.addWarnings(
+                    "the build holds back the change of format=%s to version=%d"
+                        .formatted(format, change.getTargetVersion())));
+      }
+    }
+    return response.setDeployable(response.getBlockersCount() == 0).build();
+  }
+
+  private static String describeNextAction(CoordinatorState state, FormatCapability capability) {
+    String format = capability.getFormat();
+    List<Integer> liveVersions = state.getSteps().getFormatState(format).getLiveVersionsList();
+    List<Integer> builtVersions =
+        capability.getVersionsList().stream().map(VersionLayout::getVersion).toList();
+    List<Integer> supportedPrefix =
+        liveVersions.stream().takeWhile(builtVersions::contains).toList();
+    if (!supportedPrefix.isEmpty()) {
+      return "roll format=%s back to version=%d and wait until it is ROLLED_BACK"
+          .formatted(format, Collections.max(supportedPrefix));
+    }
+    return builtVersions.stream()
+        .filter(version -> version > liveVersions.get(0))
+        .findFirst()
+        .map(version -> "change format=%s to version=%d and contract it".formatted(format, version))
+        .orElse(
+            "add codecs for liveVersions=%s, because a contract cannot be undone"
+                .formatted(liveVersions));
+  }
+}

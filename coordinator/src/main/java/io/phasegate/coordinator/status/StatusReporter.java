@@ -1,0 +1,207 @@
+package io.phasegate.coordinator.status;
+
+import io.phasegate.coordinator.backfill.BackfillService;
+import io.phasegate.coordinator.barrier.Barrier;
+import io.phasegate.coordinator.barrier.BarrierProgress;
+import io.phasegate.coordinator.liveness.Connection;
+import io.phasegate.coordinator.liveness.FailureDetector;
+import io.phasegate.coordinator.liveness.NodeRoster;
+import io.phasegate.coordinator.state.ChangeRegistry;
+import io.phasegate.coordinator.state.CoordinatorState;
+import io.phasegate.coordinator.state.Member;
+import io.phasegate.coordinator.state.MemberRegistry;
+import io.phasegate.coordinator.state.Steps;
+import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.protocol.Blocker;
+import io.phasegate.protocol.BuildStatus;
+import io.phasegate.protocol.Change;
+import io.phasegate.protocol.ChangeStatus;
+import io.phasegate.protocol.FleetStatus;
+import io.phasegate.protocol.MemberStatus;
+import io.phasegate.protocol.MemberStatus.Verdict;
+import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.ServiceBuild;
+import io.phasegate.protocol.VersionLayout;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Describes the fleet, and what each change waits for. */
+public final class StatusReporter {
+  private final LeaderTerm term;
+  private final CoordinatorState state;
+  private final NodeRoster roster;
+  private final FailureDetector detector;
+  private final Barrier barrier;
+  private final BackfillService backfill;
+
+  public StatusReporter(
+      LeaderTerm term,
+      NodeRoster roster,
+      FailureDetector detector,
+      Barrier barrier,
+      BackfillService backfill) {
+    this.term = term;
+    this.state = term.getState();
+    this.roster = roster;
+    this.detector = detector;
+    this.barrier = barrier;
+    this.backfill = backfill;
+  }
+
+  /** Returns the status with the changes of {@code format}, or of all formats if it is empty. */
+  public FleetStatus.Builder createStatus(String format) {
+    Steps steps = state.getSteps();
+    MemberRegistry members = state.getMembers();
+    if (!format.isEmpty()) {
+      steps.checkFormat(format);
+    }
+    List<Blocker> verdictBlockers = listVerdictBlockers();
+    FleetStatus.Builder status =
+        FleetStatus.newBuilder()
+            .setCommittedState(steps.getCommittedState())
+            .setFenceEpoch(steps.getFence().getEpoch())
+            .setCompletedEpoch(steps.getCompletedState().getEpoch())
+            .setSessionCount(
+                (int) members.getMembers().stream().filter(member -> !member.isNode()).count())
+            .addAllBlockers(verdictBlockers)
+            .setLastConfirmRoundMicros(
+                TimeUnit.MICROSECONDS.convert(barrier.getLastRoundDuration()))
+            .putAllForegroundP99Micros(backfill.getForegroundP99Micros());
+    for (Change change :
+        format.isEmpty()
+            ? state.getChanges().listChanges()
+            : state.getChanges().listChanges(format)) {
+      status.addChanges(describeChange(change, verdictBlockers));
+    }
+    members.streamBuilds().forEach(build -> status.addBuilds(describeBuild(build)));
+    return status;
+  }
+
+  public MemberStatus describeMember(Connection connection) {
+    Member member = connection.getMember();
+    return MemberStatus.newBuilder()
+        .setIdentity(member.identity())
+        .setKind(member.kind())
+        .setVerdict(detector.getVerdict(member.getSessionId()))
+        .setAdoptedEpoch(connection.getAdoptedEpoch())
+        .setSilenceMillis(connection.getSilence(term.getNowNanos()).toMillis())
+        .build();
+  }
+
+  private BuildStatus describeBuild(ServiceBuild build) {
+    ServiceBuild.Builder summary = build.toBuilder();
+    summary
+        .getCapabilitiesBuilderList()
+        .forEach(
+            capability ->
+                capability.getVersionsBuilderList().forEach(VersionLayout.Builder::clearFields));
+    return BuildStatus.newBuilder()
+        .setBuild(summary)
+        .setSessionCount(state.getMembers().countMembers(build))
+        .build();
+  }
+
+  private ChangeStatus describeChange(Change change, List<Blocker> verdictBlockers) {
+    ChangeStatus.Builder status = ChangeStatus.newBuilder().setChange(change);
+    if (ChangeRegistry.isFinished(change)) {
+      return status.build();
+    }
+    status
+        .setBackfill(backfill.getProgress(change.getFormat()))
+        .putAllRecordCounts(backfill.getRecordCounts(change.getFormat()));
+    if (state.getSteps().hasIncompleteOperation(change)
+        || state.getSteps().hasProposedOperation(change)) {
+      status
+          .addAllBlockers(change.getPhase() == Phase.ROLLING_BACK ? List.of() : verdictBlockers)
+          .addAllBlockers(listStepBlockers());
+    } else {
+      status.addAllBlockers(
+          ChangeBlockers.listBlockers(state, status.build(), term.getWallClockMillis()));
+      if (status.getBlockersCount() == 0) {
+        // The change is ready, and waits for the step of another format.
+        status.addAllBlockers(verdictBlockers).addAllBlockers(listStepBlockers());
+      }
+    }
+    return status.build();
+  }
+
+  private List<Blocker> listVerdictBlockers() {
+    Blockers blockers = new Blockers();
+    MemberRegistry members = state.getMembers();
+    members.listMembers(detector.getSuspectedSessionIds()).stream()
+        .collect(
+            Collectors.groupingBy(
+                member -> detector.getVerdict(member.getSessionId()),
+                TreeMap::new,
+                Collectors.toList()))
+        .forEach(
+            (verdict, suspects) ->
+                blockers.addMembers(
+                    suspects,
+                    Blocker.Kind.VERDICT,
+                    "verdict=" + verdict,
+                    describeNextAction(verdict)));
+    barrier
+        .getProgress()
+        .failedLinks()
+        .forEach(
+            (nodeId, sessionIds) ->
+                blockers.addMembers(
+                    members.listMembers(sessionIds),
+                    Blocker.Kind.VERDICT,
+                    "verdict=PARTITIONED: cannot reach nodeId=" + nodeId,
+                    describeNextAction(Verdict.PARTITIONED)));
+    for (NodeConfig node : roster.listUnknownNodes(members)) {
+      blockers.add(
+          Blockers.createBlocker(
+                  Blocker.Kind.VERDICT,
+                  "nodeId=" + node.id() + " has never registered",
+                  "start the node, or run `phasegate evict` if it is terminated")
+              .setHost(node.address().host()));
+    }
+    return blockers.toList();
+  }
+
+  private List<Blocker> listStepBlockers() {
+    Blockers blockers = new Blockers();
+    BarrierProgress progress = barrier.getProgress();
+    blockers.addMembers(
+        listLiveMembers(progress.unconfirmedSessionIds()),
+        Blocker.Kind.CONFIRMATION,
+        "has not confirmed the proposal",
+        "wait for its next heartbeat");
+    blockers.addMembers(
+        listLiveMembers(progress.unadoptedSessionIds()),
+        Blocker.Kind.ADOPTION,
+        "has operations below epoch=" + state.getSteps().getCommittedEpoch(),
+        "wait at most one session timeout");
+    progress
+        .missingShards()
+        .ifPresent(
+            shards ->
+                blockers.add(
+                    Blocker.Kind.SHARD,
+                    "waiting for " + shards,
+                    "wait, or restore the quorum of these shards"));
+    return blockers.toList();
+  }
+
+  private List<Member> listLiveMembers(Set<Long> sessionIds) {
+    return state.getMembers().listMembers(sessionIds).stream()
+        .filter(member -> detector.getVerdict(member.getSessionId()) == Verdict.LIVE)
+        .toList();
+  }
+
+  private static String describeNextAction(Verdict verdict) {
+    return switch (verdict) {
+      case PARTITIONED -> "repair the network, or stop the process";
+      case UNREACHABLE -> "repair the network, or run `phasegate evict` if the machine is gone";
+      case PAUSED -> "resume the process, or run `phasegate evict`";
+      default -> "wait for the member to reconnect or be evicted";
+    };
+  }
+}

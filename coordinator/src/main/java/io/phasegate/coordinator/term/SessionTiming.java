@@ -1,0 +1,37 @@
+package io.phasegate.coordinator.term;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+
+/** The intervals that derive from the session timeout. */
+public record SessionTiming(Duration sessionTimeout) {
+  /** Returns the heartbeat interval of an application session. */
+  public Duration getHeartbeatInterval() {
+    return divideTimeout(5, Duration.ofSeconds(1));
+  }
+
+  /** A node needs two heartbeats to learn of a silent session and report on it. */
+  public Duration getNodeHeartbeatInterval() {
+    return divideTimeout(10, Duration.ofSeconds(1));
+  }
+
+  /** Returns the silence after which a member blocks advances and evidence on it is collected. */
+  public Duration getSuspicionTimeout() {
+    return sessionTimeout.dividedBy(2);
+  }
+
+  /** Returns the timeout of a probe or a peer check. */
+  public Duration getProbeTimeout() {
+    return divideTimeout(5, Duration.ofSeconds(1));
+  }
+
+  /** Returns the interval at which the leader checks timeouts and repeats failed commands. */
+  public Duration getTickInterval() {
+    return divideTimeout(20, Duration.ofMillis(100));
+  }
+
+  private Duration divideTimeout(int divisor, Duration maximum) {
+    return Collections.min(List.of(sessionTimeout.dividedBy(divisor), maximum));
+  }
+}
