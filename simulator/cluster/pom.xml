@@ -21,5 +21,11 @@
       <artifactId>phasegate-simulator-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-store-conformance</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

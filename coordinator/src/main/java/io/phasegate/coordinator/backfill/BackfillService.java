@@ -176,6 +176,7 @@ public final class BackfillService implements AutoCloseable {
   }
 
   private void scheduleWork() {
+    workers.expireRequests();
     jobs.values().forEach(job -> job.getShards().forEach(ShardJob::countIfDue));
     scheduler.rebalanceLeases(jobs.values());
   }

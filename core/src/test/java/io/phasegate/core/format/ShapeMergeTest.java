@@ -12,8 +12,10 @@ import io.phasegate.core.format.Orders.ItemV1;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Merges in maps, beans, subtypes, absent objects, filtered lists and Protobuf oneofs. */
@@ -159,6 +161,44 @@ class ShapeMergeTest {
             new Item("saved", 0, "y"),
             new Item("a", 5, "z"),
             new Item("b", 1, ""));
+  }
+
+  @Test
+  void mergesManyConflictingElementsInLessThanQuadraticTime() {
+    int itemCount = 1000;
+    AtomicLong convertedCount = new AtomicLong();
+    Upgrade<OldCart, Cart> upgrade =
+        Upgrade.of(
+            JsonCodec.of(OldCart.class),
+            JsonCodec.of(Cart.class).withListKey("items", "sku"),
+            old ->
+                new Cart(
+                    old.items().stream()
+                        .map(item -> new Item(item.sku(), item.quantity() * 10, ""))
+                        .toList()),
+            value -> {
+              convertedCount.addAndGet(value.items().size());
+              return new OldCart(
+                  value.items().stream()
+                      .map(item -> new ItemV1(item.sku(), item.quantity() / 10))
+                      .toList());
+            });
+    Cart written =
+        new Cart(
+            IntStream.range(0, itemCount)
+                .mapToObj(index -> new Item("sku" + index, 5, "note"))
+                .toList());
+    OldCart edited =
+        new OldCart(
+            IntStream.range(0, itemCount)
+                .mapToObj(index -> new ItemV1("sku" + index, index % 2))
+                .toList());
+    assertThat(upgrade.readAfterEdit(written, edited).items())
+        .isEqualTo(
+            IntStream.range(0, itemCount)
+                .mapToObj(index -> new Item("sku" + index, index % 2 == 0 ? 5 : 10, "note"))
+                .toList());
+    assertThat(convertedCount).hasValueLessThan(50L * itemCount);
   }
 
   @Test

@@ -1,0 +1,84 @@
+package io.phasegate.coordinator.backfill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.protocol.LatencyBaselines;
+import io.phasegate.protocol.LatencyReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.DoubleToIntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AdaptiveBudgetTest {
+  private static final int BASELINE_MICROS = 10_000;
+
+  private AdaptiveBudget budget = new AdaptiveBudget(LatencyBaselines.getDefaultInstance());
+
+  @BeforeEach
+  void measureBaseline() {
+    for (int window = 0; window < 5; window++) {
+      closeWindow(BASELINE_MICROS);
+    }
+  }
+
+  @Test
+  void usesTheHeadroomWithoutExceedingTheLimit() {
+    List<Integer> latencies =
+        runBackfill(60, concurrency -> BASELINE_MICROS + (int) (2000 * concurrency));
+    assertThat(latencies.subList(10, 60))
+        .allSatisfy(micros -> assertThat(micros).isBetween(10_800, 12_000));
+    assertThat(budget.getThrottleReason()).contains("operation=write", "limitMicros=12");
+  }
+
+  @Test
+  void keepsAMinimumUnderOverloadAndRecovers() {
+    runBackfill(60, concurrency -> 10 * BASELINE_MICROS);
+    assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.MIN_CONCURRENCY);
+    runBackfill(60, concurrency -> BASELINE_MICROS);
+    assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
+  }
+
+  @Test
+  void keepsTheBaselineAcrossALeaderChange() {
+    budget = new AdaptiveBudget(budget.getBaselines());
+    runBackfill(5, concurrency -> 2 * BASELINE_MICROS);
+    assertThat(budget.getConcurrency()).isLessThan(AdaptiveBudget.INITIAL_CONCURRENCY);
+  }
+
+  @Test
+  void decreasesWhileAStoreLags() {
+    budget.recordStoreLag(5000);
+    runBackfill(1, concurrency -> BASELINE_MICROS);
+    assertThat(budget.getConcurrency()).isLessThan(AdaptiveBudget.INITIAL_CONCURRENCY);
+    assertThat(budget.getThrottleReason()).contains("storeLagMillis=5000");
+  }
+
+  @Test
+  void startsAtTheMaximumWithoutForegroundLoad() {
+    assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
+    IntStream.range(0, 5).forEach(window -> budget.closeWindow());
+    assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
+  }
+
+  private List<Integer> runBackfill(int windowCount, DoubleToIntFunction latencyModel) {
+    List<Integer> latencies = new ArrayList<>();
+    for (int window = 0; window < windowCount; window++) {
+      latencies.add(latencyModel.applyAsInt(budget.getConcurrency()));
+      budget.recordActivity();
+      closeWindow(latencies.get(window));
+    }
+    return latencies;
+  }
+
+  private void closeWindow(int p99Micros) {
+    budget.recordLatency(
+        LatencyReport.newBuilder()
+            .setOperation("write")
+            .addAllBucketMicros(List.of(500, p99Micros))
+            .addAllBucketCounts(List.of(950, 50))
+            .build());
+    budget.closeWindow();
+  }
+}

@@ -1,0 +1,109 @@
+package io.phasegate.simulator.backfill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.coordinator.backfill.BackfillPolicy;
+import io.phasegate.protocol.BackfillProgress;
+import io.phasegate.simulator.SimulatedProcess;
+import io.phasegate.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Durations are in simulated time, in which a batch of 10 records takes 10 ms. */
+class SchedulingTest {
+  private static final BackfillPolicy UNTHROTTLED = new BackfillPolicy("", 0, true);
+
+  private final Simulation simulation = new Simulation(1);
+  private final List<SimulatedProcess> workers = new ArrayList<>();
+
+  @Test
+  void startsAndFinishesWithoutAPollingDelay() {
+    BackfillFixture backfill =
+        startBackfill(new SyntheticStore(simulation, 4, 10, 10), 2, BackfillPolicy.DEFAULT);
+    assertThat(backfill.waitUntilConverted()).isLessThan(SyntheticStore.WRITE_TIME.multipliedBy(2));
+  }
+
+  @Test
+  void convertsTwoThousandShardsInParallel() {
+    BackfillFixture backfill =
+        startBackfill(new SyntheticStore(simulation, 2000, 400, 400), 2000, UNTHROTTLED);
+    assertThat(backfill.waitUntilConverted()).isLessThan(Duration.ofMillis(200));
+    assertThat(backfill.getProgress().getConvertedRecordCount()).isEqualTo(800_000);
+  }
+
+  @Test
+  void splitsTheRangeThatHoldsAllOldRecords() {
+    // One lease has 4 batches in progress, and would take 5 s.
+    BackfillFixture backfill =
+        startBackfill(new SyntheticStore(simulation, 1, 100_000, 20_000), 2, UNTHROTTLED);
+    assertThat(backfill.waitUntilConverted()).isLessThan(Duration.ofMillis(2500));
+  }
+
+  @Test
+  void resumesFromCheckpointsAfterALeaderChange() {
+    SyntheticStore store = new SyntheticStore(simulation, 2, 15_000, 15_000);
+    BackfillFixture backfill = startBackfill(store, 2, new BackfillPolicy("", 1000, false));
+    simulation.runFor(Duration.ofSeconds(20));
+    backfill.replaceLeader();
+    assertThat(backfill.getProgress().getConvertedRecordCount()).isBetween(15_000L, 21_000L);
+    backfill.waitUntilConverted();
+    assertThat(store.getScanCount() * SyntheticStore.BATCH_RECORD_COUNT).isLessThan(35_000);
+  }
+
+  @Test
+  void finishesDespiteKilledAndPausedWorkersAndMessageLoss() {
+    BackfillFixture backfill =
+        startBackfill(new SyntheticStore(simulation, 6, 5000, 5000), 3, UNTHROTTLED);
+    simulation.runUntil(
+        () -> backfill.getProgress().getWorkerCount() == 3, BackfillFixture.TIMEOUT);
+    workers.get(0).kill();
+    workers.get(1).pause();
+    simulation.getNetwork().setFaultRates(0.05, 0.05, 0.05);
+    assertThat(backfill.waitUntilConverted()).isLessThan(Duration.ofSeconds(60));
+  }
+
+  @Test
+  void followsThrottleAndPause() {
+    BackfillFixture backfill =
+        startBackfill(
+            new SyntheticStore(simulation, 4, 5000, 5000), 2, new BackfillPolicy("", 500, false));
+    simulation.runFor(Duration.ofSeconds(10));
+    // Each of the 16 leases can be one batch ahead of its share.
+    assertThat(backfill.getProgress().getConvertedRecordCount())
+        .isBetween(4700L, 5000L + 16 * SyntheticStore.BATCH_RECORD_COUNT);
+    assertThat(backfill.getProgress().getRecordsPerSecond()).isBetween(420L, 580L);
+    assertThat(backfill.getProgress().getEtaSeconds()).isBetween(25L, 40L);
+    assertThat(backfill.getProgress().getThrottleReason()).contains("maxRecordsPerSecond=500");
+    backfill.setPolicy(new BackfillPolicy("paused", 0, false));
+    simulation.runFor(Duration.ofSeconds(5));
+    BackfillProgress paused = backfill.getProgress();
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(backfill.getProgress()).isEqualTo(paused);
+    backfill.setPolicy(UNTHROTTLED);
+    assertThat(backfill.waitUntilConverted()).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void reportsThatNoWorkerHasTheCodecs() {
+    BackfillFixture backfill =
+        startBackfill(new SyntheticStore(simulation, 1, 10, 10), 0, UNTHROTTLED);
+    backfill.startWorker(Carts.OLD_BUILD);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(backfill.getProgress().getThrottleReason())
+        .contains("no backfill worker", "versions=[1, 2]");
+  }
+
+  private BackfillFixture startBackfill(
+      SyntheticStore store, int workerCount, BackfillPolicy policy) {
+    BackfillFixture backfill = new BackfillFixture(simulation, store);
+    IntStream.range(0, workerCount)
+        .forEach(index -> workers.add(backfill.startWorker(Carts.NEW_BUILD)));
+    simulation.runFor(Duration.ofMillis(1234));
+    backfill.setPolicy(policy);
+    backfill.completeStep(BackfillFixture.SWITCHED);
+    return backfill;
+  }
+}

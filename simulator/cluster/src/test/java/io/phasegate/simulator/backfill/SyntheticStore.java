@@ -1,0 +1,168 @@
+package io.phasegate.simulator.backfill;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.store.FencedStore;
+import io.phasegate.protocol.AdmitProcessRequest;
+import io.phasegate.protocol.ConfirmProposalRequest;
+import io.phasegate.protocol.ConfirmProposalResponse;
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.ConvertResponse;
+import io.phasegate.protocol.CountVersionsRequest;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.InspectRecordRequest;
+import io.phasegate.protocol.InspectRecordResponse;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RepairRecordRequest;
+import io.phasegate.protocol.ScanRequest;
+import io.phasegate.protocol.ScanResponse;
+import io.phasegate.protocol.SplitRangeRequest;
+import io.phasegate.protocol.SplitRangeResponse;
+import io.phasegate.protocol.VersionCounts;
+import io.phasegate.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * A store of identical records that keeps one bit for each, and takes a fixed time to write a
+ * batch.
+ */
+final class SyntheticStore implements FencedStore {
+  static final int BATCH_RECORD_COUNT = 10;
+  static final Duration WRITE_TIME = Duration.ofMillis(10);
+  private static final Envelope OLD_RECORD = Carts.encodeOldCart("old");
+
+  private final Simulation simulation;
+  private final List<BitSet> oldRecords = new ArrayList<>();
+  private final int shardRecordCount;
+  private long fenceEpoch;
+  private int scanCount;
+
+  /** The first {@code oldRecordCount} of each shard's {@code shardRecordCount} records are old. */
+  SyntheticStore(Simulation simulation, int shardCount, int shardRecordCount, int oldRecordCount) {
+    this.simulation = simulation;
+    this.shardRecordCount = shardRecordCount;
+    for (int shard = 0; shard < shardCount; shard++) {
+      oldRecords.add(new BitSet());
+      oldRecords.get(shard).set(0, oldRecordCount);
+    }
+  }
+
+  int getScanCount() {
+    return scanCount;
+  }
+
+  @Override
+  public int getShardCount() {
+    return oldRecords.size();
+  }
+
+  @Override
+  public List<String> getNodeIds(int shard) {
+    return List.of();
+  }
+
+  @Override
+  public CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
+    fenceEpoch = request.getState().getEpoch();
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
+
+  @Override
+  public CompletableFuture<VersionCounts> countVersions(CountVersionsRequest request) {
+    return CompletableFuture.completedFuture(
+        VersionCounts.newBuilder()
+            .setFenceEpoch(fenceEpoch)
+            .putRecordCounts(1, oldRecords.get(request.getShard()).cardinality())
+            .build());
+  }
+
+  @Override
+  public CompletableFuture<SplitRangeResponse> splitRange(SplitRangeRequest request) {
+    int start = decodeLocator(request.getRange().getStart(), 0);
+    int length = decodeLocator(request.getRange().getEnd(), shardRecordCount) - start;
+    int rangeCount = Math.max(1, Math.min(request.getMaxRangeCount(), length));
+    SplitRangeResponse.Builder response = SplitRangeResponse.newBuilder();
+    for (int index = 0; index < rangeCount; index++) {
+      response
+          .addRangesBuilder()
+          .setStart(encodeLocator(start + length * index / rangeCount))
+          .setEnd(encodeLocator(start + length * (index + 1) / rangeCount));
+    }
+    return CompletableFuture.completedFuture(response.build());
+  }
+
+  @Override
+  public CompletableFuture<ScanResponse> scanRecords(ScanRequest request) {
+    scanCount++;
+    int start = decodeLocator(request.getRange().getStart(), 0);
+    int end = decodeLocator(request.getRange().getEnd(), shardRecordCount);
+    ScanResponse.Builder response = ScanResponse.newBuilder();
+    IntStream.range(start, Math.min(end, start + BATCH_RECORD_COUNT))
+        .filter(oldRecords.get(request.getShard())::get)
+        .forEach(
+            index ->
+                response
+                    .addRecordsBuilder()
+                    .setLocator(encodeLocator(index))
+                    .setEnvelope(OLD_RECORD));
+    if (start + BATCH_RECORD_COUNT < end) {
+      response.setNextStart(encodeLocator(start + BATCH_RECORD_COUNT));
+    }
+    return CompletableFuture.completedFuture(response.build());
+  }
+
+  @Override
+  public CompletableFuture<ConvertResponse> convertRecords(ConvertRequest request) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          BitSet shard = oldRecords.get(request.getShard());
+          int initialCount = shard.cardinality();
+          request
+              .getRecordsList()
+              .forEach(record -> shard.clear(decodeLocator(record.getLocator(), 0)));
+          return ConvertResponse.newBuilder()
+              .setConvertedCount(initialCount - shard.cardinality())
+              .build();
+        },
+        task -> simulation.schedule(WRITE_TIME, task));
+  }
+
+  @Override
+  public CompletableFuture<ConfirmProposalResponse> confirmProposal(
+      ConfirmProposalRequest request) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<FleetState> admitProcess(AdmitProcessRequest request) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<InspectRecordResponse> inspectRecord(InspectRecordRequest request) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Empty> repairRecord(RepairRecordRequest request) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void close() {}
+
+  private static ByteString encodeLocator(int index) {
+    return ByteString.copyFromUtf8(HexFormat.of().toHexDigits(index));
+  }
+
+  private static int decodeLocator(ByteString locator, int unboundedIndex) {
+    return locator.isEmpty() ? unboundedIndex : HexFormat.fromHexDigits(locator.toStringUtf8());
+  }
+}
