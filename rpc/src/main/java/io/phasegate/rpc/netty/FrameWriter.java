@@ -2,6 +2,7 @@ package io.phasegate.rpc.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,11 @@ final class FrameWriter {
     ByteBuf filledBuffer = buffer;
     buffer = null;
     if (filledBuffer != null) {
-      channel.write(filledBuffer).addListener((ChannelFutureListener) Connection::reportError);
+      ChannelFuture write = channel.write(filledBuffer);
+      // Before the socket is connected, the connection attempt reports the more specific error.
+      if (channel.isActive()) {
+        write.addListener((ChannelFutureListener) Connection::reportError);
+      }
     }
   }
 }

@@ -32,7 +32,7 @@ public final class CacheNode implements NodeService {
   private static final String SIZE_OPTION = "maxMebibytes";
 
   private final NodeContext context;
-  private final ReplicaFence fence;
+  final ReplicaFence fence;
   private final NodeMember member;
   private final EventLoop backgroundLoop;
   private final ChannelPool peerChannels;
@@ -46,7 +46,7 @@ public final class CacheNode implements NodeService {
   }
 
   /** Starts an empty replica, which answers once it has recovered its fence. */
-  public static NodeService start(NodeContext context) {
+  public static CacheNode start(NodeContext context) {
     StoreConfig config = context.cluster().getStore(StoreKind.CACHE);
     ReplicaMemory memory = new ReplicaMemory(context.environment(), getMaxBytes(config.options()));
     context
@@ -110,6 +110,7 @@ public final class CacheNode implements NodeService {
     // A replica admits no process, so it has none to report.
     registerMethod(
         StoreMethods.CONFIRM_PROPOSAL, request -> ConfirmProposalResponse.getDefaultInstance());
+    registerMethod(CacheMethods.GET_FENCE, request -> fence.getFence());
     registerMethod(StoreMethods.COUNT_VERSIONS, operations::countVersions);
     registerMethod(StoreMethods.SPLIT_RANGE, EntryScanner::splitRange);
     registerMethod(StoreMethods.INSPECT_RECORD, operations::inspectRecord);

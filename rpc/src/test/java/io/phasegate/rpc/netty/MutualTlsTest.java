@@ -1,0 +1,95 @@
+package io.phasegate.rpc.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.StringValue;
+import io.phasegate.core.config.Address;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.rpc.Priority;
+import io.phasegate.rpc.Role;
+import io.phasegate.rpc.RpcChannel;
+import io.phasegate.rpc.RpcMethod;
+import io.phasegate.rpc.Transport;
+import io.phasegate.rpc.tls.CertificateAuthority;
+import io.phasegate.rpc.tls.TlsCredentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MutualTlsTest extends TransportFixture {
+  @TempDir Path tlsDirectory;
+  private Address nodeAddress;
+
+  @BeforeEach
+  void startNode() throws IOException {
+    CertificateAuthority.createCertificates(tlsDirectory);
+    nodeAddress = createRoleTransport(Role.NODE).listen(ANY_PORT, handlers).getAddress();
+  }
+
+  @Test
+  void permitsMethodOnlyToItsRoles() {
+    RpcMethod<StringValue, StringValue> restricted =
+        createMethod(2, Priority.CONTROL, Role.COORDINATOR);
+    handlers.register(restricted, (peer, request) -> CompletableFuture.completedFuture(request));
+    assertThat(
+            callMethod(createRoleTransport(Role.COORDINATOR).openChannel(nodeAddress), restricted))
+        .succeedsWithin(TIMEOUT);
+    for (Role role : List.of(Role.APPLICATION, Role.NODE, Role.OPERATOR)) {
+      RpcChannel channel = createRoleTransport(role).openChannel(nodeAddress);
+      assertThat(assertFailure(callMethod(channel, restricted), ErrorCode.PERMISSION_DENIED))
+          .hasMessageContaining("COORDINATOR");
+      assertServing(channel);
+    }
+  }
+
+  @Test
+  void refusesClientWithoutCertificateOfThisCluster(@TempDir Path otherDirectory)
+      throws IOException {
+    CertificateAuthority.createCertificates(otherDirectory);
+    Files.copy(
+        tlsDirectory.resolve("ca.crt"),
+        otherDirectory.resolve("ca.crt"),
+        StandardCopyOption.REPLACE_EXISTING);
+    assertFailure(
+        callMethod(
+            createTransport(TlsCredentials.load(otherDirectory, Role.OPERATOR))
+                .openChannel(nodeAddress),
+            ECHO),
+        ErrorCode.UNAVAILABLE);
+    assertFailure(
+        callMethod(createTransport(null).openChannel(nodeAddress), ECHO), ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void refusesServerWithApplicationCertificate() {
+    Address address = createRoleTransport(Role.APPLICATION).listen(ANY_PORT, handlers).getAddress();
+    assertFailure(
+        callMethod(createRoleTransport(Role.APPLICATION).openChannel(address), ECHO),
+        ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void requiresTlsOffLoopback() {
+    assertThatThrownBy(() -> createTransport(null).listen(new Address("0.0.0.0", 0), handlers))
+        .hasMessageContaining("requires mutual TLS");
+  }
+
+  @Test
+  void keepsExistingCertificatesAndNamesMissingFile() throws IOException {
+    Files.delete(tlsDirectory.resolve("operator.key"));
+    CertificateAuthority.createCertificates(tlsDirectory);
+    assertThatThrownBy(() -> createRoleTransport(Role.OPERATOR))
+        .hasMessageContaining("operator.key");
+  }
+
+  private Transport createRoleTransport(Role role) {
+    return createTransport(TlsCredentials.load(tlsDirectory, role));
+  }
+}
