@@ -12,6 +12,7 @@ import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Builds the states and requests of store tests. */
 public final class StoreFixtures {
@@ -67,6 +68,15 @@ public final class StoreFixtures {
 
   /** Returns the conversion of a scan's records, which keeps payloads and drops residuals. */
   public static ConvertRequest createConversion(ScanRequest scan, ScanResponse page) {
+    return createConversion(
+        scan,
+        page,
+        envelope ->
+            envelope.toBuilder().setVersion(scan.getTargetVersion()).clearResiduals().build());
+  }
+
+  public static ConvertRequest createConversion(
+      ScanRequest scan, ScanResponse page, UnaryOperator<Envelope> converter) {
     ConvertRequest.Builder request =
         ConvertRequest.newBuilder()
             .setHeader(scan.getHeader())
@@ -82,8 +92,7 @@ public final class StoreFixtures {
               .setExpectedVersion(envelope.getVersion())
               .addAllExpectedResidualVersions(
                   envelope.getResidualsList().stream().map(Residual::getVersion).toList())
-              .setEnvelope(
-                  envelope.toBuilder().setVersion(scan.getTargetVersion()).clearResiduals()));
+              .setEnvelope(converter.apply(envelope)));
     }
     return request.build();
   }

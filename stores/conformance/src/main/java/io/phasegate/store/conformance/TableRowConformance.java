@@ -73,6 +73,24 @@ public abstract class TableRowConformance extends FencedStoreConformance {
   }
 
   @Test
+  void replacesOnlyRowsWhoseVersionsAreAllListed() {
+    raiseFence(1, 1, 1, 2);
+    assertThat(
+            commit(1, createPut("a", createEnvelope(1, "1", 2)).addReplaceableVersions(3))
+                .getOutcome())
+        .isEqualTo(Outcome.COMMITTED);
+    for (int version : List.of(1, 2)) {
+      assertThat(
+              commit(1, createPut("a", SECOND_VALUE).addReplaceableVersions(version)).getOutcome())
+          .isEqualTo(Outcome.CONFLICT);
+    }
+    assertThat(
+            commit(1, createPut("a", SECOND_VALUE).addAllReplaceableVersions(List.of(1, 2)))
+                .getOutcome())
+        .isEqualTo(Outcome.COMMITTED);
+  }
+
+  @Test
   void commitsAllFormatsOrNone() {
     raiseFence(1, 1, 1);
     CommitRequest.Builder request =

@@ -50,11 +50,6 @@ public final class ShardOperations {
   private final RequestObserver observer;
   private final Map<Integer, ShardStateMachine.CommandHandler> commandHandlers = new HashMap<>();
 
-  /** Learns of each fenced request, on an I/O thread. */
-  interface RequestObserver {
-    void onRequest(RequestHeader header, boolean stale);
-  }
-
   ShardOperations(
       RpcHandlers handlers,
       IntFunction<ShardReplica> replicas,
@@ -196,7 +191,7 @@ public final class ShardOperations {
   public <Q extends Message, T> CompletableFuture<T> runRead(
       int shard, Q request, BiFunction<ShardTransaction, Q, T> operation) {
     ShardReplica replica = replicas.apply(shard);
-    observeRequest(replica, findHeader(request));
+    observer.recordRequest(findHeader(request));
     return replica.read(transaction -> runFenced(transaction, request, operation));
   }
 
@@ -205,8 +200,9 @@ public final class ShardOperations {
       RpcMethod<Q, R> method, Q request, int shard, @Nullable RequestHeader header) {
     ShardReplica replica = replicas.apply(shard);
     Limits.checkSize("requestBytes", request.getSerializedSize(), Limits.MAX_BATCH_BYTES);
-    observeRequest(replica, header);
+    observer.recordRequest(header);
     if (header != null && replica.isStale(header)) {
+      observer.recordStaleWrite(header);
       // The result is an earlier attempt's response or a refusal. Neither needs a log entry, so a
       // stale process cannot occupy the disks.
       ShardStateMachine.CommandHandler handler = requireNonNull(commandHandlers.get(method.id()));
@@ -214,12 +210,6 @@ public final class ShardOperations {
           transaction -> (R) handler.applyRequest(transaction, request.toByteString()));
     }
     return (CompletableFuture<R>) replica.write(method, request);
-  }
-
-  private void observeRequest(ShardReplica replica, @Nullable RequestHeader header) {
-    if (header != null) {
-      observer.onRequest(header, replica.isStale(header));
-    }
   }
 
   private static <Q extends Message, T> T runFenced(

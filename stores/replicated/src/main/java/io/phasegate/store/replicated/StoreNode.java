@@ -1,5 +1,7 @@
 package io.phasegate.store.replicated;
 
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.phasegate.consensus.RaftHost;
 import io.phasegate.consensus.SystemDisk;
 import io.phasegate.core.PhasegateException;
@@ -8,6 +10,7 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Disk;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.WorkerPool;
+import io.phasegate.membership.NodeMember;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.NodeContext;
@@ -29,6 +32,7 @@ public final class StoreNode implements NodeService {
   private final StorageEngine engine;
   private final RaftHost raftHost;
   private final WorkerPool scanPool;
+  private final NodeMember member;
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   private final List<KeyValueStorage> storages = new ArrayList<>();
 
@@ -37,6 +41,7 @@ public final class StoreNode implements NodeService {
     this.context = context;
     this.engine = engine;
     this.raftHost = RaftHost.open(context, disk);
+    this.member = NodeMember.start(context);
     this.scanPool =
         environment.createWorkerPool(
             "scan", Math.max(1, environment.getProcessorCount() / PROCESSORS_PER_SCAN_THREAD));
@@ -70,6 +75,7 @@ public final class StoreNode implements NodeService {
 
   @Override
   public void close() {
+    member.close();
     raftHost.close();
     scanPool.close();
     storages.forEach(KeyValueStorage::close);
@@ -77,14 +83,15 @@ public final class StoreNode implements NodeService {
   }
 
   private void startReplicas(StoreKind kind, ShardLogic logic, Disk disk) {
-    StoreMetrics metrics = new StoreMetrics(context.meterRegistry(), kind, replicas.values());
+    RequestObserver observer =
+        new RequestObserver(context.meterRegistry(), member.getSessionActivity());
     ShardOperations operations =
         new ShardOperations(
             context.handlers(),
             this::getReplica,
             new RequestHistory(RequestHistory.DEFAULT_CAPACITY),
             scanPool,
-            (header, stale) -> metrics.countRequest(stale));
+            observer);
     operations.addFencedStoreOperations(logic);
     logic.addOperations(operations);
     StoreConfig store = context.cluster().getStore(kind);
@@ -106,7 +113,23 @@ public final class StoreNode implements NodeService {
                 raftHost.addGroup(shard, nodes, stateMachine, isLeader -> {})));
       }
     }
+    registerGauges(context.meterRegistry());
     raftHost.start();
+  }
+
+  private void registerGauges(MeterRegistry registry) {
+    Gauge.builder(
+            "phasegate.store.leader.shards",
+            () -> replicas.values().stream().filter(replica -> replica.group().isLeader()).count())
+        .register(registry);
+    Gauge.builder(
+            "phasegate.store.fence.epoch",
+            () ->
+                replicas.values().stream()
+                    .mapToLong(replica -> replica.stateMachine().getFenceEpoch())
+                    .min()
+                    .orElse(0))
+        .register(registry);
   }
 
   private ShardReplica getReplica(int shard) {

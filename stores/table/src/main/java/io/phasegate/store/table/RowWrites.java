@@ -13,6 +13,7 @@ import io.phasegate.protocol.LoadRowsRequest;
 import io.phasegate.protocol.LoadRowsResponse;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.OutboxMessage;
+import io.phasegate.protocol.Residual;
 import io.phasegate.protocol.Row;
 import io.phasegate.protocol.RowWrite;
 import io.phasegate.protocol.ScannedRecord;
@@ -59,8 +60,7 @@ final class RowWrites {
           transaction
               .getRecords()
               .find(write.getFormat(), TableKeys.createRowLocator(write.getKey()));
-      if (write.hasExpectedRevision()
-          && write.getExpectedRevision() != row.map(ScannedRecord::getRevision).orElse(0L)) {
+      if (!meetsConditions(write, row)) {
         return response
             .setOutcome(CommitResponse.Outcome.CONFLICT)
             .setConflictIndex(currentRows.size())
@@ -106,6 +106,22 @@ final class RowWrites {
         .setInsertedCount(rows.size())
         .setRevision(revision)
         .build();
+  }
+
+  private static boolean meetsConditions(RowWrite write, Optional<ScannedRecord> row) {
+    if (write.hasExpectedRevision()
+        && write.getExpectedRevision() != row.map(ScannedRecord::getRevision).orElse(0L)) {
+      return false;
+    }
+    List<Integer> replaceable = write.getReplaceableVersionsList();
+    if (row.isEmpty() || replaceable.isEmpty()) {
+      return true;
+    }
+    Envelope envelope = row.get().getEnvelope();
+    return replaceable.contains(envelope.getVersion())
+        && envelope.getResidualsList().stream()
+            .map(Residual::getVersion)
+            .allMatch(replaceable::contains);
   }
 
   private static boolean containsRow(

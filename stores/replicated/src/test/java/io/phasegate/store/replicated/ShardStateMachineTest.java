@@ -1,0 +1,145 @@
+package io.phasegate.store.replicated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.simulator.SimulatedDisk;
+import io.phasegate.store.driver.Messages;
+import io.phasegate.store.driver.protocol.DeduplicatedRequest;
+import io.phasegate.store.replicated.protocol.ShardProgress;
+import io.phasegate.store.replicated.storage.Cursor;
+import io.phasegate.store.replicated.storage.KeyValueStorage;
+import io.phasegate.store.replicated.storage.MemoryStorage;
+import io.phasegate.store.replicated.storage.Mutation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ShardStateMachineTest {
+  private static final byte[] COUNTER_KEY = Keys.createKey('c');
+  private static final int METHOD_ID = 1;
+
+  private final KeyValueStorage storage = new MemoryStorage(new SimulatedDisk(), Path.of("/shard"));
+  private long lastIndex;
+
+  @Test
+  void replaysOnlyUnappliedCommandsOfInterruptedEntry() {
+    List<ByteString> entry = Collections.nCopies(3, encodeCommand(Empty.getDefaultInstance()));
+    ShardStateMachine interrupted =
+        createStateMachine(
+            (transaction, request) -> {
+              if (transaction.getLong(COUNTER_KEY) == 2) {
+                throw new UncheckedIOException(new IOException("Input/output error"));
+              }
+              return incrementCounter(transaction);
+            });
+    assertThatThrownBy(() -> interrupted.applyEntry(5, entry))
+        .isInstanceOf(UncheckedIOException.class);
+
+    ShardStateMachine restarted =
+        createStateMachine((transaction, request) -> incrementCounter(transaction));
+    assertThat(restarted.loadAppliedIndex()).isZero();
+    restarted.applyEntry(5, entry);
+    assertThat(restarted.loadAppliedIndex()).isEqualTo(5);
+    assertThat(getCounter(restarted)).isEqualTo(3);
+  }
+
+  @Test
+  void discardsChangesOfRefusedCommand() {
+    ShardStateMachine stateMachine =
+        createStateMachine(
+            (transaction, request) -> {
+              incrementCounter(transaction);
+              transaction
+                  .getRecords()
+                  .insert("cart", ByteString.copyFromUtf8("a"), 1, Envelope.getDefaultInstance());
+              throw new PhasegateException(ErrorCode.CONFLICT, "refused");
+            });
+    assertThat(applyRequest(stateMachine, Empty.getDefaultInstance())).isCompletedExceptionally();
+    assertThat(stateMachine.loadAppliedIndex()).isEqualTo(1);
+    assertThat(getCounter(stateMachine)).isZero();
+    assertThat(stateMachine.beginTransaction(0).getState().getGroupCounts().getGroups("cart"))
+        .isEmpty();
+  }
+
+  @Test
+  void answersRetryFromHistoryUntilItExpiresAndBoundsHistory() {
+    RequestHistory history = new RequestHistory(16);
+    ShardStateMachine stateMachine =
+        createStateMachine(
+            (transaction, request) ->
+                history.applyOnce(
+                    transaction,
+                    Messages.parseMessage(DeduplicatedRequest.parser(), request),
+                    () -> incrementCounter(transaction)));
+    for (int position = 0; position < 60; position++) {
+      applyRequest(stateMachine, createRequest(position));
+      for (int retried = 0; retried <= position; retried++) {
+        CompletableFuture<MessageLite> retry = applyRequest(stateMachine, createRequest(retried));
+        if (position - retried < 16) {
+          assertThat(retry).isCompleted();
+        } else {
+          assertThatThrownBy(retry::join).hasMessageContaining("HISTORY_EXPIRED");
+        }
+      }
+    }
+    assertThat(getCounter(stateMachine)).isEqualTo(60);
+    try (Cursor expired =
+        storage.openCursor(
+            Keys.createKey(Keys.HISTORY_ENTRY),
+            Keys.createKey(Keys.HISTORY_ENTRY, Keys.encodeLong(40)))) {
+      assertThat(expired.advance()).isFalse();
+    }
+  }
+
+  @Test
+  void refusesStorageOfUnknownLayoutVersion() {
+    storage.write(
+        List.of(
+            new Mutation.Put(
+                Keys.createKey(Keys.PROGRESS),
+                ShardProgress.newBuilder().setLayoutVersion(99).build().toByteArray())));
+    assertThatThrownBy(() -> new ShardStateMachine(storage, Map.of()))
+        .hasMessageContaining("layoutVersion=99");
+  }
+
+  private ShardStateMachine createStateMachine(ShardStateMachine.CommandHandler handler) {
+    return new ShardStateMachine(storage, Map.of(METHOD_ID, handler));
+  }
+
+  private CompletableFuture<MessageLite> applyRequest(
+      ShardStateMachine stateMachine, MessageLite request) {
+    return stateMachine.applyEntry(++lastIndex, List.of(encodeCommand(request))).get(0);
+  }
+
+  private static ByteString encodeCommand(MessageLite request) {
+    return ShardStateMachine.encodeCommand(METHOD_ID, request, 0);
+  }
+
+  private static DeduplicatedRequest createRequest(long position) {
+    return DeduplicatedRequest.newBuilder()
+        .setHistoryPosition(position)
+        .setSequence(position)
+        .build();
+  }
+
+  private static Empty incrementCounter(ShardTransaction transaction) {
+    transaction.putLong(COUNTER_KEY, transaction.getLong(COUNTER_KEY) + 1);
+    return Empty.getDefaultInstance();
+  }
+
+  private static long getCounter(ShardStateMachine stateMachine) {
+    return stateMachine.beginTransaction(0).getLong(COUNTER_KEY);
+  }
+}

@@ -1,0 +1,66 @@
+package io.phasegate.store.table;
+
+import io.phasegate.consensus.SystemDisk;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.runtime.Disk;
+import io.phasegate.core.store.TableStore;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.ChannelPool;
+import io.phasegate.rpc.NodeContext;
+import io.phasegate.rpc.NodeService;
+import io.phasegate.simulator.SimulatedDisk;
+import io.phasegate.simulator.SimulatedProcess;
+import io.phasegate.simulator.Simulation;
+import io.phasegate.store.conformance.SimulatedStoreCluster;
+import io.phasegate.store.driver.TableDriver;
+import io.phasegate.store.replicated.storage.MemoryStorage;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/** A table of three simulated nodes, and a driver on a fourth host. */
+final class SimulatedTable implements AutoCloseable {
+  static final String CLIENT_HOST = "client";
+
+  final Simulation simulation;
+  final SimulatedStoreCluster cluster;
+  final TableStore driver;
+
+  private SimulatedTable(
+      long seed,
+      Path directory,
+      Supplier<Disk> diskFactory,
+      BiFunction<NodeContext, Disk, NodeService> nodeFactory) {
+    simulation = new Simulation(seed);
+    cluster =
+        new SimulatedStoreCluster(
+            simulation, StoreKind.TABLE, 2, directory, diskFactory, nodeFactory);
+    SimulatedProcess client = simulation.startProcess(CLIENT_HOST);
+    driver =
+        new TableDriver(
+            client, new ChannelPool(client.createTransport()), cluster.getStoreConfig());
+  }
+
+  static SimulatedTable startInMemory(long seed) {
+    return new SimulatedTable(
+        seed,
+        Path.of("/data"),
+        SimulatedDisk::new,
+        (context, disk) -> TableNode.start(context, disk, MemoryStorage::new));
+  }
+
+  static SimulatedTable startOnRocksDb(Path directory) {
+    return new SimulatedTable(
+        1, directory, SystemDisk::new, (context, disk) -> TableNode.start(context));
+  }
+
+  List<NodeConfig> getReplicas(String key) {
+    return cluster.getStoreConfig().getReplicas(driver.getShard(key));
+  }
+
+  @Override
+  public void close() {
+    cluster.close();
+  }
+}

@@ -1,0 +1,189 @@
+package io.phasegate.store.table;
+
+import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
+import static io.phasegate.store.conformance.StoreFixtures.createState;
+import static io.phasegate.store.conformance.TableFixtures.createCommit;
+import static io.phasegate.store.conformance.TableFixtures.createDelete;
+import static io.phasegate.store.conformance.TableFixtures.createGet;
+import static io.phasegate.store.conformance.TableFixtures.createKeys;
+import static io.phasegate.store.conformance.TableFixtures.createLoads;
+import static io.phasegate.store.conformance.TableFixtures.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.store.TableStore;
+import io.phasegate.protocol.CommitRequest;
+import io.phasegate.protocol.CommitResponse;
+import io.phasegate.protocol.CommitResponse.Outcome;
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.ConvertResponse;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RowWrite;
+import io.phasegate.simulator.SimulatedDisk;
+import io.phasegate.simulator.SimulatedNetwork;
+import io.phasegate.store.conformance.FencedStoreFixture;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TableFaultTest extends FencedStoreFixture {
+  private static final Envelope OLD_ROW = createEnvelope(1, "1".repeat(200));
+
+  private SimulatedTable table;
+
+  @AfterEach
+  void tearDown() {
+    table.close();
+  }
+
+  @Override
+  protected TableStore getStore() {
+    return table.driver;
+  }
+
+  @Override
+  protected <T> T awaitResult(CompletableFuture<T> future) {
+    return table.simulation.awaitResult(future);
+  }
+
+  @Test
+  @Tag("R15")
+  void refusesDelayedWriteAfterFailoverAndAfterFullRestart(@TempDir Path directory) {
+    table = SimulatedTable.startOnRocksDb(directory);
+    raiseFence(1, 1, 1);
+    CommitRequest delayed = createCommit(table.driver, 1, createPut("a", OLD_ROW)).build();
+    raiseFence(4, 2, 2);
+    assertFailure(table.driver.commit(delayed), ErrorCode.STALE_EPOCH);
+
+    for (NodeConfig node : table.getReplicas("a")) {
+      table.cluster.stopNode(node);
+      assertFailure(table.driver.commit(delayed), ErrorCode.STALE_EPOCH);
+      table.cluster.startNode(node);
+      table.cluster.waitUntilReady();
+    }
+    table.getReplicas("a").forEach(table.cluster::stopNode);
+    table.getReplicas("a").forEach(table.cluster::startNode);
+    assertFailure(table.driver.commit(delayed), ErrorCode.STALE_EPOCH);
+    assertThat(countRecords()).isEmpty();
+  }
+
+  @Test
+  @Tag("R13")
+  void acknowledgesRetryOfCommittedWriteAfterFenceRose() {
+    table = SimulatedTable.startInMemory(1);
+    raiseFence(1, 1, 1);
+    long revision = awaitResult(commit(1, createPut("a", OLD_ROW))).getRevision();
+    SimulatedNetwork network = table.simulation.getNetwork();
+    table
+        .getReplicas("a")
+        .forEach(node -> network.dropTraffic(node.id(), SimulatedTable.CLIENT_HOST));
+    CompletableFuture<CommitResponse> delete =
+        commit(1, createDelete("a").setExpectedRevision(revision));
+    table.simulation.runFor(Duration.ofMillis(100));
+    table.driver.raiseFence(
+        RaiseFenceRequest.newBuilder()
+            .setShard(table.driver.getShard("a"))
+            .setState(createState(2, 1, 1, 2))
+            .build());
+    table.simulation.runFor(Duration.ofMillis(100));
+    network.healPartitions();
+
+    assertThat(countVersions(table.driver.getShard("a")).getFenceEpoch()).isEqualTo(2);
+    assertThat(delete).isNotDone();
+    assertThat(awaitResult(delete).getOutcome()).isEqualTo(Outcome.COMMITTED);
+  }
+
+  @Test
+  void copiesRowsAndCountsToNodeWithEmptyDisk(@TempDir Path directory) {
+    table = SimulatedTable.startOnRocksDb(directory);
+    raiseFence(1, 1, 1);
+    loadRows(2000);
+    for (NodeConfig node : table.getReplicas("a")) {
+      table.cluster.stopNode(node);
+      table.cluster.getDisk(node).deleteRecursively(directory.resolve(node.id()));
+      table.cluster.startNode(node);
+      table.cluster.waitUntilReady();
+    }
+    assertThat(countRecords()).isEqualTo(Map.of(1, 2000L));
+    assertThat(listRecords(1)).hasSize(2000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void matchesModelThroughConversionsPowerLossAndNetworkFaults(long seed) {
+    table = SimulatedTable.startInMemory(seed);
+    raiseFence(1, 1, 1, 2);
+    loadRows(400);
+    Map<String, ByteString> expectedPayloads = new HashMap<>();
+    createKeys(400).forEach(key -> expectedPayloads.put(key, OLD_ROW.getPayload()));
+    table.simulation.getNetwork().setFaultRates(0.01, 0.05, 0.05);
+
+    for (long epoch = 2; epoch < 12; epoch++) {
+      int version = epoch % 2 == 0 ? 2 : 1;
+      raiseFence(epoch, version, 1, 2);
+      for (ConvertRequest conversion : prepareConversions(epoch, version)) {
+        writeRandomRow(epoch, version, expectedPayloads);
+        CompletableFuture<ConvertResponse> response = table.driver.convertRecords(conversion);
+        if (table.simulation.getRandom().nextInt(8) == 0) {
+          restartRandomNodeAfterPowerLoss();
+        }
+        awaitResult(response);
+      }
+      assertThat(countRecords()).isEqualTo(Map.of(version, (long) expectedPayloads.size()));
+    }
+    for (String key : createKeys(450)) {
+      assertThat(
+              awaitResult(table.driver.getRow(createGet(12, key).build()))
+                  .getEnvelope()
+                  .getPayload())
+          .as(key)
+          .isEqualTo(expectedPayloads.getOrDefault(key, ByteString.EMPTY));
+    }
+  }
+
+  private void writeRandomRow(long epoch, int version, Map<String, ByteString> expectedPayloads) {
+    SplittableRandom random = table.simulation.getRandom();
+    String key = "key-" + random.nextInt(450);
+    RowWrite.Builder write =
+        random.nextInt(3) == 0
+            ? createDelete(key)
+            : createPut(key, createEnvelope(version, Long.toString(random.nextLong())));
+    write.setExpectedRevision(
+        awaitResult(table.driver.getRow(createGet(epoch, key).build())).getRevision());
+    // A retry that was applied again would conflict with its own first attempt.
+    assertThat(awaitResult(commit(epoch, write)).getOutcome()).isEqualTo(Outcome.COMMITTED);
+    expectedPayloads.compute(
+        key, (unused, payload) -> write.hasPut() ? write.getPut().getPayload() : null);
+  }
+
+  private void restartRandomNodeAfterPowerLoss() {
+    SplittableRandom random = table.simulation.getRandom();
+    NodeConfig node = table.getReplicas("a").get(random.nextInt(3));
+    table.simulation.runFor(Duration.ofNanos(random.nextLong(2_000_000)));
+    table.cluster.killNode(node);
+    ((SimulatedDisk) table.cluster.getDisk(node)).losePower(random);
+    table.cluster.startNode(node);
+    table.cluster.waitUntilReady();
+  }
+
+  private void loadRows(int rowCount) {
+    createLoads(table.driver, 1, createKeys(rowCount), OLD_ROW)
+        .forEach(request -> awaitResult(table.driver.loadRows(request)));
+  }
+
+  private CompletableFuture<CommitResponse> commit(long epoch, RowWrite.Builder write) {
+    return table.driver.commit(createCommit(table.driver, epoch, write).build());
+  }
+}
