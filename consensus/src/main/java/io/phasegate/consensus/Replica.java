@@ -65,7 +65,9 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener {
     this.listener = listener;
     this.applier = new StateApplier<>(group, stateMachine);
     this.exporter = new SnapshotExporter(group, applier);
-    this.recovery = new RestartRecovery(group, this::createReport, this::joinGroup);
+    this.recovery =
+        new RestartRecovery(
+            group, this::createReport, floor -> runOrStop(() -> restartEngine(floor.term())));
     this.commands = new CommandQueue<>(group.groupId(), group.host().pendingBytes());
     applier.loadState();
   }
@@ -166,6 +168,10 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener {
       }
     } else if (message.hasAppendRequest() && message.getTerm() >= receiver.getTerm()) {
       handleAppendRequest(message);
+    } else if (message.hasPreVoteGranted() && message.getTerm() > receiver.getTerm() + 1) {
+      // MicroRaft ignores the term of a refused pre-vote. If only this replica's log can win, and
+      // its peers are two terms ahead, no election would ever succeed.
+      restartEngine(message.getTerm());
     } else {
       receiver.handleMessage(message);
     }
@@ -328,13 +334,12 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener {
         id == null || group.host().peerMonitor().isSuspected(id) ? null : id);
   }
 
-  private void joinGroup(VoteFloor floor) {
-    log.saveState(
-        log.getState().toBuilder().setTerm(Math.max(floor.term(), log.getState().getTerm())));
-    runOrStop(this::startEngine);
-  }
-
-  private void startEngine() {
+  /** Starts an engine from the log, in {@code minimumTerm} or the stored term if that is higher. */
+  private void restartEngine(int minimumTerm) {
+    stopEngine();
+    if (minimumTerm > log.getState().getTerm()) {
+      log.saveState(log.getState().toBuilder().setTerm(minimumTerm));
+    }
     engine = new Engine(group, this);
     engine.start();
   }
@@ -396,8 +401,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener {
   private void handleAppendRequest(PeerMessage message) {
     AppendRequest request = message.getAppendRequest();
     if (AppendValidator.lowerBaseTerm(log, request)) {
-      stopEngine();
-      startEngine();
+      restartEngine(message.getTerm());
     }
     requireNonNull(engine).handleMessage(AppendValidator.validateRequest(log, message));
     if (log.getCommitIndex() >= request.getCommitIndex()) {
@@ -443,8 +447,13 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener {
     return applier
         .restoreSnapshot(directory, manifest)
         .whenCompleteAsync(
-            (unused, error) ->
-                runOrStop(error == null ? this::startEngine : () -> onFailure(error)),
+            (unused, error) -> {
+              if (error == null) {
+                runOrStop(() -> restartEngine(manifest.getTerm()));
+              } else {
+                onFailure(error);
+              }
+            },
             group.loop());
   }
 

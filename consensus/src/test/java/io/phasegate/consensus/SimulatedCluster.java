@@ -80,7 +80,10 @@ final class SimulatedCluster {
                 () -> Duration.ofNanos(simulation.getRandom().nextLong(maxSyncDelay.toNanos())));
         NodeContext context =
             TestNode.createContext(
-                configs, index, DATA_DIRECTORY, environment, process.createTransport());
+                TestNode.createCluster(configs, DATA_DIRECTORY),
+                index,
+                environment,
+                process.createTransport());
         processes.put(index, process);
         nodes.put(
             index,

@@ -34,8 +34,7 @@ final class TestNode<S extends HeapStateMachine.State<Integer>> implements AutoC
       Supplier<S> stateFactory) {
     host = RaftHost.open(context, disk, options);
     for (int groupId = 0; groupId < groupCount; groupId++) {
-      List<NodeConfig> replicas = new ArrayList<>(context.cluster().coordinator().nodes());
-      Collections.rotate(replicas, -groupId);
+      List<NodeConfig> replicas = getReplicas(context.cluster(), groupId);
       S state = stateFactory.get();
       Path directory = context.getDataDirectory().resolve("state-" + groupId);
       states.add(state);
@@ -50,18 +49,23 @@ final class TestNode<S extends HeapStateMachine.State<Integer>> implements AutoC
     listener = context.transport().listen(context.node().address(), context.handlers());
   }
 
-  static NodeContext createContext(
-      List<NodeConfig> nodes,
-      int nodeIndex,
-      Path dataDirectory,
-      Environment environment,
-      Transport transport) {
+  static List<NodeConfig> getReplicas(ClusterConfig cluster, int groupId) {
+    List<NodeConfig> replicas = new ArrayList<>(cluster.coordinator().nodes());
+    Collections.rotate(replicas, -groupId);
+    return replicas;
+  }
+
+  static ClusterConfig createCluster(List<NodeConfig> nodes, Path dataDirectory) {
     CoordinatorConfig coordinator =
         new CoordinatorConfig(nodes, CoordinatorConfig.DEFAULT_SESSION_TIMEOUT);
-    ClusterConfig cluster = new ClusterConfig("test", dataDirectory, null, coordinator, Map.of());
+    return new ClusterConfig("test", dataDirectory, null, coordinator, Map.of());
+  }
+
+  static NodeContext createContext(
+      ClusterConfig cluster, int nodeIndex, Environment environment, Transport transport) {
     return new NodeContext(
         cluster,
-        nodes.get(nodeIndex),
+        cluster.coordinator().nodes().get(nodeIndex),
         environment,
         transport,
         new RpcHandlers(),

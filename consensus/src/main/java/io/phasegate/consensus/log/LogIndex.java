@@ -73,13 +73,9 @@ final class LogIndex {
     state = state.toBuilder().setDataLost(true).build();
   }
 
-  /** Discards the entries if missing records have left a gap before or after them. */
-  void finishReplay() {
-    if (firstIndex != state.getBaseIndex() + 1 || commitIndex > getLastIndex()) {
-      resetEntries(state.getBaseIndex() + 1);
-      commitIndex = state.getBaseIndex();
-      markDataLost();
-    }
+  /** Returns whether missing records have left a gap before or after the replayed entries. */
+  boolean hasGap() {
+    return firstIndex != state.getBaseIndex() + 1 || commitIndex > getLastIndex();
   }
 
   /**

@@ -43,8 +43,11 @@ public final class SharedLog implements AutoCloseable {
   /** Returns the log of {@code groupId}. Call once for each group, from the opening thread. */
   public GroupLog openGroup(int groupId) {
     LogIndex index = getIndex(groupId);
-    index.finishReplay();
-    return new GroupLog(groupId, index, writer, files);
+    GroupLog log = new GroupLog(groupId, index, writer, files);
+    if (index.hasGap()) {
+      log.resetLog(log.getState().toBuilder().setDataLost(true));
+    }
+    return log;
   }
 
   /** Returns the oldest segment. Confined to the thread that deletes segments. */
