@@ -1,0 +1,40 @@
+# Ordering cache-only writes
+
+## Problem
+
+A delayed `set` must not undo a later acknowledged `set` or `delete`, with no leader and no clock. The
+load is 250,000 sets a second with Zipf 1.1 keys, so the hottest key gets about 25,000 a second: five
+writes within one round trip of 0.2 ms.
+
+## Options
+
+The first three were rejected by reasoning, before any was built.
+
+1. **Revoke tokens on a majority, then fill.** Always two round trips. Each revocation invalidates
+   the tokens of the other writers in flight, so the hottest key would almost never complete a write.
+2. **Wall-clock revisions, last writer wins.** At most two rounds. Counterexample: A is on replicas 1
+   and 2 with its copy to 3 delayed; 2 restarts; B, from a slower clock, is accepted on 2 and 3; A's
+   copy overwrites B on 3; a read hits A on 1 and 3.
+3. **Lamport revisions, where "the replica holds something higher" counts as applied.** The same
+   counterexample with a low revision in place of the slow clock: higher does not imply concurrent.
+4. **Tokens from earlier replies (chosen).** The first round presents the last token that the client
+   received from the replica, for any key. It is valid unless this key changed since, so a cold key
+   takes one round. Two rules keep a hot key live:
+   - An applied write revokes only the tokens from before its `set` began (`first_counter`), not all
+     tokens, so writers in their second round do not invalidate each other.
+   - A write counts as applied if the replica holds a higher one whose token was issued after this
+     `set` began. That token proves that the two calls overlapped.
+
+   Safety rests on tokens alone. The order only makes replicas converge.
+
+## Read rule
+
+Taking the highest entry of a majority would avoid misses on a key that is being written. It was
+rejected: a restarted replica can accept a low order, and the read would then pick a replaced value.
+
+## Storage
+
+The plan was Caffeine. The replica needs a lock per operation anyway, to make the fence check, the
+token check and the counts by version atomic. Caffeine's admission policy can also reject a login
+that was just acknowledged. So the replica has 512 locked segments, each a `LinkedHashMap` with
+second-chance eviction, which a conversion sweep does not reorder.
