@@ -27,6 +27,21 @@ import picocli.CommandLine.TypeConversionException;
       "6:Permission denied"
     },
     subcommands = {
+      StartCommand.class,
+      StatusCommand.class,
+      WaitCommand.class,
+      PromoteCommand.class,
+      ContractCommand.class,
+      RollbackCommand.class,
+      PauseCommand.class,
+      ResumeCommand.class,
+      ThrottleCommand.class,
+      MembersCommand.class,
+      EvictCommand.class,
+      HistoryCommand.class,
+      RetireCommand.class,
+      CacheCommand.class,
+      CompletionCommand.class,
       HelpCommand.class,
     })
 public final class PhasegateCommand {

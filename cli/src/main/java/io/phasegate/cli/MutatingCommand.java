@@ -1,0 +1,25 @@
+package io.phasegate.cli;
+
+import io.phasegate.membership.AdminClient;
+import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.AdminResult;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A command that appends one entry to the coordinator's log. Repeating it has no further effect.
+ */
+abstract class MutatingCommand extends OperatorCommand {
+  abstract void setAction(AdminCommand.Builder command);
+
+  @Override
+  final int runCommand(AdminClient admin) throws IOException {
+    AdminCommand.Builder command = AdminCommand.newBuilder();
+    setAction(command);
+    AdminResult result = admin.executeCommand(command).join();
+    printResult(
+        result,
+        List.of(result.getChanged() ? result.getMessage() : "No change: " + result.getMessage()));
+    return ExitCode.SUCCESS;
+  }
+}

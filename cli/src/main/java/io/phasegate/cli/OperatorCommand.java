@@ -1,0 +1,88 @@
+package io.phasegate.cli;
+
+import com.google.protobuf.MessageOrBuilder;
+import com.google.protobuf.util.JsonFormat;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.membership.AdminClient;
+import io.phasegate.protocol.FleetStatus;
+import io.phasegate.rpc.ChannelPool;
+import io.phasegate.rpc.Role;
+import io.phasegate.rpc.SystemEnvironment;
+import io.phasegate.rpc.config.ClusterFile;
+import io.phasegate.rpc.netty.NettyTransport;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command that calls the coordinator with the operator's certificate. */
+abstract class OperatorCommand implements Callable<Integer> {
+  static final Duration DEFAULT_CALL_TIMEOUT = Duration.ofSeconds(15);
+
+  @Mixin CommonOptions options;
+  @Spec private CommandSpec spec;
+
+  /** Runs the command and returns its exit code. */
+  abstract int runCommand(AdminClient admin) throws IOException, InterruptedException;
+
+  /** Returns the time limit of one call, retries included. */
+  Duration getCallTimeout() {
+    return options.getTimeout(DEFAULT_CALL_TIMEOUT);
+  }
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    ClusterConfig cluster = ClusterFile.load(options.getClusterFile());
+    try (SystemEnvironment environment = new SystemEnvironment();
+        NettyTransport transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
+        ChannelPool channels = new ChannelPool(transport)) {
+      return runCommand(
+          new AdminClient(
+              environment, channels, cluster, System.getProperty("user.name"), getCallTimeout()));
+    }
+  }
+
+  /**
+   * Prints {@code result} as one line of JSON if {@code --json} is set, and {@code lines} if not.
+   */
+  final void printResult(MessageOrBuilder result, List<String> lines) throws IOException {
+    PrintWriter output = spec.commandLine().getOut();
+    if (options.isJson()) {
+      output.println(
+          JsonFormat.printer()
+              .alwaysPrintFieldsWithNoPresence()
+              .sortingMapKeys()
+              .omittingInsignificantWhitespace()
+              .print(result));
+    } else {
+      lines.forEach(output::println);
+    }
+    output.flush();
+  }
+
+  /** Prints to the error stream, so that the output stays parseable. */
+  final void printProgress(String line) {
+    spec.commandLine().getErr().println(line);
+  }
+
+  /** Returns the status, or reports that the coordinator is unavailable and returns empty. */
+  final Optional<FleetStatus> pollStatus(AdminClient admin, String format) {
+    try {
+      return Optional.of(admin.getStatus(format).join());
+    } catch (CompletionException e) {
+      PhasegateException failure = PhasegateException.from(e);
+      if (!failure.isRetryable()) {
+        throw failure;
+      }
+      printProgress("waiting for the coordinator: " + failure.getMessage());
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package io.phasegate.cli;
+
+import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.Hold;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "promote",
+    description = "Releases a hold of a change.",
+    footer = {
+      "%nExamples:",
+      "  phasegate promote cart",
+      "  phasegate promote cart --hold before-backfill"
+    })
+final class PromoteCommand extends ChangeCommand {
+  @Option(
+      names = "--hold",
+      paramLabel = "HOLD",
+      converter = Arguments.HoldConverter.class,
+      description =
+          "The hold to release; name it in scripts. Default: the hold that the change has reached, except before-contract.")
+  private Hold hold = Hold.HOLD_UNSPECIFIED;
+
+  @Override
+  void setAction(AdminCommand.Builder command) {
+    command.getPromoteBuilder().setFormat(format).setHold(hold);
+  }
+}

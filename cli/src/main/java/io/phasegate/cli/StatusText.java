@@ -1,0 +1,195 @@
+package io.phasegate.cli;
+
+import io.phasegate.protocol.BackfillProgress;
+import io.phasegate.protocol.Blocker;
+import io.phasegate.protocol.BuildStatus;
+import io.phasegate.protocol.Change;
+import io.phasegate.protocol.ChangeStatus;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FleetStatus;
+import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.ServiceBuild;
+import io.phasegate.protocol.VersionLayout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Formats the fleet's status for a terminal. */
+final class StatusText {
+  private static final int MAX_BLOCKER_COUNT = 20;
+
+  private StatusText() {}
+
+  /** Returns the status of {@code selectedFormat}, or of all formats if it is empty. */
+  static List<String> formatStatus(FleetStatus status, String selectedFormat) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "epoch %d (complete through %d), %d sessions, leader %s"
+            .formatted(
+                status.getCommittedState().getEpoch(),
+                status.getCompletedEpoch(),
+                status.getSessionCount(),
+                status.getLeaderNodeId()));
+    addSection(lines, "Formats", formatVersions(status.getCommittedState(), selectedFormat));
+    for (ChangeStatus change : status.getChangesList()) {
+      lines.add("");
+      lines.add(formatHeading(change.getChange()));
+      addIndentedLines(lines, formatProgress(change));
+      addIndentedLines(lines, formatBlockers(change.getBlockersList()));
+    }
+    addSection(lines, "Blocking every advance", formatBlockers(status.getBlockersList()));
+    addSection(lines, "Builds", formatBuilds(status.getBuildsList()));
+    addSection(
+        lines,
+        "Foreground p99",
+        new TreeMap<>(status.getForegroundP99MicrosMap())
+            .entrySet().stream()
+                .map(
+                    latency ->
+                        "%s: %.2f ms".formatted(latency.getKey(), latency.getValue() / 1000.0))
+                .toList());
+    addSection(
+        lines,
+        "Stale writers",
+        status.getStaleWritersList().stream()
+            .map(
+                writer ->
+                    "session %x at epoch %d: %,d writes refused"
+                        .formatted(
+                            writer.getSessionId(), writer.getEpoch(), writer.getRefusedCount()))
+            .toList());
+    return lines;
+  }
+
+  static String formatHeading(Change change) {
+    return "%s v%d -> v%d: %s"
+        .formatted(
+            change.getFormat(),
+            change.getFromVersion(),
+            change.getTargetVersion(),
+            change.getPhase());
+  }
+
+  static List<String> formatBlockers(List<Blocker> blockers) {
+    List<String> lines = new ArrayList<>();
+    for (Blocker blocker : blockers.subList(0, Math.min(blockers.size(), MAX_BLOCKER_COUNT))) {
+      lines.add("waiting: " + blocker.getReason());
+      if (!blocker.getHost().isEmpty()) {
+        lines.add(
+            "  members: %d of service %s, build %s, on host %s"
+                .formatted(
+                    blocker.getMemberCount(),
+                    blocker.getService(),
+                    blocker.getBuild(),
+                    blocker.getHost()));
+      }
+      if (!blocker.getNextAction().isEmpty()) {
+        lines.add("  next: " + blocker.getNextAction());
+      }
+    }
+    if (blockers.size() > MAX_BLOCKER_COUNT) {
+      lines.add("and " + (blockers.size() - MAX_BLOCKER_COUNT) + " more, which --json lists");
+    }
+    return lines;
+  }
+
+  static String formatSeconds(long seconds) {
+    if (seconds < 60) {
+      return seconds + "s";
+    }
+    return seconds < 3600
+        ? "%dm%02ds".formatted(seconds / 60, seconds % 60)
+        : "%dh%02dm".formatted(seconds / 3600, seconds / 60 % 60);
+  }
+
+  private static List<String> formatVersions(FleetState state, String selectedFormat) {
+    return new TreeMap<>(state.getFormatsMap())
+        .entrySet().stream()
+            .filter(format -> selectedFormat.isEmpty() || selectedFormat.equals(format.getKey()))
+            .map(
+                format ->
+                    "%s: writes v%d, live versions %s"
+                        .formatted(
+                            format.getKey(),
+                            format.getValue().getWriteVersion(),
+                            format.getValue().getLiveVersionsList()))
+            .toList();
+  }
+
+  private static List<String> formatProgress(ChangeStatus status) {
+    if (status.getRecordCountsCount() == 0) {
+      return List.of();
+    }
+    List<String> lines = new ArrayList<>();
+    TreeMap<Integer, Long> recordCounts = new TreeMap<>(status.getRecordCountsMap());
+    lines.add(
+        recordCounts.entrySet().stream()
+            .map(count -> "%,d in v%d".formatted(count.getValue(), count.getKey()))
+            .collect(Collectors.joining(", ", "records: ", "")));
+    Change change = status.getChange();
+    if (change.getPhase() == Phase.MIGRATING || change.getPhase() == Phase.ROLLING_BACK) {
+      Map<Integer, Long> remainingCounts =
+          change.getPhase() == Phase.MIGRATING
+              ? recordCounts.headMap(change.getTargetVersion())
+              : recordCounts.tailMap(change.getTargetVersion());
+      lines.add(
+          formatBackfill(
+              status.getBackfill(), sumCounts(remainingCounts), sumCounts(recordCounts)));
+      if (!status.getBackfill().getThrottleReason().isEmpty()) {
+        lines.add("throttled: " + status.getBackfill().getThrottleReason());
+      }
+    }
+    return lines;
+  }
+
+  private static String formatBackfill(
+      BackfillProgress backfill, long remainingCount, long totalCount) {
+    long rate = backfill.getRecordsPerSecond();
+    return "backfill: %d%%, %,d records/s, ETA %s, %d workers, %,d quarantined"
+        .formatted(
+            totalCount == 0 ? 100 : 100 * (totalCount - remainingCount) / totalCount,
+            rate,
+            rate == 0 ? "unknown" : formatSeconds((remainingCount + rate - 1) / rate),
+            backfill.getWorkerCount(),
+            backfill.getQuarantinedRecordCount());
+  }
+
+  private static long sumCounts(Map<Integer, Long> recordCounts) {
+    return recordCounts.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private static List<String> formatBuilds(List<BuildStatus> builds) {
+    TextTable table = new TextTable("SERVICE", "BUILD", "SESSIONS", "CODECS");
+    for (BuildStatus status : builds) {
+      ServiceBuild build = status.getBuild();
+      table.addRow(
+          build.getService(),
+          build.getBuild(),
+          status.getSessionCount(),
+          build.getCapabilitiesList().stream()
+              .map(StatusText::formatCapability)
+              .collect(Collectors.joining(" ")));
+    }
+    return builds.isEmpty() ? List.of() : table.formatLines();
+  }
+
+  private static String formatCapability(FormatCapability capability) {
+    return capability.getFormat()
+        + capability.getVersionsList().stream().map(VersionLayout::getVersion).toList();
+  }
+
+  private static void addSection(List<String> lines, String heading, List<String> body) {
+    if (!body.isEmpty()) {
+      lines.add("");
+      lines.add(heading + ":");
+      addIndentedLines(lines, body);
+    }
+  }
+
+  private static void addIndentedLines(List<String> lines, List<String> body) {
+    body.forEach(line -> lines.add("  " + line));
+  }
+}
