@@ -6,14 +6,23 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.Heartbeat;
+import io.phasegate.protocol.LatencyReport;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.HistogramIterationValue;
 import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
 
-/** Records one session's foreground latency and decode failures. Thread-safe. */
+/** Records one session's foreground latency and conversion failures. Thread-safe. */
 public final class ClientMetrics {
   private static final long MAX_LATENCY_MICROS = TimeUnit.MINUTES.toMicros(1);
 
@@ -21,7 +30,7 @@ public final class ClientMetrics {
   private final MeterRegistry registry;
   // Filled on first use, because a histogram would dominate the memory of an idle session.
   private final Map<OperationType, LatencyMeter> latencies = new ConcurrentHashMap<>();
-  private final Map<String, Long> decodeFailureCounts = new ConcurrentHashMap<>();
+  private final Map<String, Integer> conversionFailureCounts = new ConcurrentHashMap<>();
 
   public ClientMetrics(Environment environment, MeterRegistry registry) {
     this.environment = environment;
@@ -38,33 +47,71 @@ public final class ClientMetrics {
     return result;
   }
 
-  /** Decodes a stored record, and counts a failure before throwing it. */
+  /** Calls {@link Format#decode}, and counts its failure. */
   public <T> T decodeRecord(Format<T> format, Envelope envelope) {
+    return runConversion(format, () -> format.decode(envelope));
+  }
+
+  /** Calls {@link Format#encode}, and counts its failure. */
+  public <T> Envelope encodeRecord(
+      Format<T> format, T value, FormatState state, @Nullable Envelope previous) {
+    return runConversion(format, () -> format.encode(value, state, previous));
+  }
+
+  private <R> R runConversion(Format<?> format, Supplier<R> conversion) {
     try {
-      return format.decode(envelope);
+      return conversion.get();
     } catch (PhasegateException e) {
-      recordDecodeFailure(format.getName());
+      if (e.getCode() == ErrorCode.CONVERSION_FAILED) {
+        conversionFailureCounts.merge(format.getName(), 1, Integer::sum);
+        registry
+            .counter("phasegate.client.conversion.failures", "format", format.getName())
+            .increment();
+      }
       throw e;
     }
   }
 
-  /** Counts a stored record of {@code format} that a codec or converter rejected. */
-  public void recordDecodeFailure(String format) {
-    decodeFailureCounts.merge(format, 1L, Long::sum);
-    registry.counter("phasegate.client.decode.failures", "format", format).increment();
+  /** Moves what was recorded since the previous call to {@code heartbeat}. */
+  public synchronized void drainTo(Heartbeat.Builder heartbeat) {
+    for (OperationType type : OperationType.values()) {
+      LatencyMeter meter = latencies.get(type);
+      if (meter != null) {
+        meter.interval = meter.recorder.getIntervalHistogram(meter.interval);
+        if (meter.interval.getTotalCount() > 0) {
+          heartbeat.addLatencies(createReport(type, meter.interval));
+        }
+      }
+    }
+    for (String format : List.copyOf(conversionFailureCounts.keySet())) {
+      heartbeat.putConversionFailureCounts(
+          format, Objects.requireNonNull(conversionFailureCounts.remove(format)));
+    }
+  }
+
+  private static LatencyReport createReport(OperationType type, Histogram histogram) {
+    LatencyReport.Builder report = LatencyReport.newBuilder().setOperation(type.getLabel());
+    for (HistogramIterationValue bucket : histogram.recordedValues()) {
+      report
+          .addBucketMicros((int) bucket.getValueIteratedTo())
+          .addBucketCounts((int) bucket.getCountAtValueIteratedTo());
+    }
+    return report.build();
   }
 
   private void recordLatency(OperationType type, long latencyNanos) {
-    LatencyMeter meter = latencies.computeIfAbsent(type, this::createLatencyMeter);
-    meter.recorder().recordValue(Math.min(latencyNanos / 1000, MAX_LATENCY_MICROS));
-    meter.timer().record(latencyNanos, TimeUnit.NANOSECONDS);
+    LatencyMeter meter = latencies.computeIfAbsent(type, LatencyMeter::new);
+    meter.recorder.recordValue(Math.min(latencyNanos / 1000, MAX_LATENCY_MICROS));
+    meter.timer.record(latencyNanos, TimeUnit.NANOSECONDS);
   }
 
-  private LatencyMeter createLatencyMeter(OperationType type) {
-    return new LatencyMeter(
-        new Recorder(MAX_LATENCY_MICROS, 2),
-        registry.timer("phasegate.client.operations", "operation", type.getLabel()));
-  }
+  private final class LatencyMeter {
+    final Recorder recorder = new Recorder(MAX_LATENCY_MICROS, 2);
+    final Timer timer;
+    @Nullable Histogram interval;
 
-  private record LatencyMeter(Recorder recorder, Timer timer) {}
+    LatencyMeter(OperationType type) {
+      timer = registry.timer("phasegate.client.operations", "operation", type.getLabel());
+    }
+  }
 }

@@ -20,6 +20,7 @@ public final class EpochTracker {
   private volatile EpochReference current;
   private volatile @Nullable Failure refusal;
   private CompletableFuture<Void> olderEpochsDrained = CompletableFuture.allOf();
+  private boolean closed;
 
   /** Creates a tracker at epoch 0, which has no formats. */
   public EpochTracker(long sessionId) {
@@ -37,7 +38,7 @@ public final class EpochTracker {
     CompletableFuture<Void> drained;
     synchronized (this) {
       previous = current;
-      if (state.getEpoch() <= previous.attempt.state().getEpoch()) {
+      if (closed || state.getEpoch() <= previous.attempt.state().getEpoch()) {
         return olderEpochsDrained;
       }
       current = new EpochReference(state, sessionId);
@@ -63,12 +64,33 @@ public final class EpochTracker {
   }
 
   /** Makes every later attempt fail with {@code failure}, until {@link #clearRefusal}. */
-  public void refuseOperations(Failure failure) {
-    refusal = failure;
+  public synchronized void refuseOperations(Failure failure) {
+    if (!closed) {
+      refusal = failure;
+    }
   }
 
-  public void clearRefusal() {
-    refusal = null;
+  public synchronized void clearRefusal() {
+    if (!closed) {
+      refusal = null;
+    }
+  }
+
+  /**
+   * Makes every later attempt fail with {@code failure}, permanently. Call it at most once.
+   *
+   * @return a future that completes when no attempt is in flight
+   */
+  public CompletableFuture<Void> closeAsync(Failure failure) {
+    CompletableFuture<Void> drained;
+    synchronized (this) {
+      closed = true;
+      refusal = failure;
+      drained = CompletableFuture.allOf(olderEpochsDrained, current.drained);
+      olderEpochsDrained = drained;
+    }
+    current.release();
+    return drained;
   }
 
   /** Returns why operations are refused, or empty if the session is admitted. */

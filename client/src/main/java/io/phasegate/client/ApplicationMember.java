@@ -1,0 +1,67 @@
+package io.phasegate.client;
+
+import io.phasegate.client.operation.ClientMetrics;
+import io.phasegate.client.operation.EpochTracker;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.Stores;
+import io.phasegate.membership.MemberListener;
+import io.phasegate.protocol.Directive;
+import io.phasegate.protocol.Failure;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.Heartbeat;
+import io.phasegate.protocol.StoreKind;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies what the coordinator tells a session to that session's operations.
+ *
+ * @param admission completed by the first response or refusal
+ */
+record ApplicationMember(
+    EpochTracker epochs,
+    Stores stores,
+    ClientMetrics metrics,
+    Consumer<FleetState> stateListener,
+    CompletableFuture<Void> admission)
+    implements MemberListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ApplicationMember.class);
+
+  @Override
+  public CompletableFuture<Void> adoptState(FleetState state) {
+    if (stores.getAll().containsKey(StoreKind.CACHE)) {
+      stores.getCache().adoptReplicaMap(state.getCacheReplicaMap());
+    }
+    CompletableFuture<Void> drained = epochs.adoptState(state);
+    try {
+      stateListener.accept(state);
+    } catch (RuntimeException e) {
+      LOGGER.error("stateListener failed for epoch={}", state.getEpoch(), e);
+    }
+    return drained;
+  }
+
+  @Override
+  public void handleDirective(Directive directive) {
+    epochs.raiseCompletedEpoch(directive.getCompletedEpoch());
+  }
+
+  @Override
+  public void handleResponse(Directive response) {
+    epochs.clearRefusal();
+    admission.complete(null);
+  }
+
+  @Override
+  public void handleRefusal(Failure refusal) {
+    epochs.refuseOperations(refusal);
+    admission.completeExceptionally(new PhasegateException(refusal));
+  }
+
+  @Override
+  public void addStatistics(Heartbeat.Builder heartbeat) {
+    metrics.drainTo(heartbeat);
+  }
+}

@@ -1,0 +1,474 @@
+package io.phasegate.client;
+
+import static io.phasegate.client.operation.BlockingCalls.awaitResult;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.phasegate.client.backfill.BackfillWorker;
+import io.phasegate.client.cache.Cache;
+import io.phasegate.client.cache.CacheQuorum;
+import io.phasegate.client.cache.ReadThroughCache;
+import io.phasegate.client.cache.RowSource;
+import io.phasegate.client.operation.ClientMetrics;
+import io.phasegate.client.operation.EpochTracker;
+import io.phasegate.client.operation.OperationRunner;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.client.table.CacheInvalidator;
+import io.phasegate.client.table.RowCommitter;
+import io.phasegate.client.table.RowMutation;
+import io.phasegate.client.table.Table;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.runtime.Cancellable;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.Stores;
+import io.phasegate.membership.MemberSession;
+import io.phasegate.membership.TrackingTransport;
+import io.phasegate.protocol.CacheBinding;
+import io.phasegate.protocol.CacheKey;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.protocol.MemberKind;
+import io.phasegate.protocol.RegisterRequest;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.ChannelPool;
+import io.phasegate.rpc.LeaderClient;
+import io.phasegate.rpc.Transport;
+import io.phasegate.rpc.config.ClusterFile;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An application's session with a cluster. Thread-safe; a process normally has one.
+ *
+ * <pre>{@code
+ * try (Phasegate phasegate =
+ *     Phasegate.builder()
+ *         .clusterFile(Path.of("cluster.yaml"))
+ *         .service("web")
+ *         .buildName("2.4.1")
+ *         .format(CART)
+ *         .connect()) {
+ *   phasegate.getTable(CART).put("user7", cart);
+ * }
+ * }</pre>
+ */
+public final class Phasegate implements AutoCloseable {
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+
+  private final ClientResources resources;
+  private final RegisterRequest registration;
+  private final EpochTracker epochs;
+  private final MemberSession session;
+  private final OperationRunner runner;
+  private final CompletableFuture<Void> admission = new CompletableFuture<>();
+  private final CompletableFuture<Void> closing = new CompletableFuture<>();
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final @Nullable CacheQuorum cacheQuorum;
+  private final @Nullable RowCommitter rowCommitter;
+
+  private Phasegate(Builder builder, ClusterConfig cluster, ClientResources resources) {
+    Environment environment = resources.environment;
+    Stores stores = resources.stores;
+    ClientMetrics metrics = new ClientMetrics(environment, builder.meterRegistry);
+    this.resources = resources;
+    registration =
+        builder.createRegistration(cluster, MemberSession.generateSessionId(environment));
+    epochs = new EpochTracker(getSessionId());
+    session =
+        new MemberSession(
+            environment,
+            resources.transport,
+            cluster.coordinator(),
+            registration,
+            resources.transport.getPeerChecker(),
+            new ApplicationMember(epochs, stores, metrics, builder.stateListener, admission));
+    runner = new OperationRunner(environment, epochs, session::handleFence, metrics);
+    cacheQuorum =
+        stores.getAll().containsKey(StoreKind.CACHE)
+            ? new CacheQuorum(environment, stores.getCache())
+            : null;
+    rowCommitter =
+        stores.getAll().containsKey(StoreKind.TABLE)
+            ? new RowCommitter(
+                runner,
+                stores.getTable(),
+                new CacheInvalidator(environment, stores.getTable(), this::invalidateEntries))
+            : null;
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** Returns the rows of {@code format}. Keep the instance: it combines concurrent updates. */
+  public <T> Table<T> getTable(Format<T> format) {
+    return new Table<>(
+        runner, resources.stores.getTable(), getRowCommitter(), checkDeclared(format));
+  }
+
+  /** Returns the entries of {@code format} that have no table behind them. */
+  public <T> Cache<T> getCache(Format<T> format) {
+    return new Cache<>(runner, getCacheQuorum(), checkDeclared(format));
+  }
+
+  /** Returns the cache of the rows of {@code format} that {@link Builder#cacheBinding} declared. */
+  public <T> ReadThroughCache<T> getReadThroughCache(Format<T> format, String keyPrefix) {
+    return getReadThroughCache(format, format, keyPrefix, Function.identity());
+  }
+
+  /** Returns a declared cache whose entries are {@code derive} of a row. */
+  public <R, T> ReadThroughCache<T> getReadThroughCache(
+      Format<R> tableFormat, Format<T> cacheFormat, String keyPrefix, Function<R, T> derive) {
+    checkArgument(
+        registration
+            .getCacheBindingsList()
+            .contains(createBinding(tableFormat, cacheFormat, keyPrefix)),
+        "the builder declared no cacheBinding of tableFormat=%s, cacheFormat=%s and keyPrefix=%s"
+            .formatted(tableFormat.getName(), cacheFormat.getName(), keyPrefix));
+    RowSource<T> source =
+        new RowSource<>(
+            resources.stores.getTable(),
+            checkDeclared(tableFormat),
+            checkDeclared(cacheFormat),
+            derive);
+    return new ReadThroughCache<>(runner, getCacheQuorum(), source, keyPrefix);
+  }
+
+  /**
+   * Applies all of {@code mutations} or none. They may have different formats, but their keys must
+   * share a shard, which a common tag in braces ensures: <code>{user7}:cart</code>.
+   */
+  public WriteResult writeBatch(List<RowMutation> mutations) {
+    return awaitResult(() -> writeBatchAsync(mutations));
+  }
+
+  public CompletableFuture<WriteResult> writeBatchAsync(List<RowMutation> mutations) {
+    return getRowCommitter().writeRows(mutations);
+  }
+
+  /**
+   * Returns why every operation is refused, for a readiness check; or empty if the session is
+   * admitted. A coordinator outage does not make a session unready.
+   */
+  public Optional<String> findUnreadyReason() {
+    return epochs.findRefusal().map(refusal -> new PhasegateException(refusal).getMessage());
+  }
+
+  /** Returns the ID that {@code phasegate members} shows, in hexadecimal, for this session. */
+  public long getSessionId() {
+    return registration.getIdentity().getSessionId();
+  }
+
+  /** Returns the adopted state, for diagnostics. Application logic never needs it. */
+  public FleetState getState() {
+    return epochs.getState();
+  }
+
+  /** Refuses new operations, waits a bounded time for those in flight, and deregisters. */
+  @Override
+  public void close() {
+    awaitResult(this::closeAsync);
+  }
+
+  /** The asynchronous form of {@link #close}. Idempotent; the future never fails. */
+  public CompletableFuture<Void> closeAsync() {
+    if (closing.complete(null)) {
+      CompletableFuture<Void> drained =
+          epochs
+              .closeAsync(
+                  Failure.newBuilder()
+                      .setCode(ErrorCode.FAILED_PRECONDITION)
+                      .setMessage("the session is closed")
+                      .build())
+              .copy();
+      Cancellable timeout =
+          resources.environment.schedule(DRAIN_TIMEOUT, () -> drained.complete(null));
+      drained
+          .thenRun(timeout::cancel)
+          .thenCompose(unused -> session.closeAsync())
+          .thenRun(resources::close)
+          .thenAccept(closed::complete);
+    }
+    return closed.copy();
+  }
+
+  private CompletableFuture<Phasegate> awaitAdmission(Duration timeout) {
+    Cancellable timer =
+        resources.environment.schedule(
+            timeout,
+            () ->
+                admission.completeExceptionally(
+                    new PhasegateException(
+                        ErrorCode.UNAVAILABLE,
+                        "neither the coordinator nor a shard admitted the process within connectTimeout="
+                            + timeout)));
+    new ShardAdmission(resources.environment, session, resources.stores, admission)
+        .scheduleAttempt();
+    session.start();
+    return admission
+        .whenComplete(
+            (unused, error) -> {
+              timer.cancel();
+              if (error != null) {
+                closeAsync();
+              }
+            })
+        .thenApply(unused -> this);
+  }
+
+  private void startBackfill(ClusterConfig cluster, List<Format<?>> formats, int threadCount) {
+    ChannelPool channels = resources.addOwnedResource(new ChannelPool(resources.transport));
+    LeaderClient coordinator =
+        new LeaderClient(resources.environment, channels, cluster.coordinator().nodes());
+    closing.thenRun(
+        BackfillWorker.start(runner, coordinator, resources.stores.getAll(), formats, threadCount)
+            ::close);
+  }
+
+  private CompletableFuture<Empty> invalidateEntries(List<CacheKey> keys) {
+    return cacheQuorum == null
+        ? CompletableFuture.completedFuture(Empty.getDefaultInstance())
+        : cacheQuorum.invalidate(getState(), keys);
+  }
+
+  private CacheQuorum getCacheQuorum() {
+    return requireStore(StoreKind.CACHE, cacheQuorum);
+  }
+
+  private RowCommitter getRowCommitter() {
+    return requireStore(StoreKind.TABLE, rowCommitter);
+  }
+
+  private static <C> C requireStore(StoreKind kind, @Nullable C storeClient) {
+    if (storeClient == null) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION, "the cluster has no store of kind=" + kind);
+    }
+    return storeClient;
+  }
+
+  private <T> Format<T> checkDeclared(Format<T> format) {
+    checkArgument(
+        registration.getCapabilitiesList().contains(format.getCapability()),
+        "format=" + format + " was not passed to Phasegate.Builder.format");
+    return format;
+  }
+
+  private static CacheBinding createBinding(
+      Format<?> tableFormat, Format<?> cacheFormat, String keyPrefix) {
+    return CacheBinding.newBuilder()
+        .setTableFormat(tableFormat.getName())
+        .setCacheFormat(cacheFormat.getName())
+        .setKeyPrefix(keyPrefix)
+        .build();
+  }
+
+  private static void checkArgument(boolean valid, String message) {
+    if (!valid) {
+      throw new PhasegateException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+  }
+
+  /**
+   * Configures a session. The cluster, the service and the build name are required. An invalid
+   * argument throws a {@code PhasegateException} at once. Not thread-safe.
+   */
+  public static final class Builder {
+    private final MemberIdentity.Builder identity = MemberIdentity.newBuilder();
+    private final Map<String, Format<?>> formats = new TreeMap<>();
+    private final Set<CacheBinding> cacheBindings = new LinkedHashSet<>();
+    private @Nullable ClusterConfig cluster;
+    private @Nullable Environment environment;
+    private @Nullable Transport transport;
+    private @Nullable Stores stores;
+    private MeterRegistry meterRegistry = new CompositeMeterRegistry();
+    private Consumer<FleetState> stateListener = state -> {};
+    private Duration connectTimeout = Duration.ofMinutes(1);
+    private boolean backfill;
+    private @Nullable Integer backfillThreadCount;
+
+    private Builder() {}
+
+    public Builder clusterFile(Path file) {
+      return cluster(ClusterFile.load(file));
+    }
+
+    public Builder cluster(ClusterConfig cluster) {
+      this.cluster = requireNonNull(cluster);
+      return this;
+    }
+
+    /** Sets the name that all builds and processes of one deployment share. */
+    public Builder service(String service) {
+      identity.setService(checkNotBlank("service", service));
+      return this;
+    }
+
+    /** Sets the release's name, by which status identifies the processes that block a change. */
+    public Builder buildName(String buildName) {
+      identity.setBuild(checkNotBlank("buildName", buildName));
+      return this;
+    }
+
+    /** Sets the name that the orchestrator hook receives. The default is the session ID. */
+    public Builder instance(String instance) {
+      identity.setInstance(checkNotBlank("instance", instance));
+      return this;
+    }
+
+    /** Sets the host of the probe port. The default is the address that reaches the coordinator. */
+    public Builder advertisedHost(String host) {
+      identity.setHost(checkNotBlank("advertisedHost", host));
+      return this;
+    }
+
+    /** Sets the port on which the coordinator probes this process. The default is any free port. */
+    public Builder probePort(int port) {
+      checkArgument(port >= 0 && port <= 65535, "probePort=" + port + " must be from 0 to 65535");
+      identity.setProbePort(port);
+      return this;
+    }
+
+    /** Declares a format that the session reads or writes. */
+    public Builder format(Format<?> format) {
+      Format<?> declared = formats.computeIfAbsent(format.getName(), name -> format);
+      checkArgument(
+          declared.getCapability().equals(format.getCapability()),
+          "format=" + format + " differs from the already declared " + declared);
+      return this;
+    }
+
+    /**
+     * Declares both formats, and that row K of {@code tableFormat} is cached as entry {@code
+     * keyPrefix} + K of {@code cacheFormat}. Writers of every build then invalidate that entry.
+     */
+    public Builder cacheBinding(Format<?> tableFormat, Format<?> cacheFormat, String keyPrefix) {
+      cacheBindings.add(createBinding(tableFormat, cacheFormat, keyPrefix));
+      return format(tableFormat).format(cacheFormat);
+    }
+
+    /** Sets whether this process converts stored records during a change. The default is false. */
+    public Builder backfill(boolean enabled) {
+      backfill = enabled;
+      return this;
+    }
+
+    /** Limits the threads of {@link #backfill}. The default is half of the processors. */
+    public Builder backfillThreadCount(int threadCount) {
+      checkArgument(threadCount > 0, "backfillThreadCount=" + threadCount + " must be positive");
+      backfillThreadCount = threadCount;
+      return this;
+    }
+
+    public Builder meterRegistry(MeterRegistry registry) {
+      meterRegistry = requireNonNull(registry);
+      return this;
+    }
+
+    /** Sets a listener of every adopted state, the first included. It must not block. */
+    public Builder stateListener(Consumer<FleetState> listener) {
+      stateListener = requireNonNull(listener);
+      return this;
+    }
+
+    /** Limits the wait for admission. The default is one minute. */
+    public Builder connectTimeout(Duration timeout) {
+      checkArgument(
+          timeout.compareTo(Duration.ZERO) > 0, "connectTimeout=" + timeout + " must be positive");
+      connectTimeout = timeout;
+      return this;
+    }
+
+    /** Uses clocks and threads that the caller owns and may share between sessions. */
+    public Builder environment(Environment environment) {
+      this.environment = requireNonNull(environment);
+      return this;
+    }
+
+    /** Uses a transport that the caller owns and may share between sessions. */
+    public Builder transport(Transport transport) {
+      checkArgument(stores == null, "transport is already set by stores");
+      this.transport = requireNonNull(transport);
+      return this;
+    }
+
+    /** Uses stores that the caller opened on {@code transport}, owns and may share. */
+    public Builder stores(Stores stores, TrackingTransport transport) {
+      this.stores = requireNonNull(stores);
+      this.transport = requireNonNull(transport);
+      return this;
+    }
+
+    /**
+     * Opens a session and waits until the coordinator, or in its absence a shard, admits it.
+     *
+     * @throws PhasegateException NOT_ADMITTED if the build lacks a codec for a live version,
+     *     FINGERPRINT_MISMATCH if it redefines a version, or UNAVAILABLE after the timeout
+     */
+    public Phasegate connect() {
+      return awaitResult(this::connectAsync);
+    }
+
+    /** Like {@link #connect}. It opens a port, so an I/O thread must not call it. */
+    public CompletableFuture<Phasegate> connectAsync() {
+      checkArgument(cluster != null, "cluster or clusterFile must be set");
+      checkArgument(!identity.getService().isEmpty(), "service must be set");
+      checkArgument(!identity.getBuild().isEmpty(), "buildName must be set");
+      ClusterConfig config = requireNonNull(cluster);
+      ClientResources resources = new ClientResources(config, environment, transport, stores);
+      try {
+        Phasegate client = new Phasegate(this, config, resources);
+        if (backfill) {
+          List<Format<?>> declaredFormats = List.copyOf(formats.values());
+          int threadCount =
+              requireNonNullElse(
+                  backfillThreadCount, (resources.environment.getProcessorCount() + 1) / 2);
+          client.admission.thenRun(
+              () -> client.startBackfill(config, declaredFormats, threadCount));
+        }
+        return client.awaitAdmission(connectTimeout);
+      } catch (RuntimeException e) {
+        resources.close();
+        throw e;
+      }
+    }
+
+    private RegisterRequest createRegistration(ClusterConfig config, long sessionId) {
+      MemberIdentity.Builder member = identity.clone().setSessionId(sessionId);
+      if (member.getHost().isEmpty()) {
+        member.setHost(LocalHost.findSourceAddress(config.coordinator().nodes()));
+      }
+      if (member.getInstance().isEmpty()) {
+        member.setInstance(Long.toHexString(sessionId));
+      }
+      return RegisterRequest.newBuilder()
+          .setKind(MemberKind.APPLICATION)
+          .setIdentity(member)
+          .addAllCapabilities(formats.values().stream().map(Format::getCapability).toList())
+          .addAllCacheBindings(cacheBindings)
+          .build();
+    }
+
+    private static String checkNotBlank(String parameter, String value) {
+      checkArgument(!value.isBlank(), parameter + " must not be blank");
+      return value;
+    }
+  }
+}

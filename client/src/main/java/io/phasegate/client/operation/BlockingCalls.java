@@ -1,0 +1,31 @@
+package io.phasegate.client.operation;
+
+import io.netty.util.internal.ThreadExecutorMap;
+import io.phasegate.core.PhasegateException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+
+/** Derives the blocking form of an operation from its asynchronous form. */
+public final class BlockingCalls {
+  private BlockingCalls() {}
+
+  /**
+   * Starts {@code operation} and returns its result, or throws its {@code PhasegateException}.
+   *
+   * @throws IllegalStateException on an I/O thread, which would wait for its own work
+   */
+  public static <R> R awaitResult(Supplier<CompletableFuture<R>> operation) {
+    if (ThreadExecutorMap.currentExecutor() != null) {
+      throw new IllegalStateException(
+          "a blocking call on I/O thread="
+              + Thread.currentThread().getName()
+              + " can deadlock; use the asynchronous method");
+    }
+    try {
+      return operation.get().join();
+    } catch (CompletionException e) {
+      throw PhasegateException.from(e);
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package io.phasegate.client.table;
+
+import io.phasegate.client.operation.Attempt;
+import io.phasegate.client.operation.OperationRunner;
+import io.phasegate.client.operation.OperationType;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.TableStore;
+import io.phasegate.protocol.CommitRequest;
+import io.phasegate.protocol.CommitResponse;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.RowWrite;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/** The one path by which tables and message handlers write rows. Thread-safe. */
+public final class RowCommitter {
+  private static final int MAX_CONFLICT_COUNT = 1000;
+  private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final OperationRunner runner;
+  private final Environment environment;
+  private final TableStore table;
+  private final CacheInvalidator invalidator;
+
+  public RowCommitter(OperationRunner runner, TableStore table, CacheInvalidator invalidator) {
+    this.runner = runner;
+    this.environment = runner.getEnvironment();
+    this.table = table;
+    this.invalidator = invalidator;
+  }
+
+  /**
+   * Atomically commits {@code mutations}. Reads and merges each row that could lose a field, and
+   * repeats after a concurrent write or a fence refusal. Before COMMITTED or DUPLICATE is returned,
+   * the commit's cache entries are invalidated. CONFLICT means that a condition set by {@link
+   * RowMutation#ifRevision} does not hold.
+   *
+   * @param extension adds an inbox marker or outbox messages to the request of each attempt
+   */
+  public CompletableFuture<CommitResponse> commit(
+      int shard,
+      List<RowMutation> mutations,
+      BiConsumer<Attempt, CommitRequest.Builder> extension) {
+    return new Commit(shard, mutations, extension).start().thenApply(Exchange::response);
+  }
+
+  /** Commits {@code mutations} as one foreground write. The future never fails. */
+  public CompletableFuture<WriteResult> writeRows(List<RowMutation> mutations) {
+    return runner
+        .getMetrics()
+        .measureLatency(OperationType.TABLE_WRITE, () -> commitRows(mutations));
+  }
+
+  CompletableFuture<WriteResult> commitRows(List<RowMutation> mutations) {
+    if (mutations.isEmpty()) {
+      return CompletableFuture.completedFuture(
+          new WriteResult.Refused(ErrorCode.INVALID_ARGUMENT, "mutations is empty"));
+    }
+    return new Commit(table.getShard(mutations.get(0).key), mutations, (attempt, request) -> {})
+        .start()
+        .handle(
+            (exchange, error) ->
+                error == null ? exchange.toResult() : WriteResult.fromError(error));
+  }
+
+  private final class Commit {
+    private final CompletableFuture<Exchange> decided = new CompletableFuture<>();
+    private final int shard;
+    private final List<RowMutation> mutations;
+    private final BiConsumer<Attempt, CommitRequest.Builder> extension;
+    private int conflictCount;
+
+    Commit(
+        int shard,
+        List<RowMutation> mutations,
+        BiConsumer<Attempt, CommitRequest.Builder> extension) {
+      this.shard = shard;
+      this.mutations = List.copyOf(mutations);
+      this.extension = extension;
+    }
+
+    CompletableFuture<Exchange> start() {
+      runExchange();
+      return decided.thenCompose(
+          exchange ->
+              invalidator
+                  .invalidateCommit(exchange.request(), exchange.response())
+                  .thenApply(unused -> exchange));
+    }
+
+    private void runExchange() {
+      long startNanos = environment.getMonotonicNanos();
+      runner
+          .run(attempt -> createRequest(attempt).thenCompose(this::sendRequest))
+          .whenComplete(
+              (exchange, error) -> {
+                if (error != null) {
+                  decided.completeExceptionally(error);
+                } else if (isRetryableConflict(exchange)) {
+                  retryExchange(environment.getMonotonicNanos() - startNanos);
+                } else {
+                  decided.complete(exchange);
+                }
+              });
+    }
+
+    private CompletableFuture<CommitRequest> createRequest(Attempt attempt) {
+      mutations.forEach(this::checkShard);
+      List<CompletableFuture<RowWrite.Builder>> writes =
+          mutations.stream()
+              .map(mutation -> new RowEncoder(table, runner.getMetrics(), attempt, mutation))
+              .map(encoder -> encoder.createWrite(conflictCount))
+              .toList();
+      return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))
+          .thenApply(
+              unused -> {
+                CommitRequest.Builder request =
+                    CommitRequest.newBuilder().setHeader(attempt.header()).setShard(shard);
+                writes.forEach(write -> request.addWrites(write.join()));
+                CacheInvalidator.addInvalidations(attempt.state(), request);
+                extension.accept(attempt, request);
+                return request.build();
+              });
+    }
+
+    private void checkShard(RowMutation mutation) {
+      int keyShard = table.getShard(mutation.key);
+      if (keyShard != shard) {
+        throw new PhasegateException(
+            ErrorCode.INVALID_ARGUMENT,
+            "key=%s is in shard=%d, but the commit is in shard=%d; give its keys a common {tag}"
+                .formatted(mutation.key, keyShard, shard));
+      }
+    }
+
+    private CompletableFuture<Exchange> sendRequest(CommitRequest request) {
+      return table.commit(request).thenApply(response -> new Exchange(request, response));
+    }
+
+    /** Returns whether the failed condition may be one that {@link RowEncoder} added. */
+    private boolean isRetryableConflict(Exchange exchange) {
+      int index = exchange.response().getConflictIndex();
+      return exchange.response().getOutcome() == CommitResponse.Outcome.CONFLICT
+          && (mutations.get(index).expectedRevision.isEmpty()
+              || exchange.request().getWrites(index).getReplaceableVersionsCount() > 0);
+    }
+
+    /**
+     * A key admits one winner per exchange, so the backoff is measured in exchanges. It grows
+     * linearly, because exponential growth lets new writers starve those that have waited longest.
+     */
+    private void retryExchange(long exchangeNanos) {
+      long boundNanos = Math.min(MAX_BACKOFF_NANOS, exchangeNanos * conflictCount);
+      if (++conflictCount < MAX_CONFLICT_COUNT) {
+        environment.schedule(
+            Duration.ofNanos(Math.floorMod(environment.nextRandomLong(), boundNanos + 1)),
+            this::runExchange);
+      } else {
+        decided.completeExceptionally(
+            new PhasegateException(
+                ErrorCode.OVERLOADED,
+                "the commit of key=%s lost to concurrent writes conflictCount=%d times"
+                    .formatted(mutations.get(0).key, conflictCount)));
+      }
+    }
+  }
+
+  private record Exchange(CommitRequest request, CommitResponse response) {
+    WriteResult toResult() {
+      if (response.getOutcome() == CommitResponse.Outcome.COMMITTED) {
+        return new WriteResult.Acknowledged(
+            response.getRevision(),
+            request.getHeader().getEpoch(),
+            request.getWritesCount() == 1 ? request.getWrites(0).getPut().getVersion() : 0);
+      }
+      RowWrite write = request.getWrites(response.getConflictIndex());
+      return new WriteResult.Refused(
+          ErrorCode.CONFLICT,
+          "key=%s of format=%s does not have the expected revision"
+              .formatted(write.getKey(), write.getFormat()));
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.phasegate.client.table;
+
+import static io.phasegate.client.operation.BlockingCalls.awaitResult;
+
+import io.phasegate.client.operation.OperationRunner;
+import io.phasegate.client.operation.OperationType;
+import io.phasegate.client.result.ReadResult;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.store.TableStore;
+import io.phasegate.protocol.GetRowResponse;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The rows of one format, in the application's type whatever version is stored. Thread-safe.
+ *
+ * <p>Reads are linearizable. An acknowledged write is durable, and no cache read returns the value
+ * that it replaced. Each operation has a blocking and an asynchronous form. A future reports every
+ * outcome as a result and never fails. It completes on an I/O thread, so its callbacks must not
+ * block.
+ */
+public final class Table<T> {
+  private final OperationRunner runner;
+  private final TableStore store;
+  private final RowCommitter committer;
+  private final Format<T> format;
+  private final UpdateCombiner updates;
+
+  /** Applications get an instance from {@code Phasegate.getTable}. */
+  public Table(OperationRunner runner, TableStore store, RowCommitter committer, Format<T> format) {
+    this.runner = runner;
+    this.store = store;
+    this.committer = committer;
+    this.format = format;
+    this.updates = new UpdateCombiner(committer, format);
+  }
+
+  /** Returns the row's value and revision, or a miss if it does not exist. */
+  public ReadResult<T> get(String key) {
+    return awaitResult(() -> getAsync(key));
+  }
+
+  public CompletableFuture<ReadResult<T>> getAsync(String key) {
+    return runner
+        .run(
+            OperationType.TABLE_READ,
+            attempt -> RowEncoder.readRow(store, attempt, format, key).thenApply(this::decodeRow))
+        .exceptionally(ReadResult::fromError);
+  }
+
+  private ReadResult<T> decodeRow(GetRowResponse row) {
+    if (!row.hasEnvelope()) {
+      return new ReadResult.Miss<>();
+    }
+    T value = runner.getMetrics().decodeRecord(format, row.getEnvelope());
+    return new ReadResult.Value<>(value, row.getRevision(), row.getEnvelope().getVersion());
+  }
+
+  /** Stores {@code value}, and keeps the stored fields that {@code T} cannot represent. */
+  public WriteResult put(String key, T value) {
+    return awaitResult(() -> putAsync(key, value));
+  }
+
+  public CompletableFuture<WriteResult> putAsync(String key, T value) {
+    return writeRow(RowMutation.put(format, key, value));
+  }
+
+  /**
+   * Like {@link #put}, but refused with CONFLICT unless the row has {@code expectedRevision}, or is
+   * absent if that is 0. A conversion by the backfill does not change the revision.
+   */
+  public WriteResult putIfRevision(String key, T value, long expectedRevision) {
+    return awaitResult(() -> putIfRevisionAsync(key, value, expectedRevision));
+  }
+
+  public CompletableFuture<WriteResult> putIfRevisionAsync(
+      String key, T value, long expectedRevision) {
+    return writeRow(RowMutation.put(format, key, value).ifRevision(expectedRevision));
+  }
+
+  /**
+   * Atomically stores {@code function} of the current value, which is empty for an absent row. The
+   * function can run several times, on an I/O thread, so it must not block or have side effects. If
+   * it throws, the update is refused. Concurrent updates of one key through this table are applied
+   * in order and may commit together, with one revision.
+   */
+  public WriteResult update(String key, Function<Optional<T>, T> function) {
+    return awaitResult(() -> updateAsync(key, function));
+  }
+
+  public CompletableFuture<WriteResult> updateAsync(String key, Function<Optional<T>, T> function) {
+    RowMutation.Encoder encoder = RowMutation.createUpdateEncoder(format, function);
+    return runner
+        .getMetrics()
+        .measureLatency(OperationType.TABLE_WRITE, () -> updates.submitUpdate(key, encoder));
+  }
+
+  /** Removes the row with the fields of all versions. An absent row is not an error. */
+  public WriteResult delete(String key) {
+    return awaitResult(() -> deleteAsync(key));
+  }
+
+  public CompletableFuture<WriteResult> deleteAsync(String key) {
+    return writeRow(RowMutation.delete(format, key));
+  }
+
+  private CompletableFuture<WriteResult> writeRow(RowMutation mutation) {
+    return committer.writeRows(List.of(mutation));
+  }
+}

@@ -1,0 +1,139 @@
+package io.phasegate.client.table;
+
+import io.phasegate.client.operation.ClientMetrics;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a session's concurrent updates of one key in order, in one conditional write. A key
+ * admits one such write per read and commit, so without this its update rate would have that limit.
+ */
+final class UpdateCombiner {
+  private static final int MAX_BATCH_SIZE = 256;
+  private static final int MAX_WAITING_UPDATE_COUNT = 10_000;
+
+  private final RowCommitter committer;
+  private final Format<?> format;
+
+  /** Has an entry for each key with a batch in progress. */
+  private final Map<String, Queue<Update>> waitingUpdates = new HashMap<>();
+
+  UpdateCombiner(RowCommitter committer, Format<?> format) {
+    this.committer = committer;
+    this.format = format;
+  }
+
+  CompletableFuture<WriteResult> submitUpdate(String key, RowMutation.Encoder encoder) {
+    Objects.requireNonNull(key, "key is null");
+    Update update = new Update(encoder);
+    synchronized (this) {
+      Queue<Update> waiting = waitingUpdates.get(key);
+      if (waiting != null) {
+        if (waiting.size() >= MAX_WAITING_UPDATE_COUNT) {
+          return CompletableFuture.completedFuture(
+              new WriteResult.Refused(
+                  ErrorCode.OVERLOADED,
+                  "key=" + key + " has waitingUpdateCount=" + waiting.size()));
+        }
+        waiting.add(update);
+        return update.result;
+      }
+      waitingUpdates.put(key, new ArrayDeque<>(0));
+    }
+    new Batch(key, update).start();
+    return update.result;
+  }
+
+  private synchronized @Nullable Update pollUpdate(String key) {
+    return Objects.requireNonNull(waitingUpdates.get(key)).poll();
+  }
+
+  private synchronized @Nullable Update pollUpdateOrRemoveKey(String key) {
+    Update update = pollUpdate(key);
+    if (update == null) {
+      waitingUpdates.remove(key);
+    }
+    return update;
+  }
+
+  private final class Batch implements RowMutation.Encoder {
+    private final String key;
+    private final List<Update> updates = new ArrayList<>();
+
+    Batch(String key, Update first) {
+      this.key = key;
+      updates.add(first);
+    }
+
+    void start() {
+      addWaitingUpdates();
+      committer
+          .commitRows(
+              List.of(
+                  new RowMutation(
+                      format, key, new RowMutation.Write(this, /* readsValue= */ true))))
+          .thenAccept(this::completeUpdates);
+    }
+
+    private void addWaitingUpdates() {
+      Update update;
+      while (updates.size() < MAX_BATCH_SIZE && (update = pollUpdate(key)) != null) {
+        updates.add(update);
+      }
+    }
+
+    /** Skips an update that fails, so that it does not affect the others. */
+    @Override
+    public Envelope encodeRow(
+        FormatState state, @Nullable Envelope previous, ClientMetrics metrics) {
+      addWaitingUpdates();
+      Envelope updated = null;
+      for (Update update : updates) {
+        try {
+          update.refusal = null;
+          updated = update.encoder.encodeRow(state, updated == null ? previous : updated, metrics);
+        } catch (PhasegateException refusal) {
+          update.refusal = refusal;
+        }
+      }
+      if (updated == null) {
+        throw Objects.requireNonNull(updates.get(0).refusal);
+      }
+      return updated;
+    }
+
+    private void completeUpdates(WriteResult result) {
+      Update next = pollUpdateOrRemoveKey(key);
+      if (next != null) {
+        new Batch(key, next).start();
+      }
+      for (Update update : updates) {
+        update.result.complete(
+            update.refusal == null ? result : WriteResult.fromError(update.refusal));
+      }
+    }
+  }
+
+  private static final class Update {
+    final RowMutation.Encoder encoder;
+    final CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    @Nullable PhasegateException refusal;
+
+    Update(RowMutation.Encoder encoder) {
+      this.encoder = encoder;
+    }
+  }
+}
