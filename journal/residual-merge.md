@@ -23,6 +23,14 @@ differing fields, and serializes only those. Records are patched through their c
 
 The 64 KiB lossy case does more work than the lossless one yet measured faster, so noise on this machine is near 2x.
 
+Jackson's Blackbird module was tried in three side-by-side pairs under heavier load. Lossless up: 3.1, 3.7 and 3.2 us with
+it, 3.4, 3.2 and 4.5 without. Lossy up: 5.4, 4.9 and 5.6 against 4.9, 5.6 and 5.6. The gain is within the noise, so it
+was not added.
+
+The first version trusted every `equals`. An entity that compares only its ID would then lose fields silently. Now only
+generated record methods, enums, JDK types and Protobuf messages are trusted. Other types are compared field by field and
+by their encoding, which is slower and has not been measured.
+
 ## The merge rule
 
 "Restore each field that leaves the other version's form unchanged" is not enough by itself:

@@ -60,9 +60,14 @@ public final class BackfillState {
     if (stored.getTarget().equals(target)) {
       return stored;
     }
-    FormatBackfill.Builder valid = stored.toBuilder().setTarget(target).clearCheckpoints();
-    if (stored.getTarget().getWriteVersion() != target.getWriteVersion()) {
-      valid.clearQuarantinedRecords().clearConvertedRecordCount();
+    FormatBackfill.Builder valid =
+        FormatBackfill.newBuilder()
+            .setTarget(target)
+            .setLastQuarantineId(stored.getLastQuarantineId());
+    if (stored.getTarget().getWriteVersion() == target.getWriteVersion()) {
+      valid
+          .addAllQuarantinedRecords(stored.getQuarantinedRecordsList())
+          .setConvertedRecordCount(stored.getConvertedRecordCount());
     }
     return valid.build();
   }

@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 sealed interface CollectionShape extends Shape {
   Shape element();
 
+  @Override
+  default boolean hasExactEquals() {
+    return element().hasExactEquals();
+  }
+
   /** Returns whether elements have an identity. Otherwise the collection is restored as a unit. */
   boolean isKeyed();
 

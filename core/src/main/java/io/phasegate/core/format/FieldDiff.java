@@ -27,12 +27,17 @@ final class FieldDiff {
    */
   static List<ResidualField> findDifferences(Shape shape, Object original, Object roundTripped)
       throws IOException {
-    if (original.equals(roundTripped)) {
+    if (isKnownEqual(shape, original, roundTripped)) {
       return List.of();
     }
     FieldDiff diff = new FieldDiff();
     diff.compareValues(shape, original, roundTripped);
     return diff.differences;
+  }
+
+  private static boolean isKnownEqual(
+      Shape shape, @Nullable Object first, @Nullable Object second) {
+    return first == second || (shape.hasExactEquals() && Objects.deepEquals(first, second));
   }
 
   private static int computeChecksum(@Nullable ByteString value) {
@@ -78,7 +83,7 @@ final class FieldDiff {
     for (StructShape.Field field : struct.getFields()) {
       Object originalField = field.getter().apply(original);
       Object roundTrippedField = field.getter().apply(roundTripped);
-      if (!Objects.deepEquals(originalField, roundTrippedField)) {
+      if (!isKnownEqual(field.shape(), originalField, roundTrippedField)) {
         path.add(field.name());
         if (isCopyOfSibling(struct, field, original, roundTripped)) {
           compareEncodings(field.shape(), originalField, roundTrippedField);
@@ -138,7 +143,7 @@ final class FieldDiff {
         addIfDifferent(
             encodeElement(shape, originalEntries, segment),
             encodeElement(shape, roundTrippedEntries, segment));
-      } else if (!originalElement.equals(roundTrippedElement)) {
+      } else if (!isKnownEqual(shape.element(), originalElement, roundTrippedElement)) {
         compareValues(shape.element(), originalElement, roundTrippedElement);
       }
       path.remove(path.size() - 1);

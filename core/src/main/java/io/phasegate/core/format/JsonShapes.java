@@ -15,6 +15,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
 import java.io.IOException;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -54,7 +55,12 @@ final class JsonShapes {
 
   Shape getShape(Class<?> type) {
     try {
-      return getShape(mapper.constructType(type));
+      Shape shape = getShape(mapper.constructType(type));
+      if (!shape.hasExactEquals()) {
+        // A type in a cycle can be complete before the field that makes the cycle inexact is added.
+        structs.values().forEach(StructShape::distrustEquals);
+      }
+      return shape;
     } catch (JsonMappingException e) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT,
@@ -94,7 +100,7 @@ final class JsonShapes {
     Codec<Object> codec = createCodec(type);
     if (!(mapper.getSerializerProviderInstance().findValueSerializer(type)
         instanceof BeanSerializerBase serializer)) {
-      return new Shape.Scalar(codec, describeScalar(type));
+      return new Shape.Scalar(codec, describeScalar(type), hasExactEquals(type.getRawClass()));
     }
     List<BeanPropertyWriter> properties = new ArrayList<>();
     serializer.properties().forEachRemaining(writer -> properties.add((BeanPropertyWriter) writer));
@@ -104,6 +110,9 @@ final class JsonShapes {
             decodeEmptyValue(codec),
             JsonCopiers.createCopier(mapper, type, properties, codec));
     structs.putIfAbsent(type, struct);
+    if (!hasExactEquals(type.getRawClass())) {
+      struct.distrustEquals();
+    }
     for (BeanPropertyWriter property : properties) {
       struct.addField(
           new StructShape.Field(
@@ -176,6 +185,16 @@ final class JsonShapes {
           .collect(Collectors.joining(",", "enum(", ")"));
     }
     return rawClass.getPackageName().startsWith("java.") ? rawClass.getSimpleName() : "custom";
+  }
+
+  /** The compiler generates a record's {@code equals} as a final method. */
+  private static boolean hasExactEquals(Class<?> type) {
+    if (type.isRecord()) {
+      return Arrays.stream(type.getMethods())
+          .filter(method -> method.getName().equals("equals"))
+          .allMatch(method -> Modifier.isFinal(method.getModifiers()));
+    }
+    return type.isEnum() || (type != Object.class && type.getPackageName().startsWith("java."));
   }
 
   private String encodeMapKey(Object key) {

@@ -62,7 +62,7 @@ final class ProtobufShapes {
       element = getShape(prototype.newBuilderForType().newBuilderForField(field).buildPartial());
       key = field.isMapField() ? "key" : keyFields.get(field.getMessageType().getFullName());
     } else {
-      element = new Shape.Scalar(codec, describeScalar(field));
+      element = new Shape.Scalar(codec, describeScalar(field), true);
     }
     return field.isRepeated()
         ? new CollectionShape.ListShape(codec, element, key, elements -> elements)

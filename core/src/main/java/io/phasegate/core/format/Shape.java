@@ -8,6 +8,9 @@ sealed interface Shape permits Shape.Scalar, StructShape, CollectionShape {
   /** Serializes a whole value of this shape. */
   Codec<Object> codec();
 
+  /** Returns whether {@code equals} compares every field, unlike that of an entity with an ID. */
+  boolean hasExactEquals();
+
   /** A value that is compared and restored as a unit. */
-  record Scalar(Codec<Object> codec, String description) implements Shape {}
+  record Scalar(Codec<Object> codec, String description, boolean hasExactEquals) implements Shape {}
 }

@@ -13,6 +13,7 @@ final class StructShape implements Shape {
   private final @Nullable Object emptyValue;
   private final Copier copier;
   private final Map<String, Field> fields = new LinkedHashMap<>();
+  private boolean exactEquals = true;
 
   record Field(String name, Shape shape, Function<Object, @Nullable Object> getter, String label) {}
 
@@ -33,11 +34,21 @@ final class StructShape implements Shape {
   /** Fields are added after construction, because the shape of a recursive type contains itself. */
   void addField(Field field) {
     fields.put(field.name(), field);
+    exactEquals &= field.shape().hasExactEquals();
   }
 
   @Override
   public Codec<Object> codec() {
     return codec;
+  }
+
+  void distrustEquals() {
+    exactEquals = false;
+  }
+
+  @Override
+  public boolean hasExactEquals() {
+    return exactEquals;
   }
 
   Collection<Field> getFields() {

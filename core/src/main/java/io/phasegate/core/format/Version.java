@@ -10,6 +10,6 @@ record Version(int number, Codec<Object> codec, Shape shape) {
         codec,
         codec instanceof StructuredCodec<?> structured
             ? structured.getShape()
-            : new Shape.Scalar(codec, "opaque"));
+            : new Shape.Scalar(codec, "opaque", false));
   }
 }

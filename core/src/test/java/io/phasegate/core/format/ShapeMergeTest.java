@@ -69,6 +69,34 @@ class ShapeMergeTest {
   }
 
   @Test
+  void keepsFieldsThatEqualsIgnores() {
+    record Entity(String id, String phone) {
+      @Override
+      public boolean equals(Object other) {
+        return other instanceof Entity entity && id.equals(entity.id());
+      }
+
+      @Override
+      public int hashCode() {
+        return id.hashCode();
+      }
+    }
+    record Account(Entity owner) {}
+    Upgrade<Email, Account> upgrade =
+        Upgrade.of(
+            Email.class,
+            Account.class,
+            old -> new Account(new Entity(old.email(), "")),
+            value -> new Email(value.owner().id()));
+    assertThat(
+            upgrade
+                .readAfterEdit(new Account(new Entity("a", "555")), new Email("b"))
+                .owner()
+                .phone())
+        .isEqualTo("555");
+  }
+
+  @Test
   void mergesSubtypes() {
     Upgrade<Email, Payment> upgrade =
         Upgrade.of(

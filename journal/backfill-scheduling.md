@@ -1,0 +1,38 @@
+# Backfill scheduling and budget
+
+## Problem
+
+The backfill must start and end without a polling delay, keep 2,000 shards busy, survive a leader change, and stay within
+the foreground p99 limit on clusters of any size.
+
+## Only counts decide
+
+Options: replicate every lease and completion, so that the log proves that each range was converted; or treat leases as
+soft state and let the shards' counts end the job. Contract needs those counts anyway, and conversions are conditional, so
+the second was chosen. A lost, duplicated or overlapping lease costs time and nothing else. The log gets one checkpoint per
+format every 2 s, with only the shards that changed.
+
+Workers hold one request open at the coordinator, so a lease reaches them in one message, and a shard is counted as soon as
+its last lease ends. In simulation, with a store that takes 10 ms for a batch, a one-batch backfill ends in under 20 ms, and
+2,000 workers convert 40 batches on each of 2,000 shards in under 200 ms. Simulation charges no CPU time. The report
+interval grows with the lease count, which caps periodic reports at 4,000 a second.
+
+Failure: held requests were never answered on time, so workers timed out and asked again, and the first leases went to
+abandoned requests. Resuming a backfill took 3.2 s, most of it the lease timeout. A test with a long idle period found it.
+
+## The budget's unit
+
+Records per second would need a different starting value for every cluster and record size, and many seconds of ramp-up
+from a safe one. The budget is instead the mean number of batches in progress per shard. Below 1, a worker idles in
+proportion to the time that its last batch took, so it slows as soon as a store does, before any latency report arrives.
+A fixed rate remains as `phasegate throttle`.
+
+A p99 over one second of a few hundred operations is noisy, and five operation types give five chances of a false alarm
+each second. So the controller counts the samples above its target, and decreases only when they exceed 1% by two standard
+deviations.
+
+## The epoch of a batch
+
+Holding the session's epoch during conversion would let a slow converter delay every step's Adopt stage. The worker
+instead encodes for the lease's versions, and sends the batch only with the epoch of a state that has exactly those
+versions. With that check removed, the rollback test stores version 2 rows after they were counted as zero.
