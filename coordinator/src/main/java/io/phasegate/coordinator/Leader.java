@@ -18,9 +18,11 @@ import io.phasegate.coordinator.status.StaleWriterLog;
 import io.phasegate.coordinator.status.StatusReporter;
 import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.coordinator.term.SessionTiming;
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.store.Stores;
 import io.phasegate.protocol.Directive;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetStatus;
 import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.MemberList;
@@ -86,11 +88,16 @@ final class Leader implements MembershipListener, AutoCloseable {
 
   /** Returns the response to a registration that has been applied. */
   Directive handleRegistration(Peer peer, RegisterRequest request) {
+    long sessionId = request.getIdentity().getSessionId();
+    if (state.getMembers().findMember(sessionId).isEmpty()) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE,
+          "sessionId=%x was evicted while it registered".formatted(sessionId));
+    }
     if (request.getAdmittedByShard()) {
       barrier.requestShardSweep();
     }
-    return directives.createRegistrationResponse(
-        connections.recordContact(request.getIdentity().getSessionId(), peer));
+    return directives.createRegistrationResponse(connections.recordContact(sessionId, peer));
   }
 
   Directive handleHeartbeat(Peer peer, Heartbeat heartbeat) {
@@ -149,7 +156,7 @@ final class Leader implements MembershipListener, AutoCloseable {
   @Override
   public void onMemberRemoved(Member member) {
     connections.removeMember(member);
-    barrier.removeMember(member.getSessionId());
+    barrier.removeMember(member);
   }
 
   @Override

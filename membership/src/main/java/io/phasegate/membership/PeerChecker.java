@@ -35,14 +35,19 @@ public final class PeerChecker {
       ConfirmRound round, CacheReplicaMap replicaMap) {
     if (round.getId() > checkedRoundId) {
       checkedRoundId = round.getId();
-      result = checkNodes(replicaMap, Duration.ofMillis(round.getPeerTimeoutMillis()));
+      result = checkNodes(round, replicaMap);
     }
     return result;
   }
 
-  private CompletableFuture<List<String>> checkNodes(CacheReplicaMap replicaMap, Duration timeout) {
+  private CompletableFuture<List<String>> checkNodes(
+      ConfirmRound round, CacheReplicaMap replicaMap) {
+    Duration timeout = Duration.ofMillis(round.getPeerTimeoutMillis());
     Map<String, CompletableFuture<Empty>> checks = new LinkedHashMap<>();
     for (NodeConfig node : nodes) {
+      if (round.getExcludedNodeIdsList().contains(node.id())) {
+        continue;
+      }
       String replacement = replicaMap.getReplacedAddressesMap().get(node.id());
       channelFinder
           .apply(replacement == null ? node.address() : Address.parse(replacement))

@@ -5,6 +5,7 @@ import io.phasegate.coordinator.log.Completion;
 import io.phasegate.coordinator.log.LogCommand;
 import io.phasegate.coordinator.log.Operation;
 import io.phasegate.coordinator.log.Proposal;
+import io.phasegate.coordinator.state.Member;
 import io.phasegate.coordinator.state.Operations;
 import io.phasegate.coordinator.state.Steps;
 import io.phasegate.coordinator.term.LeaderTerm;
@@ -32,6 +33,9 @@ public final class Barrier {
    * Operations are refused until the fence of a registration or replica map, so those wait less.
    */
   private static final Duration URGENT_ADOPTION_TIMEOUT = Duration.ofMillis(100);
+
+  /** A round whose last answer is older than this was held up by a verdict, and is repeated. */
+  private static final Duration MAX_ANSWER_AGE = Duration.ofMillis(250);
 
   private final LeaderTerm term;
   private final Steps steps;
@@ -108,12 +112,15 @@ public final class Barrier {
     }
   }
 
-  public void removeMember(long sessionId) {
-    if (round != null) {
-      round.removeMember(sessionId);
+  public void removeMember(Member member) {
+    if (member.isNode()) {
+      // The next round need not wait for peer checks of this node to time out.
+      discardRound();
+    } else if (round != null) {
+      round.removeMember(member.getSessionId());
     }
     if (adoption != null) {
-      adoption.removeMember(sessionId);
+      adoption.removeMember(member.getSessionId());
     }
   }
 
@@ -138,29 +145,34 @@ public final class Barrier {
 
   private void updateRound() {
     Proposal proposal = steps.findProposal().orElse(null);
-    if (round != null
-        && (proposal == null
-            || proposal.getId() != round.getProposalId()
-            || round.isExpired(timing.sessionTimeout()))) {
-      round.getShards().cancel();
-      round = null;
-    }
-    if (proposal == null) {
+    if (proposal == null || (round != null && proposal.getId() != round.getProposalId())) {
       failedLinks = Map.of();
-      return;
+      discardRound();
     }
-    if (round == null) {
+    if (round != null && round.isAnswered()) {
+      failedLinks = round.findFailedLinks();
+      lastRoundDuration = round.getDuration();
+    }
+    Duration maxAnswerAge = failedLinks.isEmpty() ? MAX_ANSWER_AGE : timing.getHeartbeatInterval();
+    if (round != null && round.isExpired(timing.sessionTimeout(), maxAnswerAge)) {
+      discardRound();
+    }
+    if (round == null && proposal != null) {
       ConfirmRound message =
           ConfirmRound.newBuilder()
               .setId(++lastRoundId)
               .setProposedState(proposal.getState())
+              .addAllExcludedNodeIds(term.getState().getMembers().findExcludedNodeIds())
               .setPeerTimeoutMillis((int) timing.getProbeTimeout().toMillis())
               .build();
       round = new Round(term, proposal.getId(), message, shardConfirmer.createBroadcast());
     }
-    if (round.isAnswered()) {
-      failedLinks = round.findFailedLinks();
-      lastRoundDuration = round.getDuration();
+  }
+
+  private void discardRound() {
+    if (round != null) {
+      round.getShards().cancel();
+      round = null;
     }
   }
 

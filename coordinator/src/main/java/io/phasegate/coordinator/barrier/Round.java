@@ -1,6 +1,5 @@
 package io.phasegate.coordinator.barrier;
 
-import io.phasegate.coordinator.state.Member;
 import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.protocol.ConfirmRound;
 import io.phasegate.protocol.Heartbeat;
@@ -12,15 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
  * One attempt to hear from every member and durable shard about a proposal. The awaited set only
  * shrinks, because a process that registers later has had its codecs checked in the log.
  */
 final class Round {
-  /** A round that was last answered longer ago than this was held up by a member now evicted. */
-  private static final Duration MAX_ANSWER_AGE = Duration.ofMillis(250);
 
   private final LeaderTerm term;
   private final long proposalId;
@@ -87,25 +83,21 @@ final class Round {
   }
 
   /** Returns whether the confirmations are too old to be evidence that no partition exists. */
-  boolean isExpired(Duration sessionTimeout) {
+  boolean isExpired(Duration sessionTimeout, Duration maxAnswerAge) {
     long nowNanos = term.getNowNanos();
     return nowNanos - startNanos >= sessionTimeout.toNanos()
-        || (isAnswered() && nowNanos - lastAnswerNanos >= MAX_ANSWER_AGE.toNanos());
+        || (isAnswered() && nowNanos - lastAnswerNanos >= maxAnswerAge.toNanos());
   }
 
   /** Returns, for each node that is not excluded, the members that could not reach it. */
   Map<String, List<Long>> findFailedLinks() {
     Map<String, List<Long>> sessionIdsByNode = new TreeMap<>();
     if (!unreachableNodeIdsBySession.isEmpty()) {
-      Set<String> memberNodeIds =
-          term.getState().getMembers().getMembers().stream()
-              .filter(Member::isNode)
-              .map(member -> member.identity().getInstance())
-              .collect(Collectors.toSet());
+      Set<String> excludedNodeIds = term.getState().getMembers().findExcludedNodeIds();
       unreachableNodeIdsBySession.forEach(
           (sessionId, nodeIds) ->
               nodeIds.stream()
-                  .filter(memberNodeIds::contains)
+                  .filter(nodeId -> !excludedNodeIds.contains(nodeId))
                   .forEach(
                       nodeId ->
                           sessionIdsByNode

@@ -88,6 +88,15 @@ public final class MemberRegistry {
     return knownNodeIds.contains(nodeId);
   }
 
+  /** Returns the nodes that were evicted or shut down, and have not registered since. */
+  public Set<String> findExcludedNodeIds() {
+    Set<String> nodeIds = new LinkedHashSet<>(knownNodeIds);
+    members.values().stream()
+        .filter(Member::isNode)
+        .forEach(node -> nodeIds.remove(node.identity().getInstance()));
+    return nodeIds;
+  }
+
   boolean isDeregistered(long sessionId) {
     return deregisteredIds.contains(sessionId);
   }

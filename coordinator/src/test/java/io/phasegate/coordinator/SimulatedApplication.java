@@ -1,0 +1,78 @@
+package io.phasegate.coordinator;
+
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.membership.MemberListener;
+import io.phasegate.membership.MemberSession;
+import io.phasegate.membership.TrackingTransport;
+import io.phasegate.protocol.Directive;
+import io.phasegate.protocol.Failure;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.Heartbeat;
+import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.protocol.MemberKind;
+import io.phasegate.protocol.RegisterRequest;
+import io.phasegate.protocol.ServiceBuild;
+import io.phasegate.simulator.SimulatedProcess;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** An application process that runs the production member session, and no operations. */
+final class SimulatedApplication implements MemberListener {
+  final SimulatedProcess process;
+  final TrackingTransport transport;
+  final MemberSession session;
+  FleetState state = FleetState.getDefaultInstance();
+  boolean admitted;
+  boolean hasHungOperation;
+  int failureCountPerHeartbeat;
+  @Nullable Failure refusal;
+
+  SimulatedApplication(
+      SimulatedProcess process, ClusterConfig cluster, ServiceBuild build, int probePort) {
+    this.process = process;
+    transport = new TrackingTransport(cluster, process.createTransport());
+    RegisterRequest registration =
+        RegisterRequest.newBuilder()
+            .setKind(MemberKind.APPLICATION)
+            .setIdentity(
+                MemberIdentity.newBuilder()
+                    .setSessionId(MemberSession.generateSessionId(process))
+                    .setService(build.getService())
+                    .setBuild(build.getBuild())
+                    .setHost(process.getHost())
+                    .setProbePort(probePort))
+            .addAllCapabilities(build.getCapabilitiesList())
+            .build();
+    session =
+        new MemberSession(
+            process,
+            transport,
+            cluster.coordinator(),
+            registration,
+            transport.getPeerChecker(),
+            this);
+    session.start();
+  }
+
+  @Override
+  public CompletableFuture<Void> adoptState(FleetState newState) {
+    state = newState;
+    return hasHungOperation ? new CompletableFuture<>() : CompletableFuture.allOf();
+  }
+
+  @Override
+  public void handleResponse(Directive response) {
+    admitted = true;
+  }
+
+  @Override
+  public void handleRefusal(Failure failure) {
+    admitted = false;
+    refusal = failure;
+  }
+
+  @Override
+  public void addStatistics(Heartbeat.Builder heartbeat) {
+    heartbeat.putConversionFailureCounts(FleetFixture.FORMAT, failureCountPerHeartbeat);
+  }
+}

@@ -1,0 +1,67 @@
+package io.phasegate.coordinator;
+
+import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.ContractChange;
+import io.phasegate.protocol.EvictMembers;
+import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.Hold;
+import io.phasegate.protocol.PromoteChange;
+import io.phasegate.protocol.ResumeChange;
+import io.phasegate.protocol.RollbackChange;
+import io.phasegate.protocol.ServiceBuild;
+import io.phasegate.protocol.StartChange;
+import java.util.Arrays;
+import java.util.List;
+
+/** Builds and operator commands for tests. */
+public final class TestRequests {
+  private TestRequests() {}
+
+  /** Returns a build of {@code service} that has codecs for {@code versions} of {@code format}. */
+  public static ServiceBuild createBuild(String service, String format, int... versions) {
+    FormatCapability.Builder capability = FormatCapability.newBuilder().setFormat(format);
+    for (int version : versions) {
+      capability
+          .addVersionsBuilder()
+          .setVersion(version)
+          .setFingerprint(version)
+          .putFields("id", "string");
+    }
+    return ServiceBuild.newBuilder()
+        .setService(service)
+        .setBuild(Arrays.toString(versions))
+        .addCapabilities(capability)
+        .build();
+  }
+
+  /** Starts a change that contracts without a command, unless {@code holds} prevents it. */
+  public static AdminCommand.Builder createStart(String format, int targetVersion, Hold... holds) {
+    return AdminCommand.newBuilder()
+        .setStart(
+            StartChange.newBuilder()
+                .setFormat(format)
+                .setTargetVersion(targetVersion)
+                .addAllHolds(List.of(holds))
+                .setContractDelayMillis(0));
+  }
+
+  public static AdminCommand.Builder createRollback(String format) {
+    return AdminCommand.newBuilder().setRollback(RollbackChange.newBuilder().setFormat(format));
+  }
+
+  public static AdminCommand.Builder createPromote(String format) {
+    return AdminCommand.newBuilder().setPromote(PromoteChange.newBuilder().setFormat(format));
+  }
+
+  public static AdminCommand.Builder createContract(String format) {
+    return AdminCommand.newBuilder().setContract(ContractChange.newBuilder().setFormat(format));
+  }
+
+  public static AdminCommand.Builder createResume(String format) {
+    return AdminCommand.newBuilder().setResume(ResumeChange.newBuilder().setFormat(format));
+  }
+
+  public static AdminCommand.Builder createHostEviction(String host) {
+    return AdminCommand.newBuilder().setEvict(EvictMembers.newBuilder().setHost(host));
+  }
+}

@@ -1,0 +1,155 @@
+package io.phasegate.coordinator;
+
+import static io.phasegate.coordinator.TestRequests.createHostEviction;
+import static io.phasegate.coordinator.TestRequests.createRollback;
+import static io.phasegate.coordinator.TestRequests.createStart;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.membership.SessionMethods;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.HistoryRequest;
+import io.phasegate.protocol.Phase;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class VerdictTest extends FleetFixture {
+  private final List<SimulatedApplication> applications = startApplications(40, NEW_BUILD);
+
+  private void rejectCoordinatorTraffic(String host) {
+    for (String coordinatorHost : COORDINATOR_HOSTS) {
+      simulation.getNetwork().rejectTraffic(coordinatorHost, host);
+      simulation.getNetwork().rejectTraffic(host, coordinatorHost);
+    }
+  }
+
+  private void assertStartBlocked(String expectedHost, String expectedReason) {
+    executeCommand(createStart(FORMAT, 2));
+    assertBlocked(expectedHost, expectedReason);
+    assertThat(getStatus().getCommittedState().getFormatsOrThrow(FORMAT).getLiveVersionsList())
+        .containsExactly(1);
+  }
+
+  @Test
+  void contractPassesPausedProcessWhichIsThenRefused() {
+    SimulatedApplication oldApplication = startApplication("old", OLD_BUILD);
+    oldApplication.process.pause();
+    executeCommand(createStart(FORMAT, 2));
+    assertThat(waitForPhase(Phase.STABLE))
+        .isBetween(SESSION_TIMEOUT.minusSeconds(1), SESSION_TIMEOUT.plusSeconds(1));
+    oldApplication.process.resume();
+    simulation.runUntil(() -> oldApplication.refusal != null, LONG_WAIT);
+    assertThat(oldApplication.refusal.getCode()).isEqualTo(ErrorCode.NOT_ADMITTED);
+  }
+
+  @Test
+  @Tag("B11")
+  void pausedNodeIsExcludedAlthoughItsClientsCannotReachIt() {
+    nodeProcesses.get(STORE_NODE.id()).pause();
+    applications.forEach(VerdictTest::connectToStore);
+    executeCommand(createStart(FORMAT, 2));
+    assertThat(waitForPhase(Phase.STABLE)).isLessThan(SESSION_TIMEOUT.plusSeconds(1));
+    assertThat(
+            simulation
+                .awaitResult(admin.getHistory(HistoryRequest.getDefaultInstance()))
+                .getEntriesList())
+        .anyMatch(entry -> entry.getDescription().endsWith("instance=cache-0 with verdict=PAUSED"));
+  }
+
+  @Test
+  void manyPausedMembersBlock() {
+    applications.subList(0, 3).forEach(application -> application.process.pause());
+    assertStartBlocked("web-0", "PAUSED");
+    applications.get(0).process.resume();
+    waitForPhase(Phase.STABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  @Tag("B9")
+  void rejectingFirewallBlocksAdvance(int hostCount) {
+    IntStream.range(0, hostCount).forEach(index -> rejectCoordinatorTraffic("web-" + index));
+    assertStartBlocked("web-0", "UNREACHABLE");
+    simulation.getNetwork().healPartitions();
+    waitForPhase(Phase.STABLE);
+  }
+
+  @Test
+  @Tag("B10")
+  void linkThatFailsWhileProposalWaitsBlocksAdvance() {
+    connectToStore(applications.get(1));
+    simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
+    assertStartBlocked("web-0", "UNREACHABLE");
+    simulation.runFor(Duration.ofSeconds(3));
+    simulation.getNetwork().dropTraffic(STORE_NODE.id(), "web-1");
+    executeCommand(createHostEviction("web-0"));
+    assertStartBlocked("web-1", "cannot reach nodeId=cache-0");
+    simulation.getNetwork().healPartitions();
+    waitForPhase(Phase.STABLE);
+  }
+
+  @Test
+  @Tag("B12")
+  void membersRestartedOnSamePortsDoNotDelayChange() {
+    applications.subList(0, 4).forEach(application -> application.process.kill());
+    startApplications(4, NEW_BUILD);
+    executeCommand(createStart(FORMAT, 2));
+    assertThat(waitForPhase(Phase.STABLE)).isLessThan(Duration.ofSeconds(1));
+    assertThat(getStatus().getSessionCount()).isEqualTo(applications.size());
+  }
+
+  @Test
+  void silentMemberThatStoreHearsFromBlocks() {
+    SimulatedApplication application = applications.get(0);
+    application.process.pause();
+    simulation.addInvariant(
+        () ->
+            storeMember
+                .getSessionActivity()
+                .recordRequest(application.session.getIdentity().getSessionId()));
+    assertStartBlocked("web-0", "PARTITIONED");
+  }
+
+  @Test
+  void partitionAfterCommitBlocksFenceButNotRollback() {
+    applications.get(0).hasHungOperation = true;
+    executeCommand(createStart(FORMAT, 2));
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.getNetwork().partitionHosts(List.of("web-1"), COORDINATOR_HOSTS);
+    assertBlocked("web-1", "UNREACHABLE");
+    assertThat(getStatus().getFenceEpoch()).isLessThan(applications.get(0).state.getEpoch());
+    executeCommand(createRollback(FORMAT));
+    waitForPhase(Phase.ROLLED_BACK);
+    startApplication("old", OLD_BUILD);
+  }
+
+  @Test
+  void hookExcludesVanishedMachine() {
+    simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
+    assertStartBlocked("web-0", "UNREACHABLE");
+    terminatedHosts.add("web-0");
+    waitForPhase(Phase.STABLE);
+  }
+
+  @Test
+  void crashThatNoLeaderObservedNeedsWitnessOnSameHost() {
+    killCoordinators();
+    applications.get(0).process.kill();
+    COORDINATOR_HOSTS.forEach(this::startCoordinator);
+    assertStartBlocked("web-0", "UNREACHABLE");
+    startApplication("web-0", NEW_BUILD);
+    waitForPhase(Phase.STABLE);
+  }
+
+  private static void connectToStore(SimulatedApplication application) {
+    application
+        .transport
+        .openChannel(STORE_NODE.address())
+        .send(SessionMethods.CHECK_PEER, Empty.getDefaultInstance());
+  }
+}
