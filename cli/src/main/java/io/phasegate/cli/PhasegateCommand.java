@@ -39,6 +39,7 @@ import picocli.CommandLine.TypeConversionException;
       MembersCommand.class,
       EvictCommand.class,
       HistoryCommand.class,
+      QuarantineCommand.class,
       RetireCommand.class,
       CacheCommand.class,
       CompletionCommand.class,

@@ -3,6 +3,7 @@ package io.phasegate.membership;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.membership.backfill.BackfillMethods;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.AdminResult;
 import io.phasegate.protocol.AuditHistory;
@@ -11,6 +12,8 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FleetStatus;
 import io.phasegate.protocol.HistoryRequest;
 import io.phasegate.protocol.MemberList;
+import io.phasegate.protocol.QuarantineRequest;
+import io.phasegate.protocol.QuarantineResponse;
 import io.phasegate.protocol.ServiceBuild;
 import io.phasegate.protocol.StatusRequest;
 import io.phasegate.rpc.ChannelPool;
@@ -69,6 +72,11 @@ public final class AdminClient {
   /** Returns whether {@code build} would be admitted now. Changes nothing. */
   public CompletableFuture<CanDeployResponse> checkDeployment(ServiceBuild build) {
     return call(AdminMethods.CAN_DEPLOY, build);
+  }
+
+  /** Lets one attempt take the whole timeout, because a repeated repair finds no record. */
+  public CompletableFuture<QuarantineResponse> manageQuarantine(QuarantineRequest request) {
+    return leader.call(BackfillMethods.MANAGE_QUARANTINE, request, timeout, timeout);
   }
 
   /** Calls any idempotent method of the leader. */

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The held requests of workers that can take a task, in arrival order. */
 final class WorkerQueue {
-  private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(10);
 
   private final BackfillContext context;
 
