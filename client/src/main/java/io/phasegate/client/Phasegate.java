@@ -14,6 +14,8 @@ import io.phasegate.client.cache.RowSource;
 import io.phasegate.client.operation.ClientMetrics;
 import io.phasegate.client.operation.EpochTracker;
 import io.phasegate.client.operation.OperationRunner;
+import io.phasegate.client.queue.Queue;
+import io.phasegate.client.queue.QueueClient;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.client.table.CacheInvalidator;
 import io.phasegate.client.table.RowCommitter;
@@ -82,6 +84,7 @@ public final class Phasegate implements AutoCloseable {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final @Nullable CacheQuorum cacheQuorum;
   private final @Nullable RowCommitter rowCommitter;
+  private final QueueClient queues;
 
   private Phasegate(Builder builder, ClusterConfig cluster, ClientResources resources) {
     Environment environment = resources.environment;
@@ -111,6 +114,8 @@ public final class Phasegate implements AutoCloseable {
                 stores.getTable(),
                 new CacheInvalidator(environment, stores.getTable(), this::invalidateEntries))
             : null;
+    queues = new QueueClient(runner, stores, this::getRowCommitter, this::checkDeclared);
+    closing.thenRun(queues::stopConsumers);
   }
 
   public static Builder builder() {
@@ -121,6 +126,13 @@ public final class Phasegate implements AutoCloseable {
   public <T> Table<T> getTable(Format<T> format) {
     return new Table<>(
         runner, resources.stores.getTable(), getRowCommitter(), checkDeclared(format));
+  }
+
+  /**
+   * Returns the queue {@code name} of {@code format}. Keep the instance: it reserves message IDs.
+   */
+  public <T> Queue<T> getQueue(Format<T> format, String name) {
+    return queues.getQueue(format, name);
   }
 
   /** Returns the entries of {@code format} that have no table behind them. */

@@ -16,16 +16,21 @@ public final class BlockingCalls {
    * @throws IllegalStateException on an I/O thread, which would wait for its own work
    */
   public static <R> R awaitResult(Supplier<CompletableFuture<R>> operation) {
+    checkBlockingAllowed();
+    try {
+      return operation.get().join();
+    } catch (CompletionException failure) {
+      throw PhasegateException.from(failure);
+    }
+  }
+
+  /** Throws an {@code IllegalStateException} on an I/O thread. */
+  public static void checkBlockingAllowed() {
     if (ThreadExecutorMap.currentExecutor() != null) {
       throw new IllegalStateException(
           "a blocking call on I/O thread="
               + Thread.currentThread().getName()
               + " can deadlock; use the asynchronous method");
-    }
-    try {
-      return operation.get().join();
-    } catch (CompletionException e) {
-      throw PhasegateException.from(e);
     }
   }
 }

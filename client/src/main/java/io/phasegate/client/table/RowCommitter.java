@@ -55,6 +55,17 @@ public final class RowCommitter {
         .measureLatency(OperationType.TABLE_WRITE, () -> commitRows(mutations));
   }
 
+  /**
+   * Runs {@code retry} after a random backoff. A key admits one winner per exchange, so the backoff
+   * is measured in exchanges. It grows linearly, because exponential growth lets new writers starve
+   * those that have waited longest.
+   */
+  public void scheduleConflictRetry(long exchangeNanos, int conflictCount, Runnable retry) {
+    long boundNanos = Math.min(MAX_BACKOFF_NANOS, exchangeNanos * conflictCount);
+    environment.schedule(
+        Duration.ofNanos(Math.floorMod(environment.nextRandomLong(), boundNanos + 1)), retry);
+  }
+
   CompletableFuture<WriteResult> commitRows(List<RowMutation> mutations) {
     if (mutations.isEmpty()) {
       return CompletableFuture.completedFuture(
@@ -149,16 +160,10 @@ public final class RowCommitter {
               || exchange.request().getWrites(index).getReplaceableVersionsCount() > 0);
     }
 
-    /**
-     * A key admits one winner per exchange, so the backoff is measured in exchanges. It grows
-     * linearly, because exponential growth lets new writers starve those that have waited longest.
-     */
     private void retryExchange(long exchangeNanos) {
-      long boundNanos = Math.min(MAX_BACKOFF_NANOS, exchangeNanos * conflictCount);
+
       if (++conflictCount < MAX_CONFLICT_COUNT) {
-        environment.schedule(
-            Duration.ofNanos(Math.floorMod(environment.nextRandomLong(), boundNanos + 1)),
-            this::runExchange);
+        scheduleConflictRetry(exchangeNanos, conflictCount - 1, this::runExchange);
       } else {
         decided.completeExceptionally(
             new PhasegateException(

@@ -38,6 +38,10 @@ public final class Table<T> {
     this.updates = new UpdateCombiner(committer, format);
   }
 
+  public Format<T> getFormat() {
+    return format;
+  }
+
   /** Returns the row's value and revision, or a miss if it does not exist. */
   public ReadResult<T> get(String key) {
     return awaitResult(() -> getAsync(key));

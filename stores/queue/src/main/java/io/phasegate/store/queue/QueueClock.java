@@ -21,8 +21,7 @@ final class QueueClock {
 
   /** Returns the queue time of {@code transaction}, and stores it if the transaction is a write. */
   static long advanceTime(ShardTransaction transaction) {
-    ClockState stored =
-        transaction.findMessage(KEY, ClockState.parser()).orElse(ClockState.getDefaultInstance());
+    ClockState stored = loadState(transaction);
     long elapsedMillis = transaction.getWallClockMillis() - stored.getWallClockMillis();
     long queueMillis = stored.getQueueMillis() + Math.max(0, elapsedMillis);
     if (elapsedMillis > 0 || elapsedMillis < -MAX_SKEW_MILLIS) {
@@ -35,5 +34,19 @@ final class QueueClock {
               .toByteArray());
     }
     return queueMillis;
+  }
+
+  /**
+   * Returns whether the queue time stands still until a write stores the lower wall clock value.
+   */
+  static boolean isWallClockSetBack(ShardTransaction transaction) {
+    return transaction.getWallClockMillis()
+        < loadState(transaction).getWallClockMillis() - MAX_SKEW_MILLIS;
+  }
+
+  private static ClockState loadState(ShardTransaction transaction) {
+    return transaction
+        .findMessage(KEY, ClockState.parser())
+        .orElse(ClockState.getDefaultInstance());
   }
 }

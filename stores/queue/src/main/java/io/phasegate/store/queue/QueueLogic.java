@@ -32,11 +32,7 @@ final class QueueLogic implements ShardLogic {
     WaitingConsumers consumers =
         new WaitingConsumers(
             environment,
-            partition ->
-                operations.runRead(
-                    partition.getShard(),
-                    partition,
-                    (transaction, id) -> new Partition(transaction, id).isReceiveDue()));
+            partition -> operations.runRead(partition.getShard(), partition, queue::isReceiveDue));
     operations.addHandler(QueueMethods.AWAIT_MESSAGES, consumers::awaitMessages);
     operations.addWrite(
         QueueMethods.OPEN_PRODUCER,

@@ -7,6 +7,7 @@ import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.ListDeadLettersRequest;
 import io.phasegate.protocol.ListDeadLettersResponse;
 import io.phasegate.protocol.ProducerId;
+import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.ReceiveRequest;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
@@ -41,6 +42,11 @@ final class QueueOperations {
     }
     partition.saveChanges();
     return Empty.getDefaultInstance();
+  }
+
+  boolean isReceiveDue(ShardTransaction transaction, QueuePartition partition) {
+    return QueueClock.isWallClockSetBack(transaction)
+        || new Partition(transaction, partition).isReceiveDue();
   }
 
   ReceiveResponse receiveMessages(ShardTransaction transaction, ReceiveRequest request) {

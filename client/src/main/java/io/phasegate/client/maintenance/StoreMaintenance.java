@@ -1,0 +1,89 @@
+package io.phasegate.client.maintenance;
+
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.phasegate.client.cache.CacheQuorum;
+import io.phasegate.client.operation.ClientMetrics;
+import io.phasegate.client.operation.EpochTracker;
+import io.phasegate.client.operation.FenceHandler;
+import io.phasegate.client.operation.OperationRunner;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.Stores;
+import io.phasegate.protocol.StoreKind;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Replays pending cache invalidations, relays abandoned outbox messages and advances inbox
+ * watermarks. It needs no codec and no session, and runs beside the coordinator leader. Every
+ * action is idempotent, so instances may overlap.
+ */
+public final class StoreMaintenance implements AutoCloseable {
+  private static final long MIN_POLL_INTERVAL_MILLIS = 1_000;
+
+  /** Limits the polls of a large table to 500 a second. */
+  private static final long MIN_POLL_SPACING_MILLIS = 2;
+
+  private final Environment environment;
+  private volatile boolean closed;
+
+  private StoreMaintenance(Environment environment) {
+    this.environment = environment;
+  }
+
+  /** Starts the work, of which there is none without a table. The caller closes {@code stores}. */
+  public static StoreMaintenance start(Environment environment, Stores stores) {
+    StoreMaintenance maintenance = new StoreMaintenance(environment);
+    if (stores.getAll().containsKey(StoreKind.TABLE)) {
+      maintenance.scheduleShards(stores);
+    }
+    return maintenance;
+  }
+
+  /** Stops starting work. Requests that are in progress may still complete. */
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void scheduleShards(Stores stores) {
+    OperationRunner runner = createRunner();
+    WatermarkCollector watermarks = new WatermarkCollector(environment, stores);
+    int shardCount = stores.getTable().getShardCount();
+    Duration interval =
+        Duration.ofMillis(Math.max(MIN_POLL_INTERVAL_MILLIS, shardCount * MIN_POLL_SPACING_MILLIS));
+    CacheQuorum cache =
+        stores.getAll().containsKey(StoreKind.CACHE)
+            ? new CacheQuorum(environment, stores.getCache())
+            : null;
+    for (int shard = 0; shard < shardCount; shard++) {
+      ShardMaintenance maintenance = new ShardMaintenance(runner, stores, cache, watermarks, shard);
+      schedulePoll(maintenance, interval.multipliedBy(shard).dividedBy(shardCount), interval);
+    }
+  }
+
+  /** Creates a runner that starts at epoch 0 and takes each later state from a store's refusal. */
+  private OperationRunner createRunner() {
+    EpochTracker epochs = new EpochTracker(environment.nextRandomLong());
+    FenceHandler adoptFence =
+        fence -> {
+          epochs.adoptState(fence);
+          return CompletableFuture.allOf();
+        };
+    return new OperationRunner(
+        environment,
+        epochs,
+        adoptFence,
+        new ClientMetrics(environment, new CompositeMeterRegistry()));
+  }
+
+  private void schedulePoll(ShardMaintenance shard, Duration delay, Duration interval) {
+    environment.schedule(
+        delay,
+        () -> {
+          if (!closed) {
+            shard.pollShard();
+            schedulePoll(shard, interval, interval);
+          }
+        });
+  }
+}

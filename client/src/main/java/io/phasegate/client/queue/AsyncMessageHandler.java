@@ -1,0 +1,10 @@
+package io.phasegate.client.queue;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Handles one message on an I/O thread, and must not block. */
+@FunctionalInterface
+public interface AsyncMessageHandler<T> {
+  /** Success acknowledges the message. A failure retries it, or makes it a dead letter. */
+  CompletableFuture<?> handleMessage(Message<T> message);
+}

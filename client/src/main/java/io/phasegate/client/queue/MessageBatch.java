@@ -1,0 +1,121 @@
+package io.phasegate.client.queue;
+
+import io.phasegate.client.operation.Attempt;
+import io.phasegate.client.operation.BlockingCalls;
+import io.phasegate.client.operation.OperationRunner;
+import io.phasegate.client.operation.OperationType;
+import io.phasegate.client.queue.MessageIdAllocator.IdRange;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.QueueRules;
+import io.phasegate.core.store.QueueStore;
+import io.phasegate.protocol.EnqueueRequest;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages that are enqueued atomically and at most once, however often the batch is sent. Sending
+ * it again resolves an unknown outcome. Thread-safe.
+ */
+public final class MessageBatch<T> {
+  private final Queue<T> queue;
+  private final OperationRunner runner;
+  private final QueueStore store;
+  private final MessageIdAllocator allocator;
+  private final List<T> values;
+  private final long delayMillis;
+  private @Nullable CompletableFuture<IdRange> allocation;
+  private volatile @Nullable IdRange ids;
+
+  /** The sends that are in progress or were not refused. */
+  private final AtomicInteger unrefusedSendCount = new AtomicInteger();
+
+  MessageBatch(
+      Queue<T> queue,
+      QueueClient client,
+      MessageIdAllocator allocator,
+      List<T> values,
+      Duration delay) {
+    this.queue = queue;
+    this.runner = client.getRunner();
+    this.store = client.getStore();
+    this.allocator = allocator;
+    this.values = List.copyOf(values);
+    this.delayMillis = delay.toMillis();
+  }
+
+  /** Enqueues the messages, unless an earlier call did. */
+  public WriteResult send() {
+    return BlockingCalls.awaitResult(this::sendAsync);
+  }
+
+  /** The asynchronous form of {@link #send}. The future never fails. */
+  public CompletableFuture<WriteResult> sendAsync() {
+    unrefusedSendCount.incrementAndGet();
+    // The latency of a bulk load says nothing about the foreground latency that throttles backfill.
+    CompletableFuture<WriteResult> sent =
+        values.size() == 1
+            ? runner.run(OperationType.QUEUE_ENQUEUE, this::sendAttempt)
+            : runner.run(this::sendAttempt);
+    return sent.exceptionally(this::toResult);
+  }
+
+  /** Returns the IDs that consumers will see; empty until a send has reached the store. */
+  public List<String> getMessageIds() {
+    IdRange range = ids;
+    if (range == null) {
+      return List.of();
+    }
+    return LongStream.range(range.firstSequence(), range.firstSequence() + values.size())
+        .mapToObj(sequence -> QueueRules.formatMessageId(range.shard(), range.producer(), sequence))
+        .toList();
+  }
+
+  private WriteResult toResult(Throwable error) {
+    PhasegateException failure = PhasegateException.from(error);
+    IdRange range = ids;
+    if (range != null
+        && (failure.isRetryable() || failure.getCode() == ErrorCode.HISTORY_EXPIRED)) {
+      allocator.abandonShard(range.shard());
+    }
+    boolean refused = !failure.isOutcomeUnknown() && unrefusedSendCount.decrementAndGet() == 0;
+    return WriteResult.fromError(refused ? failure : failure.withUnknownOutcome());
+  }
+
+  private CompletableFuture<WriteResult> sendAttempt(Attempt attempt) {
+    QueueRules.checkRange("messageCount", values.size(), 1, QueueRules.MAX_ENQUEUE_COUNT);
+    List<Envelope> envelopes =
+        values.stream().map(value -> queue.encodeValue(attempt, value)).toList();
+    return allocateIdsOnce()
+        .thenCompose(
+            range -> {
+              ids = range;
+              return store.enqueueMessages(
+                  EnqueueRequest.newBuilder()
+                      .setHeader(attempt.header())
+                      .setPartition(queue.getPartition(range.shard()))
+                      .setProducer(range.producer())
+                      .setFirstProducerSequence(range.firstSequence())
+                      .addAllEnvelopes(envelopes)
+                      .setDelayMillis(delayMillis)
+                      .build());
+            })
+        .thenApply(
+            unused ->
+                new WriteResult.Acknowledged(
+                    0, attempt.state().getEpoch(), envelopes.get(0).getVersion()));
+  }
+
+  private synchronized CompletableFuture<IdRange> allocateIdsOnce() {
+    if (allocation == null || allocation.isCompletedExceptionally()) {
+      allocation = allocator.allocateIds(values.size());
+    }
+    return allocation;
+  }
+}

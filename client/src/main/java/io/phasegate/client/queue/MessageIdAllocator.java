@@ -1,0 +1,60 @@
+package io.phasegate.client.queue;
+
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.QueueStore;
+import io.phasegate.protocol.OpenProducerRequest;
+import io.phasegate.protocol.ProducerId;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns message IDs, and with them shards. It sends to one shard until that producer is used up
+ * and then moves to the next, so a process opens few producers and connections. Thread-safe.
+ */
+final class MessageIdAllocator {
+  private static final int MESSAGES_PER_PRODUCER = 512;
+
+  /** Far below the time in which a shard's history could pass a producer that is in use. */
+  private static final Duration MAX_PRODUCER_AGE = Duration.ofMinutes(30);
+
+  /** Consecutive message IDs. */
+  record IdRange(int shard, ProducerId producer, long firstSequence) {}
+
+  private final Environment environment;
+  private final QueueStore store;
+  private @Nullable CompletableFuture<ProducerId> producer;
+  private int shard;
+  private long nextSequence;
+  private long openedNanos;
+
+  MessageIdAllocator(Environment environment, QueueStore store) {
+    this.environment = environment;
+    this.store = store;
+    this.shard = Math.floorMod(environment.nextRandomLong(), store.getShardCount());
+  }
+
+  synchronized CompletableFuture<IdRange> allocateIds(int messageCount) {
+    long nowNanos = environment.getMonotonicNanos();
+    if (producer == null
+        || producer.isCompletedExceptionally()
+        || nextSequence >= MESSAGES_PER_PRODUCER
+        || nowNanos - openedNanos > MAX_PRODUCER_AGE.toNanos()) {
+      shard = (shard + 1) % store.getShardCount();
+      producer = store.openProducer(OpenProducerRequest.newBuilder().setShard(shard).build());
+      nextSequence = 0;
+      openedNanos = nowNanos;
+    }
+    int allocatedShard = shard;
+    long firstSequence = nextSequence;
+    nextSequence += messageCount;
+    return producer.thenApply(id -> new IdRange(allocatedShard, id, firstSequence));
+  }
+
+  /** Moves later messages to another producer, after an enqueue to {@code failedShard} failed. */
+  synchronized void abandonShard(int failedShard) {
+    if (shard == failedShard) {
+      producer = null;
+    }
+  }
+}

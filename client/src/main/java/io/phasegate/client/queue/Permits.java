@@ -1,0 +1,74 @@
+package io.phasegate.client.queue;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** An asynchronous semaphore that serves its waiters in order. Thread-safe. */
+final class Permits {
+  private final int totalCount;
+  private final int maxGrantCount;
+  private final Deque<CompletableFuture<Integer>> waiters = new ArrayDeque<>();
+  private final CompletableFuture<Void> drained = new CompletableFuture<>();
+  private int freeCount;
+  private boolean closed;
+
+  Permits(int totalCount, int maxGrantCount) {
+    this.totalCount = totalCount;
+    this.maxGrantCount = maxGrantCount;
+    this.freeCount = totalCount;
+  }
+
+  /** Takes between 1 and {@code maxGrantCount} permits. Never completes after {@link #close}. */
+  CompletableFuture<Integer> acquire() {
+    CompletableFuture<Integer> grant = new CompletableFuture<>();
+    synchronized (this) {
+      waiters.add(grant);
+    }
+    serveWaiters();
+    return grant;
+  }
+
+  void release(int count) {
+    synchronized (this) {
+      freeCount += count;
+    }
+    serveWaiters();
+  }
+
+  /** Stops granting permits. The future completes when all have been released. */
+  CompletableFuture<Void> close() {
+    synchronized (this) {
+      closed = true;
+    }
+    serveWaiters();
+    return drained;
+  }
+
+  synchronized boolean isClosed() {
+    return closed;
+  }
+
+  private void serveWaiters() {
+    for (Runnable completion = takeCompletion();
+        completion != null;
+        completion = takeCompletion()) {
+      completion.run();
+    }
+  }
+
+  /** Returns the next future to complete as a task, so that its callbacks run outside the lock. */
+  private synchronized @Nullable Runnable takeCompletion() {
+    if (closed) {
+      return freeCount == totalCount && !drained.isDone() ? () -> drained.complete(null) : null;
+    }
+    if (freeCount == 0 || waiters.isEmpty()) {
+      return null;
+    }
+    int grantCount = Math.min(freeCount, maxGrantCount);
+    freeCount -= grantCount;
+    CompletableFuture<Integer> waiter = waiters.remove();
+    return () -> waiter.complete(grantCount);
+  }
+}

@@ -1,0 +1,176 @@
+package io.phasegate.client.queue;
+
+import io.phasegate.client.operation.Attempt;
+import io.phasegate.client.operation.OperationRunner;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
+import io.phasegate.protocol.CommitResponse;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.GetMarkerRequest;
+import io.phasegate.protocol.GetMarkerResponse;
+import io.phasegate.protocol.InboxMarker;
+import io.phasegate.protocol.InboxMarkerId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One run of an exactly-once step, with a result of type {@code R} if it has a result format. */
+final class Step<R> {
+  private static final int MAX_CONFLICT_COUNT = 100;
+
+  private final QueueClient client;
+  private final OperationRunner runner;
+  private final Delivery delivery;
+  private final InboxMarkerId markerId;
+  private final int shard;
+  private final @Nullable Format<R> resultFormat;
+  private int conflictCount;
+
+  Step(
+      QueueClient client,
+      Delivery delivery,
+      String name,
+      String key,
+      @Nullable Format<R> resultFormat) {
+    this.client = client;
+    this.runner = client.getRunner();
+    this.delivery = delivery;
+    this.markerId = delivery.startStep(name, key);
+    this.shard = client.getStores().getTable().getShard(key);
+    this.resultFormat = resultFormat;
+  }
+
+  /** Returns the result of the run that committed, if it stored one of the result format. */
+  CompletableFuture<Optional<R>> run(Function<Transaction, CompletableFuture<R>> body) {
+    if (!delivery.isRedelivery()) {
+      return runBody(body);
+    }
+    // The commit would also find the marker, but a body that sees its own effect may fail first.
+    return runner
+        .run(this::readMarker)
+        .thenCompose(
+            response -> {
+              if (response.getSettled()) {
+                throw new MessageSettledException(delivery.getMessageId());
+              }
+              // An empty commit is a duplicate, which invalidates the first commit's keys again.
+              return response.hasStoredMarker()
+                  ? commitTransaction(new Transaction(), null).thenApply(this::decodeStoredResult)
+                  : runBody(body);
+            });
+  }
+
+  private CompletableFuture<GetMarkerResponse> readMarker(Attempt attempt) {
+    return client
+        .getStores()
+        .getTable()
+        .getMarker(
+            GetMarkerRequest.newBuilder()
+                .setHeader(attempt.header())
+                .setShard(shard)
+                .setId(markerId)
+                .addAllReadableResultVersions(getResultVersions())
+                .build());
+  }
+
+  private CompletableFuture<Optional<R>> runBody(Function<Transaction, CompletableFuture<R>> body) {
+    long startNanos = runner.getEnvironment().getMonotonicNanos();
+    Transaction transaction = new Transaction();
+    return body.apply(transaction)
+        .thenCompose(
+            result ->
+                commitTransaction(
+                        transaction, Objects.requireNonNull(result, "the step's result is null"))
+                    .thenCompose(
+                        response ->
+                            switch (response.getOutcome()) {
+                              case COMMITTED ->
+                                  relayFollowUps(transaction, response.getFirstOutboxSequence())
+                                      .thenApply(unused -> Optional.of(result));
+                              case CONFLICT ->
+                                  waitAfterConflict(startNanos)
+                                      .thenCompose(unused -> runBody(body));
+                              default ->
+                                  CompletableFuture.completedFuture(decodeStoredResult(response));
+                            }));
+  }
+
+  private CompletableFuture<CommitResponse> commitTransaction(
+      Transaction transaction, @Nullable R result) {
+    return client
+        .getCommitter()
+        .commit(
+            shard,
+            transaction.sealMutations(),
+            (attempt, request) -> {
+              InboxMarker.Builder marker = InboxMarker.newBuilder().setId(markerId);
+              if (resultFormat != null && result != null) {
+                FormatState state = attempt.getFormatState(resultFormat.getName());
+                marker
+                    .setResultFormat(resultFormat.getName())
+                    .setResult(runner.getMetrics().encodeRecord(resultFormat, result, state, null));
+              }
+              request.setMarker(marker).addAllReadableResultVersions(getResultVersions());
+              transaction
+                  .getFollowUps()
+                  .forEach(followUp -> request.addOutboxMessages(followUp.encodeMessage(attempt)));
+            });
+  }
+
+  private Optional<R> decodeStoredResult(CommitResponse response) {
+    if (response.getOutcome() == CommitResponse.Outcome.SETTLED) {
+      throw new MessageSettledException(delivery.getMessageId());
+    }
+    InboxMarker marker = response.getStoredMarker().getMarker();
+    if (resultFormat == null
+        || !marker.hasResult()
+        || !marker.getResultFormat().equals(resultFormat.getName())) {
+      return Optional.empty();
+    }
+    return Optional.of(runner.getMetrics().decodeRecord(resultFormat, marker.getResult()));
+  }
+
+  /** Never fails, because the store maintenance relays each entry that remains in the outbox. */
+  private CompletableFuture<Void> relayFollowUps(Transaction transaction, long firstSequence) {
+    List<CompletableFuture<?>> relays = new ArrayList<>();
+    for (FollowUp<?> followUp : transaction.getFollowUps()) {
+      long sequence = firstSequence + relays.size();
+      OutboxRelay relay = new OutboxRelay(runner, client.getStores(), shard);
+      relays.add(
+          runner
+              .run(
+                  attempt -> relay.enqueueEntry(attempt, sequence, followUp.encodeMessage(attempt)))
+              .thenCompose(
+                  unused -> relay.removeEntry(followUp.queue().getFormat().getName(), sequence))
+              .exceptionally(error -> Empty.getDefaultInstance()));
+    }
+    return CompletableFuture.allOf(relays.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> waitAfterConflict(long startNanos) {
+    if (++conflictCount == MAX_CONFLICT_COUNT) {
+      throw new PhasegateException(
+          ErrorCode.CONFLICT,
+          "step=%s of messageId=%s reached conflictCount=%d"
+              .formatted(markerId.getStep(), delivery.getMessageId(), conflictCount));
+    }
+    CompletableFuture<Void> elapsed = new CompletableFuture<>();
+    client
+        .getCommitter()
+        .scheduleConflictRetry(
+            runner.getEnvironment().getMonotonicNanos() - startNanos,
+            conflictCount,
+            () -> elapsed.complete(null));
+    return elapsed;
+  }
+
+  private List<Integer> getResultVersions() {
+    return resultFormat == null ? List.of() : resultFormat.getVersions();
+  }
+}

@@ -1,0 +1,124 @@
+package io.phasegate.client.queue;
+
+import io.phasegate.client.operation.BlockingCalls;
+import io.phasegate.client.result.ReadResult;
+import io.phasegate.client.table.RowMutation;
+import io.phasegate.client.table.Table;
+import io.phasegate.core.Limits;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
+import io.phasegate.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The reads, writes and follow-up messages of one step. They commit atomically, on condition that
+ * no row that was read has changed. Every key must be in the shard of the step's key, which a
+ * common tag in braces ensures. A row can be written once, and not read afterwards. Thread-safe.
+ */
+public final class Transaction {
+  private static final int MAX_FOLLOW_UP_COUNT = 1_000;
+
+  private record RowId(String format, String key) {}
+
+  private record RowRead(Format<?> format, long revision) {}
+
+  private final Map<RowId, RowRead> reads = new LinkedHashMap<>();
+  private final Map<RowId, RowMutation> writes = new LinkedHashMap<>();
+  private final List<FollowUp<?>> followUps = new ArrayList<>();
+  private boolean sealed;
+
+  Transaction() {}
+
+  /** Returns the row's value, or empty if it is absent. */
+  public <T> Optional<T> get(Table<T> table, String key) {
+    return BlockingCalls.awaitResult(() -> getAsync(table, key));
+  }
+
+  public <T> CompletableFuture<Optional<T>> getAsync(Table<T> table, String key) {
+    RowId row = checkUnwritten(table.getFormat(), key);
+    return table
+        .getAsync(key)
+        .thenApply(
+            result -> {
+              Optional<T> value = result.getOrThrow();
+              long revision = result instanceof ReadResult.Value<T> found ? found.revision() : 0;
+              addRead(row, new RowRead(table.getFormat(), revision));
+              return value;
+            });
+  }
+
+  public <T> void put(Table<T> table, String key, T value) {
+    addWrite(RowMutation.put(table.getFormat(), key, value));
+  }
+
+  /** Stores {@code function} of the value at commit time, like {@link Table#update}. */
+  public <T> void update(Table<T> table, String key, Function<Optional<T>, T> function) {
+    addWrite(RowMutation.update(table.getFormat(), key, function));
+  }
+
+  public void delete(Table<?> table, String key) {
+    addWrite(RowMutation.delete(table.getFormat(), key));
+  }
+
+  /** Enqueues {@code value} exactly once if the transaction commits. */
+  public <T> void enqueue(Queue<T> queue, T value) {
+    enqueue(queue, value, Duration.ZERO);
+  }
+
+  public synchronized <T> void enqueue(Queue<T> queue, T value, Duration delay) {
+    checkOpen();
+    Limits.checkSize("followUpCount", followUps.size() + 1, MAX_FOLLOW_UP_COUNT);
+    followUps.add(new FollowUp<>(queue, value, delay));
+  }
+
+  /** Ends the transaction, and returns its writes with a revision condition for each read. */
+  synchronized List<RowMutation> sealMutations() {
+    sealed = true;
+    Map<RowId, RowMutation> mutations = new LinkedHashMap<>(writes);
+    reads.forEach(
+        (row, read) ->
+            mutations.merge(
+                row,
+                RowMutation.checkRevision(read.format(), row.key(), read.revision()),
+                (write, check) -> write.ifRevision(read.revision())));
+    return List.copyOf(mutations.values());
+  }
+
+  synchronized List<FollowUp<?>> getFollowUps() {
+    return List.copyOf(followUps);
+  }
+
+  private synchronized void addRead(RowId row, RowRead read) {
+    reads.putIfAbsent(row, read);
+  }
+
+  private synchronized void addWrite(RowMutation mutation) {
+    writes.put(checkUnwritten(mutation.getFormat(), mutation.getKey()), mutation);
+  }
+
+  private synchronized RowId checkUnwritten(Format<?> format, String key) {
+    checkOpen();
+    RowId row = new RowId(format.getName(), key);
+    if (writes.containsKey(row)) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "key=%s of format=%s is already written in this transaction"
+              .formatted(key, row.format()));
+    }
+    return row;
+  }
+
+  private void checkOpen() {
+    if (sealed) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION, "the transaction is used after its step's body completed");
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.phasegate.store.queue;
+
+import static io.phasegate.store.conformance.QueueFixtures.createAwait;
+import static io.phasegate.store.conformance.QueueFixtures.createEnqueue;
+import static io.phasegate.store.conformance.QueueFixtures.createReceive;
+import static io.phasegate.store.conformance.QueueFixtures.getPayloads;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.store.QueueRules;
+import io.phasegate.protocol.AwaitMessagesResponse;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.EnqueueRequest;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.PartitionStatus;
+import io.phasegate.protocol.ProducerId;
+import io.phasegate.protocol.ReceivedMessage;
+import io.phasegate.protocol.Settlement.Action;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The conformance suite on in-memory storage, and the behaviour specific to the built-in queue. */
+class MemoryQueueTest extends RocksQueueTest {
+  @Override
+  SimulatedQueue startQueue(Path directory) {
+    return SimulatedQueue.startInMemory(1);
+  }
+
+  @Test
+  void refusesRetryOlderThanHistory() {
+    raiseFence(1, 1, 1);
+    EnqueueRequest.Builder request = createEnqueue(openProducer(), 0, "1");
+    sendEnqueue(request);
+    IntStream.range(1, SimulatedQueue.PRODUCER_CAPACITY).forEach(index -> openProducer());
+    sendEnqueue(request);
+
+    openProducer();
+
+    assertFailure(getStore().enqueueMessages(request.build()), ErrorCode.HISTORY_EXPIRED);
+    assertThat(getStatus().getPendingCount()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsDeduplicationAndTimersAcrossClockJumps() {
+    raiseFence(1, 1, 1);
+    EnqueueRequest.Builder request =
+        createEnqueue(openProducer(), 0, "1").setDelayMillis(Duration.ofDays(7).toMillis());
+    sendEnqueue(request);
+
+    queue.shiftWallClocks(Duration.ofDays(30));
+    sendEnqueue(request);
+    assertThat(receiveMessages(createReceive(1).setVisibilityTimeoutMillis(5_000))).hasSize(1);
+
+    queue.shiftWallClocks(Duration.ofDays(-30));
+    assertThat(pollMessages()).isEmpty();
+    advanceTime(Duration.ofSeconds(6));
+    assertThat(pollMessages()).hasSize(1);
+  }
+
+  @Test
+  void wakesOneWaiterPerEnqueue() {
+    raiseFence(1, 1, 1);
+    List<CompletableFuture<AwaitMessagesResponse>> waiters =
+        IntStream.range(0, 5)
+            .mapToObj(index -> getStore().awaitMessages(createAwait(5_000)))
+            .toList();
+    advanceTime(Duration.ofMillis(1_020));
+    assertThat(waiters).noneMatch(CompletableFuture::isDone);
+
+    sendEnqueue(createEnqueue(openProducer(), 0, "1"));
+    assertThat(receiveMessages(createReceive(1))).hasSize(1);
+
+    assertThat(waiters.stream().map(this::awaitResult).filter(AwaitMessagesResponse::getReady))
+        .hasSize(1);
+  }
+
+  @Test
+  void stopsWatermarkAtLimitOfExceptions() {
+    int unsettledCount = QueueRules.MAX_UNSETTLED_COUNT + 10;
+    enqueuePayloads(Collections.nCopies(2 * unsettledCount, "0").toArray(String[]::new));
+    for (List<ReceivedMessage> page = pollMessages(); !page.isEmpty(); page = pollMessages()) {
+      settleMessages(
+          Action.ACKNOWLEDGE,
+          page.stream().filter(received -> received.getMessage().getSequence() % 2 == 0).toList());
+    }
+
+    PartitionStatus status = getStatus();
+
+    assertThat(status.getUnsettledSequencesList())
+        .hasSize(QueueRules.MAX_UNSETTLED_COUNT)
+        .allMatch(sequence -> sequence % 2 == 1);
+    assertThat(status.getSettledBelow()).isEqualTo(2L * QueueRules.MAX_UNSETTLED_COUNT + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void storesEachMessageOnceUnderMessageFaultsAndCrashes(long seed) {
+    queue = SimulatedQueue.startInMemory(seed);
+    raiseFence(1, 1, 1);
+    ProducerId producer = openProducer();
+    queue.simulation.getNetwork().setFaultRates(0.03, 0.1, 0.1);
+    List<String> expected = new ArrayList<>();
+    for (NodeConfig node : queue.cluster.getStoreConfig().nodes()) {
+      List<CompletableFuture<Empty>> enqueues = new ArrayList<>();
+      for (int index = 0; index < 40; index++) {
+        String payload = Integer.toString(expected.size());
+        enqueues.add(
+            getStore().enqueueMessages(createEnqueue(producer, expected.size(), payload).build()));
+        expected.add(payload);
+        advanceTime(Duration.ofMillis(1));
+      }
+      queue.cluster.killNode(node);
+      enqueues.forEach(this::awaitResult);
+      queue.cluster.startNode(node);
+      queue.cluster.waitUntilReady();
+    }
+    queue.simulation.getNetwork().setFaultRates(0, 0, 0);
+
+    assertThat(getPayloads(pollMessages())).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  /** Receives only if the partition reports a ready message, as a consumer does. */
+  private List<ReceivedMessage> pollMessages() {
+    return awaitResult(getStore().awaitMessages(createAwait(0))).getReady()
+        ? receiveMessages(createReceive(1))
+        : List.of();
+  }
+}
