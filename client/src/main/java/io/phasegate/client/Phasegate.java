@@ -172,6 +172,7 @@ public final class Phasegate implements AutoCloseable {
   }
 
   public CompletableFuture<WriteResult> writeBatchAsync(List<RowMutation> mutations) {
+    mutations.forEach(mutation -> checkDeclared(mutation.getFormat()));
     return getRowCommitter().writeRows(mutations);
   }
 

@@ -1,0 +1,224 @@
+package io.phasegate.simulator.cluster;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.phasegate.client.Phasegate;
+import io.phasegate.coordinator.CoordinatorNode;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.runtime.Disk;
+import io.phasegate.core.store.Stores;
+import io.phasegate.membership.AdminClient;
+import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.AdminResult;
+import io.phasegate.protocol.ChangeStatus;
+import io.phasegate.protocol.ContractChange;
+import io.phasegate.protocol.FleetStatus;
+import io.phasegate.protocol.Hold;
+import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.RollbackChange;
+import io.phasegate.protocol.StartChange;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.ChannelPool;
+import io.phasegate.rpc.NodeContext;
+import io.phasegate.rpc.NodeService;
+import io.phasegate.rpc.Transport;
+import io.phasegate.simulator.SimulatedProcess;
+import io.phasegate.simulator.Simulation;
+import io.phasegate.store.cache.CacheNode;
+import io.phasegate.store.driver.StoreConnector;
+import io.phasegate.store.queue.QueueNode;
+import io.phasegate.store.replicated.storage.MemoryStorage;
+import io.phasegate.store.table.TableNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Three coordinator nodes and three nodes of each requested store, on hosts named {@code
+ * coordinator-1}, {@code table-1} and so on, with an operator on host {@code operator}.
+ */
+public final class SimulatedCluster {
+  private static final int NODE_COUNT = 3;
+  private static final int SHARD_COUNT = 2;
+  private static final int PORT = 7000;
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(20);
+
+  private final Simulation simulation;
+  private final ClusterConfig config;
+  private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
+  private final AdminClient admin;
+  private final Stores stores;
+
+  /** Starts the nodes, and runs {@code simulation} until all are ready. */
+  public SimulatedCluster(Simulation simulation, StoreKind... storeKinds) {
+    this.simulation = simulation;
+    this.config = createConfig(storeKinds);
+    startNodes(config.coordinator().nodes(), SimulatedCluster::startCoordinator);
+    config
+        .stores()
+        .forEach(
+            (kind, store) ->
+                startNodes(store.nodes(), (context, disk) -> startStore(kind, context, disk)));
+    SimulatedProcess operator = simulation.startProcess("operator");
+    Transport transport = operator.createTransport();
+    this.admin = new AdminClient(operator, new ChannelPool(transport), config, "operator", TIMEOUT);
+    this.stores = StoreConnector.openStores(config, operator, transport);
+    simulation.runUntil(() -> nodes.values().stream().allMatch(SimulatedNode::isReady), TIMEOUT);
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public AdminClient getAdmin() {
+    return admin;
+  }
+
+  /** Returns the operator's store drivers, which bypass the client library. */
+  public Stores getStores() {
+    return stores;
+  }
+
+  public SimulatedNode getNode(String nodeId) {
+    return Objects.requireNonNull(nodes.get(nodeId), () -> "no node has nodeId=" + nodeId);
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return List.copyOf(nodes.values());
+  }
+
+  public List<SimulatedNode> getCoordinatorNodes() {
+    return config.coordinator().nodes().stream().map(node -> getNode(node.id())).toList();
+  }
+
+  /** Returns a builder of a session that runs in {@code process}. Its settings can be replaced. */
+  public Phasegate.Builder createClientBuilder(SimulatedProcess process) {
+    return Phasegate.builder()
+        .cluster(config)
+        .service("application")
+        .buildName("test")
+        .advertisedHost(process.getHost())
+        .environment(process)
+        .transport(process.createTransport());
+  }
+
+  /** Starts a process on {@code host}, and runs the simulation until it is admitted or refused. */
+  public SimulatedApplication startApplication(
+      String host, Consumer<Phasegate.Builder> configuration) {
+    SimulatedProcess process = simulation.startProcess(host);
+    Phasegate.Builder builder = createClientBuilder(process);
+    configuration.accept(builder);
+    return new SimulatedApplication(process, simulation.awaitResult(builder.connectAsync()));
+  }
+
+  /** Runs the simulation until {@code command} is in the coordinator's log. */
+  public AdminResult executeCommand(AdminCommand.Builder command) {
+    return simulation.awaitResult(admin.executeCommand(command));
+  }
+
+  /** Starts a change that holds before its contract and at each of {@code holds}. */
+  public void startChange(String format, int targetVersion, Hold... holds) {
+    executeCommand(
+        AdminCommand.newBuilder()
+            .setStart(
+                StartChange.newBuilder()
+                    .setFormat(format)
+                    .setTargetVersion(targetVersion)
+                    .addAllHolds(List.of(holds))));
+  }
+
+  public void contractChange(String format) {
+    executeCommand(
+        AdminCommand.newBuilder().setContract(ContractChange.newBuilder().setFormat(format)));
+  }
+
+  public void rollBackChange(String format) {
+    executeCommand(
+        AdminCommand.newBuilder().setRollback(RollbackChange.newBuilder().setFormat(format)));
+  }
+
+  public FleetStatus getStatus() {
+    return simulation.awaitResult(admin.getStatus(""));
+  }
+
+  /** Returns the status of the latest change of {@code format}. */
+  public ChangeStatus getChangeStatus(String format) {
+    FleetStatus status = simulation.awaitResult(admin.getStatus(format));
+    return status.getChanges(status.getChangesCount() - 1);
+  }
+
+  /**
+   * Runs until the latest change of {@code format} has entered {@code phase}, for at most a minute.
+   */
+  public void runUntilPhase(String format, Phase phase) {
+    long deadlineNanos = simulation.getNowNanos() + TIMEOUT.toNanos();
+    ChangeStatus status = getChangeStatus(format);
+    while (status.getChange().getTransitionsList().stream()
+        .noneMatch(transition -> transition.getPhase() == phase)) {
+      if (simulation.getNowNanos() > deadlineNanos) {
+        throw new AssertionError(
+            "phase=" + phase + " was not reached within timeout=" + TIMEOUT + ": " + status);
+      }
+      simulation.runFor(STATUS_POLL_INTERVAL);
+      status = getChangeStatus(format);
+    }
+  }
+
+  private void startNodes(
+      List<NodeConfig> configs, BiFunction<NodeContext, Disk, NodeService> serviceFactory) {
+    configs.forEach(
+        node -> nodes.put(node.id(), new SimulatedNode(simulation, config, node, serviceFactory)));
+  }
+
+  private static NodeService startCoordinator(NodeContext context, Disk disk) {
+    Stores stores =
+        StoreConnector.openStores(context.cluster(), context.environment(), context.transport());
+    return CoordinatorNode.start(context, stores, disk);
+  }
+
+  private static NodeService startStore(StoreKind kind, NodeContext context, Disk disk) {
+    return switch (kind) {
+      case TABLE -> TableNode.start(context, disk, MemoryStorage::new);
+      case QUEUE -> QueueNode.start(context, disk, MemoryStorage::new);
+      case CACHE -> CacheNode.start(context);
+      default -> throw new IllegalArgumentException("kind=" + kind + " is not a store");
+    };
+  }
+
+  private static ClusterConfig createConfig(StoreKind... storeKinds) {
+    Map<StoreKind, StoreConfig> stores = new TreeMap<>();
+    for (StoreKind kind : storeKinds) {
+      stores.put(
+          kind,
+          new StoreConfig(
+              StoreConfig.BUILT_IN,
+              SHARD_COUNT,
+              NODE_COUNT,
+              createNodes(kind.name().toLowerCase(Locale.ROOT)),
+              JsonNodeFactory.instance.objectNode()));
+    }
+    CoordinatorConfig coordinator =
+        new CoordinatorConfig(
+            createNodes("coordinator"), CoordinatorConfig.DEFAULT_SESSION_TIMEOUT);
+    return new ClusterConfig("simulation", Path.of("/data"), null, coordinator, stores);
+  }
+
+  private static List<NodeConfig> createNodes(String idPrefix) {
+    return IntStream.rangeClosed(1, NODE_COUNT)
+        .mapToObj(number -> idPrefix + "-" + number)
+        .map(id -> new NodeConfig(id, new Address(id, PORT), 0))
+        .toList();
+  }
+}

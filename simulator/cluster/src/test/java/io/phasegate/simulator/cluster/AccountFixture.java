@@ -1,0 +1,97 @@
+package io.phasegate.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.client.Phasegate;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.client.table.Table;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.simulator.SimulatedProcess;
+import io.phasegate.simulator.Simulation;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** A simulated table and cache, and three builds of a format whose change is lossy both ways. */
+abstract class AccountFixture {
+  record AccountV1(long balance, String fax) {}
+
+  record AccountV2(long balance, String email) {}
+
+  static final String FORMAT = "account";
+  static final Format<AccountV1> OLD_BUILD =
+      Format.define(FORMAT, 1, JsonCodec.of(AccountV1.class));
+  static final Format<AccountV2> DUAL_BUILD =
+      OLD_BUILD.addVersion(
+          2,
+          JsonCodec.of(AccountV2.class),
+          account -> new AccountV2(account.balance(), ""),
+          account -> new AccountV1(account.balance(), ""));
+  static final Format<AccountV2> NEW_BUILD =
+      Format.define(FORMAT, 2, JsonCodec.of(AccountV2.class));
+
+  final Simulation simulation = new Simulation(1);
+  final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, StoreKind.TABLE, StoreKind.CACHE);
+
+  /** A process of one build, whose methods run the simulation until the operation has a result. */
+  final class Application<T> {
+    final SimulatedProcess process;
+    final Phasegate client;
+    final Table<T> table;
+
+    Application(SimulatedApplication application, Format<T> format) {
+      process = application.process();
+      client = application.client();
+      table = client.getTable(format);
+    }
+
+    WriteResult put(String key, T value) {
+      return simulation.awaitResult(table.putAsync(key, value));
+    }
+
+    Optional<T> get(String key) {
+      return simulation.awaitResult(table.getAsync(key)).getOrThrow();
+    }
+
+    void stop() {
+      simulation.awaitResult(client.closeAsync());
+      process.kill();
+    }
+  }
+
+  <T> Application<T> startApplication(String host, Format<T> format) {
+    return new Application<>(
+        cluster.startApplication(
+            host, builder -> builder.buildName(format.toString()).format(format).backfill(true)),
+        format);
+  }
+
+  void runUpgrade() {
+    cluster.startChange(FORMAT, 2);
+    cluster.contractChange(FORMAT);
+    cluster.runUntilPhase(FORMAT, Phase.STABLE);
+  }
+
+  String findKeyInShard(int shard) {
+    return IntStream.iterate(0, number -> number + 1)
+        .mapToObj(number -> "key-" + number)
+        .filter(key -> cluster.getStores().getTable().getShard(key) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  static AccountV2 incrementBalance(Optional<AccountV2> account) {
+    return new AccountV2(account.map(AccountV2::balance).orElse(0L) + 1, "a@example.com");
+  }
+
+  static void assertRefused(WriteResult result, ErrorCode expectedCode) {
+    assertThat(result)
+        .isInstanceOfSatisfying(
+            WriteResult.Refused.class,
+            refused -> assertThat(refused.code()).isEqualTo(expectedCode));
+  }
+}
