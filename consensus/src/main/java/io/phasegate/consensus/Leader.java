@@ -28,8 +28,7 @@ final class Leader<R> {
   private final GroupContext group;
   private final Engine engine;
   private final int term;
-  private final CommandQueue<R> commands;
-  private final ReadQueue reads;
+  private final RequestQueues<R> requests;
   private final Map<String, FollowerFeed> feeds = new LinkedHashMap<>();
   private @Nullable List<CommandQueue.Proposal<R>> proposalsInFlight = List.of();
   private List<ReadQueue.Read<?>> readsInFlight = List.of();
@@ -43,12 +42,11 @@ final class Leader<R> {
   private long commitIndexAtLastTick;
 
   /** Creates the leader of the engine's term, whose first entry must be the last in the log. */
-  Leader(GroupContext group, Engine engine, CommandQueue<R> commands, ReadQueue reads) {
+  Leader(GroupContext group, Engine engine, RequestQueues<R> requests) {
     this.group = group;
     this.engine = engine;
     this.term = engine.getTerm();
-    this.commands = commands;
-    this.reads = reads;
+    this.requests = requests;
     for (String peerId : group.getPeerIds()) {
       feeds.put(peerId, new FollowerFeed(group, peerId, term, group.log().getLastIndex() - 1));
     }
@@ -164,7 +162,7 @@ final class Leader<R> {
     if (stopped || transferring || isDraining()) {
       return;
     }
-    List<CommandQueue.Proposal<R>> proposals = commands.takeBatch();
+    List<CommandQueue.Proposal<R>> proposals = requests.takeBatch();
     if (!proposals.isEmpty() || nextBarrier != null) {
       proposalsInFlight = proposals;
       barrierInFlight = nextBarrier;
@@ -174,7 +172,7 @@ final class Leader<R> {
   }
 
   private void startReadRound() {
-    List<ReadQueue.Read<?>> round = reads.takeReads();
+    List<ReadQueue.Read<?>> round = requests.takeReads();
     if (round.isEmpty()) {
       return;
     }

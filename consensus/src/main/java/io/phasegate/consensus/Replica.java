@@ -17,11 +17,9 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.RpcChannel;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,11 +30,14 @@ import org.slf4j.LoggerFactory;
  * an {@link Engine}, which it stops only to install a snapshot or after a failure. Methods other
  * than those of {@link RaftGroup} run on the group's loop unless they say otherwise.
  */
-final class Replica<R> implements RaftGroup<R>, Engine.Listener {
+final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstaller.EngineOwner {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
   /** After start-up, the preferred leader alone seeks votes for this long. */
   private static final int PREFERRED_ELECTION_TICKS = 4;
+
+  /** How long requests wait for an election before they are refused. */
+  private static final int MAX_HOLD_TICKS = 4;
 
   private final GroupContext group;
   private final GroupLog log;
@@ -44,14 +45,13 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener {
   private final StateApplier<R> applier;
   private final SnapshotExporter exporter;
   private final RestartRecovery recovery;
-  private final CommandQueue<R> commands;
-  private final ReadQueue reads = new ReadQueue();
-  private final AtomicBoolean serveScheduled = new AtomicBoolean();
+  private final SnapshotInstaller installer;
+  private final RequestQueues<R> requests;
   private @Nullable Engine engine;
   private @Nullable Leader<R> leader;
   private long engineTickCount;
   private int releasedSegment;
-  private boolean downloading;
+  private long leaderlessTickCount;
   private boolean caughtUp;
 
   private volatile boolean serving;
@@ -66,20 +66,20 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener {
     this.applier = new StateApplier<>(group, stateMachine);
     this.exporter = new SnapshotExporter(group, applier);
     this.recovery =
-        new RestartRecovery(
-            group, this::createReport, floor -> runOrStop(() -> restartEngine(floor.term())));
-    this.commands = new CommandQueue<>(group.groupId(), group.host().pendingBytes());
+        new RestartRecovery(group, this::createReport, floor -> restartEngine(floor.term()));
+    this.installer = new SnapshotInstaller(group, applier, this);
+    this.requests = new RequestQueues<>(group, () -> runOrStop(this::serveRequests));
     applier.loadState();
   }
 
   @Override
   public CompletableFuture<R> proposeCommand(ByteString command, Priority priority) {
-    return submitRequest(() -> commands.addCommand(command, priority));
+    return requests.addCommand(command, priority);
   }
 
   @Override
   public <T> CompletableFuture<T> readLinearizable(Supplier<T> query) {
-    return submitRequest(() -> reads.addRead(query));
+    return requests.addRead(query);
   }
 
   @Override
@@ -136,7 +136,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener {
 
   CompletableFuture<ReplicaReport> commitBarrier() {
     if (leader == null) {
-      throw createNotLeaderException();
+      throw group.createNotLeaderException(findLiveLeaderId());
     }
     return leader.commitBarrier().thenApply(unused -> createReport());
   }
@@ -144,7 +144,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener {
   CompletableFuture<SnapshotManifest> openSnapshot(String peerId) {
     // A new leader may need this peer to commit its first entry, so it need not be serving.
     if (leader == null) {
-      throw createNotLeaderException();
+      throw group.createNotLeaderException(findLiveLeaderId());
     }
     return exporter.openSnapshot(peerId);
   }
@@ -180,6 +180,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener {
   void handleTick() {
     if (engine != null) {
       engineTickCount++;
+      leaderlessTickCount = findLiveLeaderId() == null ? leaderlessTickCount + 1 : 0;
       engine.advanceClock(ReplicaHost.TICK_INTERVAL);
       checkLeader();
     }
@@ -199,14 +200,11 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener {
    * down.
    */
   void checkLeader() {
-    String id = leaderId;
-    HostResources host = group.host();
     if (engine != null
-        && (id == null
-            || host.peerMonitor().isSuspected(id)
-            || host.sharedLog().findFailure().isPresent())) {
+        && (findLiveLeaderId() == null || group.host().sharedLog().findFailure().isPresent())) {
       engine.advanceClock(Engine.LEADER_TIMEOUT);
     }
+    updateAdmission();
   }
 
   /** Returns whether this group durably needs nothing in {@code segment}. Thread-safe. */
@@ -231,7 +229,6 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener {
   void stop(String reason) {
     stopReason = reason;
     stopEngine();
-    refuseRequests();
   }
 
   /** Stops without notifying the listener. Call after the loop has been closed. */
@@ -294,57 +291,46 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener {
     }
   }
 
-  private <T> CompletableFuture<T> submitRequest(Supplier<CompletableFuture<T>> enqueuer) {
-    try {
-      // A new leader queues requests until its first entry is committed.
-      if (!group.getNodeId().equals(leaderId)) {
-        throw createNotLeaderException();
-      }
-      CompletableFuture<T> result = enqueuer.get();
-      if (stopReason != null) {
-        refuseRequests();
-      } else if (!serveScheduled.get() && !serveScheduled.getAndSet(true)) {
-        executeTask(this::serveRequests);
-      }
-      return result;
-    } catch (PhasegateException e) {
-      return CompletableFuture.failedFuture(e);
-    }
-  }
-
   private void serveRequests() {
-    serveScheduled.set(false);
     if (leader != null) {
       leader.serveRequests();
-    } else {
-      refuseRequests();
     }
   }
 
-  private void refuseRequests() {
-    PhasegateException refusal = createNotLeaderException();
-    commands.refuseCommands(refusal);
-    ReadQueue.refuseReads(reads.takeReads(), refusal);
+  /**
+   * Accepts requests as the leader, and also early in an election. A refusal without a hint could
+   * send the client back to a paused leader, to wait for another timeout.
+   */
+  private void updateAdmission() {
+    String id = findLiveLeaderId();
+    if (leader != null || (engine != null && id == null && leaderlessTickCount < MAX_HOLD_TICKS)) {
+      requests.acceptRequests();
+    } else {
+      requests.refuseRequests(group.createNotLeaderException(id));
+    }
   }
 
-  /** Gives no hint to a suspected leader, on which a client would wait for another timeout. */
-  private PhasegateException createNotLeaderException() {
+  private @Nullable String findLiveLeaderId() {
     String id = leaderId;
-    return group.createNotLeaderException(
-        id == null || group.host().peerMonitor().isSuspected(id) ? null : id);
+    return id == null || group.host().peerMonitor().isSuspected(id) ? null : id;
   }
 
   /** Starts an engine from the log, in {@code minimumTerm} or the stored term if that is higher. */
-  private void restartEngine(int minimumTerm) {
-    stopEngine();
-    if (minimumTerm > log.getState().getTerm()) {
-      log.saveState(log.getState().toBuilder().setTerm(minimumTerm));
-    }
-    engine = new Engine(group, this);
-    engine.start();
+  @Override
+  public void restartEngine(int minimumTerm) {
+    runOrStop(
+        () -> {
+          stopEngine();
+          if (minimumTerm > log.getState().getTerm()) {
+            log.saveState(log.getState().toBuilder().setTerm(minimumTerm));
+          }
+          engine = new Engine(group, this);
+          engine.start();
+        });
   }
 
-  private void stopEngine() {
+  @Override
+  public void stopEngine() {
     if (engine != null) {
       engine.stop();
       engine = null;
@@ -357,14 +343,16 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener {
     Leader<R> previousLeader = leader;
     if (engine != null && engine.isLeader()) {
       if (previousLeader == null) {
-        leader = new Leader<>(group, engine, commands, reads);
+        leader = new Leader<>(group, engine, requests);
       }
     } else if (previousLeader != null) {
       leader = null;
-      previousLeader.stop(createNotLeaderException());
-      refuseRequests();
+      PhasegateException refusal = group.createNotLeaderException(findLiveLeaderId());
+      requests.refuseRequests(refusal);
+      previousLeader.stop(refusal);
       setServing(false);
     }
+    updateAdmission();
   }
 
   private void setServing(boolean value) {
@@ -408,53 +396,8 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener {
       caughtUp = true;
     } else if (request.getSnapshotRequired() && log.getCommitIndex() < request.getBaseIndex()) {
       caughtUp = false;
-      if (!downloading && group.host().downloadPermits().tryAcquire()) {
-        downloadSnapshot(new SnapshotDownload(group, message.getSenderId()));
-      }
+      installer.installSnapshot(message.getSenderId());
     }
-  }
-
-  private void downloadSnapshot(SnapshotDownload download) {
-    downloading = true;
-    download
-        .downloadFiles()
-        .thenComposeAsync(
-            manifest -> installSnapshot(download.getDirectory(), manifest), group.loop())
-        .whenCompleteAsync(
-            (unused, error) -> {
-              if (error != null) {
-                LOGGER.warn(
-                    "Snapshot download of group={} failed and is retried: {}",
-                    group.groupId(),
-                    error.toString());
-              }
-              download.deleteFiles();
-              downloading = false;
-              group.host().downloadPermits().release();
-            },
-            group.loop());
-  }
-
-  private CompletableFuture<Void> installSnapshot(Path directory, SnapshotManifest manifest) {
-    if (stopReason != null || manifest.getMinimumIndex() <= log.getCommitIndex()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    LOGGER.info(
-        "Installing a snapshot of group={} at index={}",
-        group.groupId(),
-        manifest.getMinimumIndex());
-    stopEngine();
-    return applier
-        .restoreSnapshot(directory, manifest)
-        .whenCompleteAsync(
-            (unused, error) -> {
-              if (error == null) {
-                runOrStop(() -> restartEngine(manifest.getTerm()));
-              } else {
-                onFailure(error);
-              }
-            },
-            group.loop());
   }
 
   /** Returns the lowest index from which a live follower can still catch up from the log. */
@@ -477,7 +420,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener {
   private void publishReadiness() {
     if (applier.getAppliedIndex() < log.getCommitIndex()) {
       unreadyReason = "replaying the log";
-    } else if (downloading) {
+    } else if (installer.isRunning()) {
       unreadyReason = "copying a snapshot from the leader";
     } else if (recovery.findWaitReason().isPresent()) {
       unreadyReason = recovery.findWaitReason().get();

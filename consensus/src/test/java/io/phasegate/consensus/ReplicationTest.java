@@ -186,7 +186,9 @@ final class ReplicationTest {
 
     for (int node = 0; node < 3; node++) {
       Path directory = cluster.getDataDirectory(node).resolve("raft");
-      assertThat(cluster.disks.get(node).listNames(directory.resolve("log"))).hasSizeBetween(1, 4);
+      assertThat(cluster.disks.get(node).listNames(directory.resolve("log")))
+          .filteredOn(name -> !name.equals("spare"))
+          .hasSizeBetween(1, 4);
       assertThat(cluster.disks.get(node).listNames(directory.resolve("transfers"))).isEmpty();
     }
   }

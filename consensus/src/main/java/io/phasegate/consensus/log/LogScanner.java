@@ -40,7 +40,7 @@ final class LogScanner {
       ByteString contents = file.read(0, Math.toIntExact(file.getSize()));
       ByteBuffer buffer = contents.asReadOnlyByteBuffer().slice();
       int length = scanSegment(segment, contents, buffer);
-      if (segment == lastSegment && !RecordFormat.wasSynced(buffer, length)) {
+      if (segment == lastSegment && !RecordFormat.wasSynced(buffer, length, segment)) {
         // Also syncs the records that a killed process left in the page cache.
         return new Extent(firstSegment, segment, files.replaceSuffix(segment, length));
       }
@@ -53,7 +53,7 @@ final class LogScanner {
   private int scanSegment(int segment, ByteString contents, ByteBuffer buffer) {
     int offset = 0;
     for (int length;
-        (length = RecordFormat.getIntactLength(buffer, offset)) > 0;
+        (length = RecordFormat.getIntactLength(buffer, offset, segment)) > 0;
         offset += length) {
       LogRecord record = RecordFormat.decodeRecord(contents.substring(offset, offset + length));
       if (offset == 0 && record.getFormatVersion() != RecordFormat.VERSION) {

@@ -24,6 +24,12 @@ final class LogWriter implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final int WRITE_THRESHOLD_BYTES = 256 << 10;
 
+  /**
+   * Zeros written after a small batch, so that the next fsyncs allocate no block and change no file
+   * size.
+   */
+  private static final ByteBuffer PADDING = ByteBuffer.allocateDirect(256 << 10);
+
   /** Bounds the heap that the entry indexes take when records are small. */
   private static final int MAX_RECORDS_PER_SEGMENT = 32_768;
 
@@ -34,6 +40,8 @@ final class LogWriter implements AutoCloseable {
   private final EventLoop loop;
   private final int segmentBytes;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private RecordLocation lastSynced = new RecordLocation(0, 0, 0);
+  private int paddedLength;
   private volatile @Nullable String failure;
 
   // Changed only under this object's lock.
@@ -117,6 +125,14 @@ final class LogWriter implements AutoCloseable {
 
   private void writeToSegment(List<Append> appends) {
     RecordLocation start = appends.get(0).location();
+    if (start.segment() < lastSynced.segment()
+        || lastSynced.equals(appends.get(appends.size() - 1).location())) {
+      return; // An earlier attempt at this batch failed only in a later segment.
+    }
+    if (start.offset() == 0) {
+      sealSegment(start.segment() - 1);
+      paddedLength = Math.toIntExact(files.createSegment(start.segment()).getSize());
+    }
     DiskFile file = files.getFile(start.segment());
     int offset = start.offset();
     buffer.clear();
@@ -130,10 +146,29 @@ final class LogWriter implements AutoCloseable {
       if (requiredCapacity > buffer.capacity()) {
         buffer = ByteBuffer.allocateDirect(2 * requiredCapacity).put(buffer.flip());
       }
-      RecordFormat.encodeRecord(append.record(), start.offset(), buffer);
+      RecordFormat.encodeRecord(append.record(), start.segment(), start.offset(), buffer);
     }
+    int endOffset = offset + buffer.position();
     file.write(offset, buffer.flip());
+    if (endOffset >= paddedLength && endOffset - start.offset() < PADDING.capacity() / 8) {
+      paddedLength = Math.max(endOffset, Math.min(endOffset + PADDING.capacity(), segmentBytes));
+      file.write(endOffset, PADDING.slice(0, paddedLength - endOffset));
+    }
     file.sync();
+    lastSynced = appends.get(appends.size() - 1).location();
+  }
+
+  /**
+   * Removes padding and stale records, because only the last segment may end in bytes that are no
+   * record.
+   */
+  private void sealSegment(int fullSegment) {
+    if (lastSynced.segment() == fullSegment && paddedLength > 0) {
+      DiskFile file = files.getFile(fullSegment);
+      file.truncate((long) lastSynced.offset() + lastSynced.length());
+      file.sync();
+      paddedLength = 0;
+    }
   }
 
   @Override

@@ -14,6 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The numbered files of a log directory. Thread-safe. */
 final class SegmentFiles implements AutoCloseable {
+  private static final String SPARE_FILE_NAME = "spare";
+
   private final Disk disk;
   private final Path directory;
   private final Map<Integer, DiskFile> openFiles = new ConcurrentHashMap<>();
@@ -42,7 +44,8 @@ final class SegmentFiles implements AutoCloseable {
 
   LogRecord readRecord(RecordLocation location) {
     ByteString bytes = getFile(location.segment()).read(location.offset(), location.length());
-    if (RecordFormat.getIntactLength(bytes.asReadOnlyByteBuffer().slice(), 0) == 0) {
+    if (RecordFormat.getIntactLength(bytes.asReadOnlyByteBuffer().slice(), 0, location.segment())
+        == 0) {
       throw new IllegalStateException(
           "corrupt record in file="
               + getPath(location.segment())
@@ -63,7 +66,7 @@ final class SegmentFiles implements AutoCloseable {
     }
     int length = suffix.stream().mapToInt(RecordFormat::getEncodedLength).sum();
     ByteBuffer buffer = ByteBuffer.allocate(length);
-    suffix.forEach(record -> RecordFormat.encodeRecord(record, 0, buffer));
+    suffix.forEach(record -> RecordFormat.encodeRecord(record, segment, 0, buffer));
     DiskFile file = getFile(segment);
     file.write(offset, buffer.flip());
     file.truncate((long) offset + length);
@@ -71,12 +74,31 @@ final class SegmentFiles implements AutoCloseable {
     return offset + length;
   }
 
+  /** Returns the file of a new segment, which has stale contents if it was the spare file. */
+  DiskFile createSegment(int segment) {
+    Path spareFile = directory.resolve(SPARE_FILE_NAME);
+    if (!openFiles.containsKey(segment) && disk.exists(spareFile)) {
+      disk.renameFile(spareFile, getPath(segment));
+    }
+    return getFile(segment);
+  }
+
+  /** Makes {@code segment} the spare file. Overwriting it costs less than allocating a new one. */
+  void recycleSegment(int segment) {
+    closeFile(segment);
+    disk.renameFile(getPath(segment), directory.resolve(SPARE_FILE_NAME));
+  }
+
   void deleteSegment(int segment) {
+    closeFile(segment);
+    disk.deleteRecursively(getPath(segment));
+  }
+
+  private void closeFile(int segment) {
     DiskFile file = openFiles.remove(segment);
     if (file != null) {
       file.close();
     }
-    disk.deleteRecursively(getPath(segment));
   }
 
   @Override

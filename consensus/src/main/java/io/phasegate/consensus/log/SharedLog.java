@@ -62,7 +62,7 @@ public final class SharedLog implements AutoCloseable {
 
   /** Deletes the oldest segment, which every group must have released. */
   public void deleteFirstSegment() {
-    files.deleteSegment(firstSegment);
+    files.recycleSegment(firstSegment);
     firstSegment++;
   }
 

@@ -68,7 +68,7 @@ final class SharedLogTest {
   @Test
   void refusesUnknownFormatVersion() {
     ByteBuffer buffer = ByteBuffer.allocate(64);
-    RecordFormat.encodeRecord(LogRecord.newBuilder().setFormatVersion(2).build(), 0, buffer);
+    RecordFormat.encodeRecord(LogRecord.newBuilder().setFormatVersion(2).build(), 1, 0, buffer);
     disk.openFile(DIRECTORY.resolve("000000001.log")).write(0, buffer.flip());
 
     assertThatThrownBy(this::openLog).hasMessageContaining("formatVersion=2");
@@ -94,6 +94,18 @@ final class SharedLogTest {
     sharedLog.deleteFirstSegment();
 
     assertThat(readEntries(openLog().openGroup(1))).isEqualTo(entries);
+  }
+
+  @Test
+  void ignoresStaleRecordsInRecycledFile() {
+    writeEntries();
+    Entry replacement = appendEntry(openLog().openGroup(1), 1, 2);
+    ByteString staleContents = disk.readFile(DIRECTORY.resolve("000000001.log"));
+
+    disk.replaceFile(
+        new SegmentFiles(disk, DIRECTORY).getPath(openLog().getLastSegment() + 1), staleContents);
+
+    assertThat(readEntries(openLog().openGroup(1))).containsExactly(replacement);
   }
 
   @Test
@@ -134,9 +146,13 @@ final class SharedLogTest {
   private List<Entry> writeEntries() {
     SharedLog.bootstrapLog(disk, DIRECTORY);
     GroupLog log = openLog().openGroup(1);
-    return IntStream.rangeClosed(1, ENTRY_COUNT)
-        .mapToObj(index -> appendEntry(log, index, 1))
-        .toList();
+    List<Entry> entries =
+        IntStream.rangeClosed(1, ENTRY_COUNT)
+            .mapToObj(index -> appendEntry(log, index, 1))
+            .toList();
+    // Opening removes the padding, so that damage to a file always hits a record.
+    openLog();
+    return entries;
   }
 
   private Entry appendEntry(GroupLog log, int index, int term) {

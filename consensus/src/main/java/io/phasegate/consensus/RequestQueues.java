@@ -1,0 +1,85 @@
+package io.phasegate.consensus;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.rpc.Priority;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Queues a group's commands and reads, or refuses them all. Thread-safe. */
+final class RequestQueues<R> {
+  private final CommandQueue<R> commands;
+  private final ReadQueue reads = new ReadQueue();
+  private final Executor loop;
+  private final Runnable requestListener;
+  private final AtomicBoolean listenerScheduled = new AtomicBoolean();
+  private volatile @Nullable PhasegateException refusal;
+
+  /** Creates refusing queues. {@code requestListener} runs on the loop after requests arrive. */
+  RequestQueues(GroupContext group, Runnable requestListener) {
+    this.commands = new CommandQueue<>(group.groupId(), group.host().pendingBytes());
+    this.loop = group.loop();
+    this.requestListener = requestListener;
+    this.refusal = group.createNotLeaderException(null);
+  }
+
+  CompletableFuture<R> addCommand(ByteString command, Priority priority) {
+    return addRequest(() -> commands.addCommand(command, priority));
+  }
+
+  <T> CompletableFuture<T> addRead(Supplier<T> query) {
+    return addRequest(() -> reads.addRead(query));
+  }
+
+  List<CommandQueue.Proposal<R>> takeBatch() {
+    return commands.takeBatch();
+  }
+
+  List<ReadQueue.Read<?>> takeReads() {
+    return reads.takeReads();
+  }
+
+  void acceptRequests() {
+    refusal = null;
+  }
+
+  /** Fails queued and later requests with {@code newRefusal}, until {@link #acceptRequests}. */
+  void refuseRequests(PhasegateException newRefusal) {
+    refusal = newRefusal;
+    failQueuedRequests(newRefusal);
+  }
+
+  private <T> CompletableFuture<T> addRequest(Supplier<CompletableFuture<T>> enqueuer) {
+    PhasegateException currentRefusal = refusal;
+    if (currentRefusal != null) {
+      return CompletableFuture.failedFuture(currentRefusal);
+    }
+    CompletableFuture<T> result;
+    try {
+      result = enqueuer.get();
+    } catch (PhasegateException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    // A concurrent refuseRequests may have emptied the queues before this request entered.
+    currentRefusal = refusal;
+    if (currentRefusal != null) {
+      failQueuedRequests(currentRefusal);
+    } else if (!listenerScheduled.get() && !listenerScheduled.getAndSet(true)) {
+      loop.execute(
+          () -> {
+            listenerScheduled.set(false);
+            requestListener.run();
+          });
+    }
+    return result;
+  }
+
+  private void failQueuedRequests(PhasegateException error) {
+    commands.refuseCommands(error);
+    ReadQueue.refuseReads(reads.takeReads(), error);
+  }
+}
