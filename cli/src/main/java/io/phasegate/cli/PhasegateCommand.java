@@ -43,6 +43,10 @@ import picocli.CommandLine.TypeConversionException;
       RetireCommand.class,
       CacheCommand.class,
       CompletionCommand.class,
+      DemoCommand.class,
+      ClusterCommand.class,
+      NodeCommand.class,
+      ScenarioCommand.class,
       HelpCommand.class,
     })
 public final class PhasegateCommand {

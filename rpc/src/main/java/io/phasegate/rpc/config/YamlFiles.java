@@ -8,9 +8,11 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
+import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
@@ -76,6 +78,15 @@ public final class YamlFiles {
     }
   }
 
+  /** Maps a part of a file, or throws an IllegalArgumentException that names the setting. */
+  public static <T> T convertTree(JsonNode tree, Class<T> type) {
+    try {
+      return MAPPER.treeToValue(tree, type);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(describeError(e), e);
+    }
+  }
+
   public static void writeFile(Path file, Object value) throws IOException {
     MAPPER.writeValue(file.toFile(), value);
   }
@@ -99,6 +110,8 @@ public final class YamlFiles {
       problem =
           "unknown setting; expected one of "
               + unknown.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList();
+    } else if (error instanceof InvalidTypeIdException unknown) {
+      problem = "unknown name=\"" + unknown.getTypeId() + "\"";
     } else if (error instanceof InvalidFormatException invalid) {
       Class<?> type = invalid.getTargetType();
       problem =

@@ -1,0 +1,112 @@
+package io.phasegate.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.node.ClusterInitializer;
+import io.phasegate.node.LocalNodes;
+import io.phasegate.rpc.config.ClusterFile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "cluster",
+    description =
+        "Initializes, starts and stops the nodes of the cluster file that are on this host.",
+    footer = {"%nExample:", "  phasegate cluster init && phasegate cluster up"})
+final class ClusterCommand {
+  @Spec private CommandSpec spec;
+
+  @Command(
+      name = "init",
+      description = {
+        "Prepares a new cluster: the cluster file if there is none, certificates and data directories.",
+        "Never run it on a machine that replaces one of an existing cluster."
+      })
+  void initializeCluster(@Mixin CommonOptions options) throws IOException {
+    Path clusterFile = options.getClusterFile();
+    if (!Files.exists(clusterFile)) {
+      ClusterInitializer.writeDefaultFile(clusterFile);
+    }
+    ClusterConfig cluster = ClusterFile.load(clusterFile);
+    boolean changed =
+        ClusterInitializer.initializeNodes(cluster, new LocalNodes(cluster).getNodes());
+    PrintWriter output = spec.commandLine().getOut();
+    if (options.isJson()) {
+      output.println(
+          JsonNodeFactory.instance
+              .objectNode()
+              .put("changed", changed)
+              .put("dataDirectory", cluster.dataDirectory().toString()));
+    } else {
+      output.printf(
+          "%s %s, with data in %s. Next: phasegate cluster up%n",
+          changed ? "Initialized" : "Already initialized", clusterFile, cluster.dataDirectory());
+    }
+  }
+
+  @Command(
+      name = "up",
+      description =
+          "Starts this host's nodes in the background, and waits until they are ready (default timeout: 2m).")
+  void startNodes(@Mixin CommonOptions options) throws IOException, InterruptedException {
+    List<String> jvmOptions =
+        Pattern.compile("\\s+")
+            .splitAsStream(requireNonNullElse(System.getenv("PHASEGATE_JAVA_OPTIONS"), ""))
+            .filter(option -> !option.isEmpty())
+            .toList();
+    List<String> arguments =
+        List.of("node", "--cluster", options.getClusterFile().toAbsolutePath().toString());
+    printNodes(
+        options,
+        "ready",
+        loadLocalNodes(options)
+            .startNodes(
+                jvmOptions,
+                PhasegateCommand.class.getName(),
+                arguments,
+                options.getTimeout(Duration.ofMinutes(2))));
+  }
+
+  @Command(
+      name = "down",
+      description =
+          "Stops this host's nodes and keeps their data. Kills a node after the timeout (default: 30s).")
+  void stopNodes(@Mixin CommonOptions options) throws IOException, InterruptedException {
+    printNodes(
+        options,
+        "stopped",
+        loadLocalNodes(options).stopNodes(options.getTimeout(Duration.ofSeconds(30))));
+  }
+
+  private static LocalNodes loadLocalNodes(CommonOptions options) throws IOException {
+    return new LocalNodes(ClusterFile.load(options.getClusterFile()));
+  }
+
+  private void printNodes(CommonOptions options, String state, Map<String, Long> pids) {
+    PrintWriter output = spec.commandLine().getOut();
+    if (options.isJson()) {
+      ArrayNode nodes = JsonNodeFactory.instance.arrayNode();
+      pids.forEach(
+          (nodeId, pid) ->
+              nodes.addObject().put("nodeId", nodeId).put("pid", pid).put("state", state));
+      output.println(nodes);
+    } else if (pids.isEmpty()) {
+      output.println("No node is running on this host.");
+    } else {
+      pids.forEach((nodeId, pid) -> output.printf("%-16s %s (pid %d)%n", nodeId, state, pid));
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.phasegate.cli;
+
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.node.ClusterNode;
+import io.phasegate.node.Node;
+import io.phasegate.node.PidFile;
+import io.phasegate.rpc.SystemEnvironment;
+import io.phasegate.rpc.config.ClusterFile;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "node",
+    description = "Runs one node of the cluster file in the foreground, until it is terminated.",
+    footer = {"%nExample:", "  phasegate node table-1 --cluster cluster.yaml"})
+final class NodeCommand implements Callable<Integer> {
+  @Mixin private CommonOptions options;
+
+  @Parameters(paramLabel = "NODE_ID", description = "The node's id in the cluster file.")
+  private String nodeId;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Logger logger = LoggerFactory.getLogger(NodeCommand.class);
+    ClusterConfig cluster = ClusterFile.load(options.getClusterFile());
+    ClusterNode clusterNode = ClusterNode.getNode(cluster, nodeId);
+    try (PidFile pidFile = PidFile.acquire(cluster, nodeId)) {
+      Node node = Node.start(cluster, clusterNode, new SystemEnvironment());
+      Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+      node.waitUntilReady(
+          reason -> {
+            logger.info("nodeId={} is not ready: {}", nodeId, reason);
+            pidFile.writeState(reason);
+          });
+      logger.info("nodeId={} is ready on address={}", nodeId, clusterNode.config().address());
+      pidFile.writeState(PidFile.READY);
+      // Holds the lock until the process ends.
+      Thread.currentThread().join();
+    }
+    return ExitCode.SUCCESS;
+  }
+}

@@ -1,0 +1,179 @@
+package io.phasegate.harness.deployment;
+
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.harness.history.Event;
+import io.phasegate.harness.process.ManagedProcess;
+import io.phasegate.harness.process.Network;
+import io.phasegate.harness.process.PacketFilter;
+import io.phasegate.harness.process.RunFailure;
+import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.EvictMembers;
+import java.io.File;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+
+/** Injects and ends faults of processes, disks, clocks and the network. */
+public final class FaultInjector {
+  /** The data directory with which a killed node restarts. */
+  public enum DiskState {
+    INTACT,
+    EMPTY,
+    /** The image from {@link FaultInjector#saveDisks}. */
+    OLD
+  }
+
+  private final ClusterConfig cluster;
+  private final Fleet fleet;
+  private final Network network;
+  private final Operator operator;
+  private final RunLog log;
+  private final FaultLog faults;
+
+  FaultInjector(
+      ClusterConfig cluster, Fleet fleet, Network network, Operator operator, RunLog log) {
+    this.cluster = cluster;
+    this.fleet = fleet;
+    this.network = network;
+    this.operator = operator;
+    this.log = log;
+    this.faults = new FaultLog(cluster, fleet, log);
+  }
+
+  /** Sends SIGKILL. */
+  public void killInstances(List<String> names) throws InterruptedException {
+    log.printProgress("Killing " + names);
+    List<Instance> instances = startFaults(names, Event.FaultKind.KILL, Instance.State.KILLED);
+    for (ManagedProcess process : Instance.getProcesses(instances)) {
+      process.kill();
+    }
+    instances.forEach(instance -> faults.recordInjection(instance.faultId));
+  }
+
+  /** Sends SIGSTOP. */
+  public void pauseInstances(List<String> names) throws IOException, InterruptedException {
+    log.printProgress("Pausing " + names);
+    List<Instance> instances = startFaults(names, Event.FaultKind.PAUSE, Instance.State.PAUSED);
+    for (ManagedProcess process : Instance.getProcesses(instances)) {
+      process.sendSignal("STOP");
+    }
+    instances.forEach(instance -> faults.recordInjection(instance.faultId));
+  }
+
+  private List<Instance> startFaults(
+      List<String> names, Event.FaultKind kind, Instance.State newState) {
+    List<Instance> instances = fleet.getInstancesInState(names, Instance.State.RUNNING);
+    for (Instance instance : instances) {
+      instance.faultId = faults.recordStart(kind, instance);
+      instance.state = newState;
+    }
+    return instances;
+  }
+
+  /** Sends SIGCONT. */
+  public void resumeInstances(List<String> names) throws IOException, InterruptedException {
+    log.printProgress("Resuming " + names);
+    List<Instance> instances = fleet.getInstancesInState(names, Instance.State.PAUSED);
+    for (Instance instance : instances) {
+      faults.recordEnd(instance.faultId);
+      instance.state = Instance.State.RUNNING;
+    }
+    for (ManagedProcess process : Instance.getProcesses(instances)) {
+      process.sendSignal("CONT");
+    }
+  }
+
+  /** Starts killed instances again, and waits until they are ready. */
+  public void restartInstances(List<String> names, DiskState disk)
+      throws IOException, InterruptedException {
+    log.printProgress(
+        "Restarting " + names + (disk == DiskState.INTACT ? "" : " with disk=" + disk));
+    List<Instance> instances = fleet.getInstancesInState(names, Instance.State.KILLED);
+    List<Instance> nodes = instances.stream().filter(Instance::isNode).toList();
+    if (disk != DiskState.INTACT) {
+      for (Instance node : nodes) {
+        replaceDisk(node, disk);
+      }
+    }
+    fleet.startInstances(instances);
+    // The fault of a killed application never ends, because its successor has another name.
+    nodes.forEach(node -> faults.recordEnd(node.faultId));
+  }
+
+  private void replaceDisk(Instance node, DiskState disk) throws IOException {
+    int faultId = faults.recordStart(Event.FaultKind.DISK, node);
+    if (network.isLocal(node.name)) {
+      FileUtils.deleteDirectory(getDataDirectory(node.name));
+      if (disk == DiskState.OLD) {
+        if (!getImageDirectory(node.name).exists()) {
+          throw new RunFailure("disk=OLD requires an earlier saveDisk of node=" + node.name);
+        }
+        FileUtils.moveDirectory(getImageDirectory(node.name), getDataDirectory(node.name));
+      }
+    }
+    completeFault(faultId);
+  }
+
+  /** Copies the data directories of paused or killed nodes, whose files cannot change meanwhile. */
+  public void saveDisks(List<String> names) throws IOException {
+    for (Instance node :
+        fleet.getInstancesInState(names, Instance.State.PAUSED, Instance.State.KILLED)) {
+      if (network.isLocal(node.name)) {
+        FileUtils.deleteDirectory(getImageDirectory(node.name));
+        FileUtils.forceMkdir(getDataDirectory(node.name));
+        FileUtils.copyDirectory(getDataDirectory(node.name), getImageDirectory(node.name));
+      }
+    }
+  }
+
+  private File getDataDirectory(String nodeId) {
+    return cluster.dataDirectory().resolve(nodeId).toFile();
+  }
+
+  private File getImageDirectory(String nodeId) {
+    return cluster.dataDirectory().resolveSibling("images").resolve(nodeId).toFile();
+  }
+
+  /** Moves the wall clocks of nodes by {@code offset}. A restart keeps the offset. */
+  public void jumpClocks(List<String> names, Duration offset) {
+    log.printProgress("Moving the clocks of " + names + " by " + offset.toSeconds() + "s");
+    for (Instance node : fleet.getInstancesInState(names, Instance.State.RUNNING)) {
+      int faultId = faults.recordStart(Event.FaultKind.CLOCK_JUMP, node);
+      fleet.sendLine(
+          List.of(node.name), Long.toString(node.clockOffsetMillis.addAndGet(offset.toMillis())));
+      completeFault(faultId);
+    }
+  }
+
+  /** Tells the coordinator that the processes of the instances are terminated. */
+  public void evictInstances(List<String> names) throws InterruptedException {
+    log.printProgress("Evicting " + names);
+    for (Instance instance : fleet.getInstances(names)) {
+      int faultId = faults.recordStart(Event.FaultKind.EVICTION, instance);
+      operator.executeCommand(
+          AdminCommand.newBuilder()
+              .setEvict(EvictMembers.newBuilder().setInstance(instance.processName)));
+      completeFault(faultId);
+    }
+  }
+
+  private void completeFault(int faultId) {
+    faults.recordInjection(faultId);
+    faults.recordEnd(faultId);
+  }
+
+  /** Adds {@code filters} to those of earlier partitions. */
+  public void startPartition(List<PacketFilter> filters) throws IOException, InterruptedException {
+    int faultId = faults.recordPartitionStart(filters);
+    network.setFilters(faults.getFilters());
+    faults.recordInjection(faultId);
+  }
+
+  /** Ends every partition. */
+  public void healPartitions() throws IOException, InterruptedException {
+    log.printProgress("Healing the network");
+    faults.recordEndOfPartitions();
+    network.setFilters(List.of());
+  }
+}

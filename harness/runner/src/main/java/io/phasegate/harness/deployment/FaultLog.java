@@ -1,0 +1,92 @@
+package io.phasegate.harness.deployment;
+
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.harness.history.Event;
+import io.phasegate.harness.process.PacketFilter;
+import io.phasegate.harness.setup.Setup;
+import io.phasegate.node.NodeKind;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Records each fault for the checker, with the processes that it makes unhealthy. Thread-safe. */
+final class FaultLog {
+  private final ClusterConfig cluster;
+  private final Fleet fleet;
+  private final RunLog log;
+  private final Map<Integer, String> downNodesByFaultId = new HashMap<>();
+  private final Map<Integer, List<PacketFilter>> filtersByFaultId = new LinkedHashMap<>();
+  private int faultCount;
+
+  FaultLog(ClusterConfig cluster, Fleet fleet, RunLog log) {
+    this.cluster = cluster;
+    this.fleet = fleet;
+    this.log = log;
+  }
+
+  /** Records that a fault of {@code instance} is about to be injected, and returns its ID. */
+  synchronized int recordStart(Event.FaultKind kind, Instance instance) {
+    int faultId = ++faultCount;
+    if (instance.isNode() && (kind == Event.FaultKind.KILL || kind == Event.FaultKind.PAUSE)) {
+      downNodesByFaultId.put(faultId, instance.name);
+    }
+    appendStart(faultId, kind, List.of(instance), Stream.of(instance.name));
+    return faultId;
+  }
+
+  /** Records that {@code filters} are about to be added, and returns the fault's ID. */
+  synchronized int recordPartitionStart(List<PacketFilter> filters) {
+    int faultId = ++faultCount;
+    filtersByFaultId.put(faultId, filters);
+    Reachability reachability = getReachability();
+    appendStart(
+        faultId,
+        Event.FaultKind.PARTITION,
+        fleet.findInstances(
+            instance -> !instance.isNode() && !reachability.reachesAllQuorums(instance.name)),
+        filters.stream()
+            .flatMap(
+                filter ->
+                    Stream.concat(filter.sources().stream(), filter.destinations().stream())));
+    return faultId;
+  }
+
+  private void appendStart(
+      int faultId, Event.FaultKind kind, List<Instance> targets, Stream<String> affectedInstances) {
+    List<String> processNames = targets.stream().map(instance -> instance.processName).toList();
+    boolean quorumLost = !getReachability().hasAllQuorums();
+    boolean cacheAffected =
+        affectedInstances
+            .map(Setup::getGroupName)
+            .anyMatch(NodeKind.CACHE.getSectionName()::equals);
+    log.appendEvent(
+        micros ->
+            new Event.FaultStarted(micros, faultId, kind, processNames, quorumLost, cacheAffected));
+  }
+
+  private Reachability getReachability() {
+    return new Reachability(cluster, Set.copyOf(downNodesByFaultId.values()), getFilters());
+  }
+
+  /** Returns the filters of all partitions that have not ended. */
+  synchronized List<PacketFilter> getFilters() {
+    return filtersByFaultId.values().stream().flatMap(List::stream).toList();
+  }
+
+  void recordInjection(int faultId) {
+    log.appendEvent(micros -> new Event.FaultInjected(micros, faultId));
+  }
+
+  synchronized void recordEnd(int faultId) {
+    downNodesByFaultId.remove(faultId);
+    filtersByFaultId.remove(faultId);
+    log.appendEvent(micros -> new Event.FaultEnded(micros, faultId));
+  }
+
+  synchronized void recordEndOfPartitions() {
+    List.copyOf(filtersByFaultId.keySet()).forEach(this::recordEnd);
+  }
+}

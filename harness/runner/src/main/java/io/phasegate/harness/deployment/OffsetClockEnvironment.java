@@ -1,0 +1,53 @@
+package io.phasegate.harness.deployment;
+
+import io.phasegate.core.runtime.Cancellable;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.core.runtime.WorkerPool;
+import io.phasegate.rpc.SystemEnvironment;
+import java.time.Duration;
+
+/** The system's environment, with a wall clock that can jump. */
+final class OffsetClockEnvironment implements Environment {
+  private final Environment system = new SystemEnvironment();
+  private volatile long offsetMillis;
+
+  void setOffsetMillis(long offsetMillis) {
+    this.offsetMillis = offsetMillis;
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return system.getWallClockMillis() + offsetMillis;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return system.getMonotonicNanos();
+  }
+
+  @Override
+  public long nextRandomLong() {
+    return system.nextRandomLong();
+  }
+
+  @Override
+  public Cancellable schedule(Duration delay, Runnable task) {
+    return system.schedule(delay, task);
+  }
+
+  @Override
+  public EventLoop createEventLoop(String name) {
+    return system.createEventLoop(name);
+  }
+
+  @Override
+  public WorkerPool createWorkerPool(String name, int threadCount) {
+    return system.createWorkerPool(name, threadCount);
+  }
+
+  @Override
+  public int getProcessorCount() {
+    return system.getProcessorCount();
+  }
+}

@@ -1,0 +1,143 @@
+package io.phasegate.harness.deployment;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.harness.history.Event;
+import io.phasegate.harness.process.RunFailure;
+import io.phasegate.membership.AdminClient;
+import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.Change;
+import io.phasegate.protocol.ChangeStatus;
+import io.phasegate.protocol.FleetStatus;
+import io.phasegate.protocol.Phase;
+import io.phasegate.rpc.ChannelPool;
+import io.phasegate.rpc.Role;
+import io.phasegate.rpc.SystemEnvironment;
+import io.phasegate.rpc.Transport;
+import io.phasegate.rpc.netty.NettyTransport;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/** Sends the scenario's commands to the coordinator, and follows its status. Thread-safe. */
+public final class Operator implements AutoCloseable {
+  private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(2);
+
+  private final SystemEnvironment environment = new SystemEnvironment();
+  private final Transport transport;
+  private final AdminClient admin;
+  private final RunLog log;
+  private final boolean issuesCommands;
+  private final Map<Long, Phase> phasesByChangeId = new HashMap<>();
+  private final Map<String, Observation> observationsByFormat = new HashMap<>();
+  private FleetStatus status = FleetStatus.getDefaultInstance();
+  private long statusRequestNanos = System.nanoTime();
+
+  private record Observation(long changeId, Phase phase, long completedEpoch) {}
+
+  /** Of the runners of one scenario, only one has {@code issuesCommands}; the others observe. */
+  Operator(ClusterConfig cluster, RunLog log, boolean issuesCommands) {
+    this.transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
+    this.admin =
+        new AdminClient(
+            environment, new ChannelPool(transport), cluster, "scenario", COMMAND_TIMEOUT);
+    this.log = log;
+    this.issuesCommands = issuesCommands;
+  }
+
+  /** Records for the checker that a command is about to move the change to {@code version}. */
+  public void recordCommand(Event.CommandKind kind, String format, int version) {
+    if (issuesCommands) {
+      log.appendEvent(micros -> new Event.CommandIssued(micros, kind, format, version));
+    }
+  }
+
+  public void executeCommand(AdminCommand.Builder command) throws InterruptedException {
+    try {
+      if (issuesCommands) {
+        admin.executeCommand(command).get();
+      }
+    } catch (ExecutionException e) {
+      throw new RunFailure(
+          "command="
+              + command.getActionCase()
+              + " failed: "
+              + PhasegateException.from(e).getMessage());
+    }
+  }
+
+  /** Requests the status once. A scenario may keep the coordinator unavailable for any time. */
+  void pollStatus() throws InterruptedException {
+    long requestNanos = System.nanoTime();
+    try {
+      updateStatus(admin.getStatus("").get(), requestNanos);
+    } catch (ExecutionException e) {
+      PhasegateException failure = PhasegateException.from(e);
+      if (!failure.isRetryable()) {
+        throw failure;
+      }
+    }
+  }
+
+  private synchronized void updateStatus(FleetStatus newStatus, long requestNanos) {
+    Map<String, Observation> latestByFormat = new LinkedHashMap<>();
+    for (ChangeStatus changeStatus : newStatus.getChangesList()) {
+      Change change = changeStatus.getChange();
+      latestByFormat.put(
+          change.getFormat(),
+          new Observation(change.getId(), change.getPhase(), newStatus.getCompletedEpoch()));
+      if (phasesByChangeId.put(change.getId(), change.getPhase()) != change.getPhase()) {
+        log.printProgress(Changes.describePhase(change));
+      }
+    }
+    latestByFormat.forEach(
+        (format, latest) -> {
+          if (!latest.equals(observationsByFormat.put(format, latest))) {
+            log.appendEvent(
+                micros ->
+                    new Event.PhaseObserved(
+                        micros, format, latest.phase().name(), latest.completedEpoch()));
+          }
+        });
+    status = newStatus;
+    statusRequestNanos = requestNanos;
+    notifyAll();
+  }
+
+  synchronized FleetStatus getLatestStatus() {
+    return status;
+  }
+
+  /** Returns a status that reflects every command that completed before this call. */
+  public FleetStatus getCurrentStatus() throws InterruptedException {
+    return waitUntil("the coordinator answers", anyStatus -> true, COMMAND_TIMEOUT);
+  }
+
+  /** Waits until a status that was requested after this call meets {@code condition}. */
+  public synchronized FleetStatus waitUntil(
+      String description, Predicate<FleetStatus> condition, Duration timeout)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (statusRequestNanos - startNanos < 0 || !condition.test(status)) {
+      long remainingNanos = startNanos + timeout.toNanos() - System.nanoTime();
+      if (remainingNanos <= 0) {
+        throw new RunFailure(
+            "timeout=%ds passed before %s; status: %s"
+                .formatted(
+                    timeout.toSeconds(), description, Changes.describeUnfinishedChanges(status)));
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+    }
+    return status;
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+    environment.close();
+  }
+}

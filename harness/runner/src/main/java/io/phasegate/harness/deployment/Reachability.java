@@ -1,0 +1,58 @@
+package io.phasegate.harness.deployment;
+
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.harness.process.PacketFilter;
+import io.phasegate.protocol.StoreKind;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Decides which processes can reach a serving quorum of every shard, and so must see no error.
+ *
+ * @param downNodes the IDs of the nodes that are killed, paused or still recovering
+ */
+record Reachability(ClusterConfig cluster, Set<String> downNodes, List<PacketFilter> filters) {
+  boolean hasAllQuorums() {
+    return hasAllQuorums(nodeId -> true);
+  }
+
+  private boolean hasAllQuorums(Predicate<String> isReachable) {
+    return cluster.stores().entrySet().stream()
+        .allMatch(
+            entry ->
+                IntStream.range(0, entry.getValue().shardCount())
+                    .allMatch(
+                        shard ->
+                            hasQuorum(
+                                entry.getKey(), entry.getValue().getReplicas(shard), isReachable)));
+  }
+
+  boolean reachesAllQuorums(String instance) {
+    return hasAllQuorums(nodeId -> areConnected(instance, nodeId));
+  }
+
+  private boolean hasQuorum(
+      StoreKind kind, List<NodeConfig> replicas, Predicate<String> isReachable) {
+    int majority = replicas.size() / 2 + 1;
+    List<String> usable =
+        replicas.stream()
+            .map(NodeConfig::id)
+            .filter(isReachable.and(nodeId -> !downNodes.contains(nodeId)))
+            .toList();
+    // Cache replicas do not talk to each other; a Raft leader needs links to a majority.
+    return kind == StoreKind.CACHE
+        ? usable.size() >= majority
+        : usable.stream()
+            .anyMatch(
+                leader ->
+                    usable.stream().filter(follower -> areConnected(leader, follower)).count()
+                        >= majority);
+  }
+
+  private boolean areConnected(String first, String second) {
+    return filters.stream().noneMatch(filter -> filter.separates(first, second));
+  }
+}

@@ -1,0 +1,105 @@
+package io.phasegate.harness.timeline;
+
+import static io.phasegate.rpc.config.YamlFiles.requireSetting;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.phasegate.harness.setup.Release;
+import io.phasegate.harness.setup.Setup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** One item of a timeline, written as {@code - name: settings}. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+@JsonSubTypes({
+  @JsonSubTypes.Type(name = "load", value = DataActions.Load.class),
+  @JsonSubTypes.Type(name = "drain", value = DataActions.Drain.class),
+  @JsonSubTypes.Type(name = "verify", value = DataActions.Verify.class),
+  @JsonSubTypes.Type(name = "deploy", value = FleetActions.Deploy.class),
+  @JsonSubTypes.Type(name = "stop", value = FleetActions.Stop.class),
+  @JsonSubTypes.Type(name = "join", value = FleetActions.Join.class),
+  @JsonSubTypes.Type(name = "startStaleWrites", value = FleetActions.StartStaleWrites.class),
+  @JsonSubTypes.Type(name = "expectAdmitted", value = FleetActions.ExpectAdmitted.class),
+  @JsonSubTypes.Type(name = "expectRefused", value = FleetActions.ExpectRefused.class),
+  @JsonSubTypes.Type(name = "start", value = ChangeActions.Start.class),
+  @JsonSubTypes.Type(name = "promote", value = ChangeActions.Promote.class),
+  @JsonSubTypes.Type(name = "contract", value = ChangeActions.Contract.class),
+  @JsonSubTypes.Type(name = "rollback", value = ChangeActions.Rollback.class),
+  @JsonSubTypes.Type(name = "throttle", value = ChangeActions.Throttle.class),
+  @JsonSubTypes.Type(name = "waitForPhase", value = ChangeActions.WaitForPhase.class),
+  @JsonSubTypes.Type(name = "expectPhase", value = ChangeActions.ExpectPhase.class),
+  @JsonSubTypes.Type(name = "kill", value = FaultActions.Kill.class),
+  @JsonSubTypes.Type(name = "restart", value = FaultActions.Restart.class),
+  @JsonSubTypes.Type(name = "pause", value = FaultActions.Pause.class),
+  @JsonSubTypes.Type(name = "resume", value = FaultActions.Resume.class),
+  @JsonSubTypes.Type(name = "saveDisk", value = FaultActions.SaveDisk.class),
+  @JsonSubTypes.Type(name = "jumpClock", value = FaultActions.JumpClock.class),
+  @JsonSubTypes.Type(name = "evict", value = FaultActions.Evict.class),
+  @JsonSubTypes.Type(name = "partition", value = FaultActions.Partition.class),
+  @JsonSubTypes.Type(name = "heal", value = FaultActions.Heal.class),
+  @JsonSubTypes.Type(name = "stage", value = ControlActions.StartStage.class),
+  @JsonSubTypes.Type(name = "sleep", value = ControlActions.Sleep.class),
+  @JsonSubTypes.Type(name = "sleepAtMost", value = ControlActions.SleepAtMost.class),
+  @JsonSubTypes.Type(name = "sleepUntil", value = ControlActions.SleepUntil.class),
+  @JsonSubTypes.Type(name = "choose", value = ControlActions.Choose.class),
+  @JsonSubTypes.Type(name = "during", value = ControlActions.During.class),
+  @JsonSubTypes.Type(name = "repeat", value = Repeat.class)
+})
+interface Action {
+  /**
+   * Throws an IllegalArgumentException if the action refers to something that {@code setup} lacks.
+   */
+  default void validate(Setup setup) {}
+
+  /** Blocks until the action is complete. */
+  void run(Branch branch) throws IOException, InterruptedException;
+
+  /** Validates the items of the list {@code name}, and adds the position to an error. */
+  static void validateAll(String name, List<Action> actions, Setup setup) {
+    for (int index = 0; index < requireSetting(name, actions).size(); index++) {
+      try {
+        requireSetting("a value", actions.get(index)).validate(setup);
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(name + "[" + index + "]: " + e.getMessage(), e);
+      }
+    }
+  }
+
+  /** An action on some instances. */
+  interface WithTargets extends Action {
+    Targets targets();
+
+    @Override
+    default void validate(Setup setup) {
+      requireSetting("targets", targets()).validate(setup);
+    }
+  }
+
+  /** An action on application instances. */
+  interface WithApplications extends WithTargets {
+    @Override
+    default void validate(Setup setup) {
+      requireSetting("targets", targets()).validateApplications(setup);
+    }
+  }
+
+  /** An action that starts a release with some datasets. */
+  interface WithRelease extends Action {
+    Release release();
+
+    default List<String> datasets() {
+      return List.of();
+    }
+
+    @Override
+    default void validate(Setup setup) {
+      Path jar = setup.getJar(requireSetting("release", release()));
+      if (!Files.isRegularFile(jar)) {
+        throw new IllegalArgumentException("release=" + release().name() + " has no file " + jar);
+      }
+      setup.data().checkDatasets(datasets());
+    }
+  }
+}

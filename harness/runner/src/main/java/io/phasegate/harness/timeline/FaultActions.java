@@ -1,0 +1,130 @@
+package io.phasegate.harness.timeline;
+
+import static io.phasegate.rpc.config.YamlFiles.requireSetting;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import io.phasegate.harness.deployment.FaultInjector;
+import io.phasegate.harness.process.PacketFilter;
+import io.phasegate.harness.process.RunFailure;
+import io.phasegate.harness.setup.Setup;
+import io.phasegate.harness.setup.Topology;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Actions that inject and end faults. */
+final class FaultActions {
+  private FaultActions() {}
+
+  record Kill(@JsonValue Targets targets) implements Action.WithTargets {
+    @Override
+    public void run(Branch branch) throws InterruptedException {
+      branch.getFaultInjector().killInstances(targets.selectInstances(branch));
+    }
+  }
+
+  record Restart(Targets targets, FaultInjector.DiskState disk) implements Action.WithTargets {
+    Restart {
+      disk = requireNonNullElse(disk, FaultInjector.DiskState.INTACT);
+    }
+
+    @Override
+    public void run(Branch branch) throws IOException, InterruptedException {
+      branch.getFaultInjector().restartInstances(targets.selectInstances(branch), disk);
+    }
+  }
+
+  record Pause(@JsonValue Targets targets) implements Action.WithTargets {
+    @Override
+    public void run(Branch branch) throws IOException, InterruptedException {
+      branch.getFaultInjector().pauseInstances(targets.selectInstances(branch));
+    }
+  }
+
+  record Resume(@JsonValue Targets targets) implements Action.WithTargets {
+    @Override
+    public void run(Branch branch) throws IOException, InterruptedException {
+      branch.getFaultInjector().resumeInstances(targets.selectInstances(branch));
+    }
+  }
+
+  record SaveDisk(@JsonValue Targets targets) implements Action {
+    @Override
+    public void validate(Setup setup) {
+      requireSetting("targets", targets).validateNodes(setup);
+    }
+
+    @Override
+    public void run(Branch branch) throws IOException, InterruptedException {
+      branch.getFaultInjector().saveDisks(targets.selectInstances(branch));
+    }
+  }
+
+  record JumpClock(Targets targets, Duration by, boolean backward) implements Action {
+    @Override
+    public void validate(Setup setup) {
+      requireSetting("targets", targets).validateNodes(setup);
+      requireSetting("by", by);
+    }
+
+    @Override
+    public void run(Branch branch) throws InterruptedException {
+      branch
+          .getFaultInjector()
+          .jumpClocks(targets.selectInstances(branch), backward ? by.negated() : by);
+    }
+  }
+
+  record Evict(@JsonValue Targets targets) implements Action.WithTargets {
+    @Override
+    public void run(Branch branch) throws InterruptedException {
+      branch.getFaultInjector().evictInstances(targets.selectInstances(branch));
+    }
+  }
+
+  /**
+   * Separates {@code from} and {@code to}. An instance that both select belongs to {@code from}.
+   */
+  record Partition(Targets from, Targets to, boolean oneWay, boolean reject) implements Action {
+    @Override
+    public void validate(Setup setup) {
+      requireSetting("from", from).validate(setup);
+      requireSetting("to", to).validate(setup);
+      if (setup.topology().network() != Topology.NetworkMode.NAMESPACES) {
+        throw new IllegalArgumentException("partition requires topology.network=namespaces");
+      }
+    }
+
+    @Override
+    public void run(Branch branch) throws IOException, InterruptedException {
+      Set<String> sources = new TreeSet<>(from.selectInstances(branch));
+      Set<String> destinations = new TreeSet<>(to.selectInstances(branch));
+      destinations.removeAll(sources);
+      if (destinations.isEmpty()) {
+        throw new RunFailure(
+            "to=" + to.selectors() + " selects no instance outside from=" + sources);
+      }
+      branch.printProgress(
+          "Partitioning %s from %s%s%s"
+              .formatted(
+                  sources,
+                  to.selectors(),
+                  oneWay ? ", one way" : "",
+                  reject ? ", with resets" : ""));
+      PacketFilter forward = new PacketFilter(sources, destinations, reject);
+      branch
+          .getFaultInjector()
+          .startPartition(oneWay ? List.of(forward) : List.of(forward, forward.reverse()));
+    }
+  }
+
+  record Heal() implements Action {
+    @Override
+    public void run(Branch branch) throws IOException, InterruptedException {
+      branch.getFaultInjector().healPartitions();
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.phasegate.harness.timeline;
+
+import static io.phasegate.rpc.config.YamlFiles.requireSetting;
+import static java.util.Objects.requireNonNullElse;
+
+import io.phasegate.harness.deployment.Deployment;
+import io.phasegate.harness.setup.Data;
+import io.phasegate.harness.setup.FleetGroup;
+import io.phasegate.harness.setup.Setup;
+import io.phasegate.harness.setup.Topology;
+import io.phasegate.rpc.config.YamlFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** A validated scenario file. */
+public final class Scenario {
+  private final Document document;
+  private final Setup setup;
+
+  record Document(
+      Long seed,
+      Duration timeout,
+      String releaseDirectory,
+      List<String> jvmOptions,
+      Topology topology,
+      Data data,
+      Map<String, FleetGroup> fleet,
+      List<Action> timeline,
+      Map<String, Long> expectedMinimums) {
+    Document {
+      seed = requireNonNullElse(seed, 1L);
+      timeout = requireNonNullElse(timeout, Duration.ofHours(1));
+
+      jvmOptions = requireNonNullElse(jvmOptions, List.of());
+      expectedMinimums = requireNonNullElse(expectedMinimums, Map.of());
+    }
+  }
+
+  private Scenario(Document document) {
+    this.document = document;
+    this.setup =
+        new Setup(
+            Path.of(requireSetting("releaseDirectory", document.releaseDirectory())),
+            document.jvmOptions(),
+            requireSetting("topology", document.topology()),
+            requireSetting("data", document.data()),
+            requireSetting("fleet", document.fleet()));
+    Action.validateAll("timeline", document.timeline(), setup);
+  }
+
+  /** Reads {@code file}, or throws INVALID_ARGUMENT with the setting that is wrong. */
+  public static Scenario load(Path file) {
+    try {
+      return new Scenario(YamlFiles.convertTree(Templates.expandFile(file), Document.class));
+    } catch (IllegalArgumentException e) {
+      throw YamlFiles.createError(file, e.getMessage());
+    }
+  }
+
+  public Setup getSetup() {
+    return setup;
+  }
+
+  public long getSeed() {
+    return document.seed();
+  }
+
+  /** Returns the time limit of the whole timeline. */
+  public Duration getTimeout() {
+    return document.timeout();
+  }
+
+  /** Returns the least value of each named field of the report, so that an idle run cannot pass. */
+  public Map<String, Long> getExpectedMinimums() {
+    return document.expectedMinimums();
+  }
+
+  /** Runs every action, and then stops the remaining applications. */
+  public void runTimeline(Deployment deployment, long seed)
+      throws IOException, InterruptedException {
+    new Branch(setup, deployment, new SplittableRandom(seed)).runActions(document.timeline());
+    deployment.getFleet().stopInstances(setup.resolveName("applications"));
+  }
+}

@@ -1,0 +1,82 @@
+package io.phasegate.node;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.rpc.Listener;
+import io.phasegate.rpc.NodeContext;
+import io.phasegate.rpc.NodeService;
+import io.phasegate.rpc.Role;
+import io.phasegate.rpc.RpcHandlers;
+import io.phasegate.rpc.Transport;
+import io.phasegate.rpc.netty.NettyTransport;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** A node that serves its address from this JVM. */
+public final class Node implements AutoCloseable {
+  private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_IO_THREAD_COUNT = 4;
+
+  private final Transport transport;
+  private final NodeService service;
+  private final Listener listener;
+
+  private Node(Transport transport, NodeService service, Listener listener) {
+    this.transport = transport;
+    this.service = service;
+    this.listener = listener;
+  }
+
+  /** Starts the service of {@code node} and listens on its address. */
+  public static Node start(ClusterConfig cluster, ClusterNode node, Environment environment) {
+    Role role = node.kind() == NodeKind.COORDINATOR ? Role.COORDINATOR : Role.NODE;
+    int ioThreadCount = Math.min(MAX_IO_THREAD_COUNT, (environment.getProcessorCount() + 1) / 2);
+    Transport transport = NettyTransport.create(cluster, role, ioThreadCount);
+    NodeService service = null;
+    try {
+      RpcHandlers handlers = new RpcHandlers();
+      service =
+          node.kind()
+              .startService(
+                  new NodeContext(
+                      cluster,
+                      node.config(),
+                      environment,
+                      transport,
+                      handlers,
+                      new SimpleMeterRegistry()));
+      return new Node(transport, service, transport.listen(node.config().address(), handlers));
+    } catch (RuntimeException e) {
+      if (service != null) {
+        service.close();
+      }
+      transport.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Blocks until the node can serve requests. {@code reasonListener} gets each new reason why not.
+   */
+  public void waitUntilReady(Consumer<String> reasonListener) throws InterruptedException {
+    Optional<String> previousReason = Optional.empty();
+    for (Optional<String> reason = service.findUnreadyReason();
+        reason.isPresent();
+        reason = service.findUnreadyReason()) {
+      if (!reason.equals(previousReason)) {
+        reasonListener.accept(reason.get());
+        previousReason = reason;
+      }
+      Thread.sleep(READINESS_POLL_INTERVAL.toMillis());
+    }
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+    service.close();
+    transport.close();
+  }
+}
