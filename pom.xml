@@ -28,6 +28,7 @@
     <module>simulator/cluster</module>
     <module>harness/workload</module>
     <module>harness/checker</module>
+    <module>examples/marketplace</module>
     <module>harness/runner</module>
     <module>cli</module>
   </modules>

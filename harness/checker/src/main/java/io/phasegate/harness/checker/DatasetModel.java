@@ -98,6 +98,7 @@ final class DatasetModel {
     long effectCount = read.getWriteId(0);
     boolean drained =
         lastDrain != null
+            && lastDrain.getWriteId(0) == 0
             && enqueue.acknowledgedMicros < lastDrain.getInvokedMicros()
             && lastDrain.getCompletedMicros() < read.getInvokedMicros();
     if (drained) {

@@ -23,7 +23,7 @@ public enum Operation {
   LOAD,
   /** A backfill batch. The entry's key is the number of converted records. */
   CONVERT,
-  /** An observation that a queue holds no message in any state. */
+  /** A queue was emptied, except for as many dead letters as the entry's value. */
   DRAIN,
   /** A read of how often a message's effect was applied, which is the entry's value. */
   EFFECT_READ,

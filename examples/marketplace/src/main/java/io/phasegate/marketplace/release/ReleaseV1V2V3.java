@@ -1,0 +1,32 @@
+package io.phasegate.marketplace.release;
+
+import io.phasegate.harness.workload.Dataset;
+import io.phasegate.harness.workload.Release;
+import io.phasegate.marketplace.Formats;
+import io.phasegate.marketplace.Marketplace;
+import io.phasegate.marketplace.change.V1ToV2;
+import io.phasegate.marketplace.change.V2ToV3;
+import io.phasegate.marketplace.review.ReviewV2;
+import io.phasegate.marketplace.v1.FormatsV1;
+import io.phasegate.marketplace.v2.LoginV2;
+import io.phasegate.marketplace.v3.ListingV3;
+import io.phasegate.marketplace.v3.OrderV3;
+import io.phasegate.marketplace.workload.ModelsV3;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** The release that adds version 3 while version 1 is still live. */
+public final class ReleaseV1V2V3 implements Release {
+  public static final Formats<ListingV3, LoginV2, OrderV3> FORMATS =
+      V2ToV3.addVersions(V1ToV2.addVersions(FormatsV1.FORMATS));
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    Marketplace.runProgram("v1-v2-v3", FORMATS, arguments);
+  }
+
+  @Override
+  public List<Dataset<?>> createDatasets(Map<String, String> parameters) {
+    return ModelsV3.MODELS.createDatasets(FORMATS, ReviewV2.STRICT_DATASET);
+  }
+}

@@ -1,0 +1,28 @@
+package io.phasegate.marketplace.release;
+
+import io.phasegate.harness.workload.Dataset;
+import io.phasegate.harness.workload.Release;
+import io.phasegate.marketplace.Formats;
+import io.phasegate.marketplace.Marketplace;
+import io.phasegate.marketplace.v2.FormatsV2;
+import io.phasegate.marketplace.v2.ListingV2;
+import io.phasegate.marketplace.v2.LoginV2;
+import io.phasegate.marketplace.v2.OrderV2;
+import io.phasegate.marketplace.workload.ModelsV2;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** The release with version 2 only. */
+public final class ReleaseV2 implements Release {
+  public static final Formats<ListingV2, LoginV2, OrderV2> FORMATS = FormatsV2.FORMATS;
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    Marketplace.runProgram("v2", FORMATS, arguments);
+  }
+
+  @Override
+  public List<Dataset<?>> createDatasets(Map<String, String> parameters) {
+    return ModelsV2.MODELS.createDatasets(FORMATS);
+  }
+}

@@ -1,0 +1,18 @@
+package io.phasegate.marketplace.v3;
+
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
+import io.phasegate.marketplace.Formats;
+import io.phasegate.marketplace.v2.LoginV2;
+
+/** The formats of a build whose oldest version is 3. Logins have no version 3. */
+public final class FormatsV3 {
+  public static final Formats<ListingV3, LoginV2, OrderV3> FORMATS =
+      new Formats<>(
+          Format.define("listing", 3, JsonCodec.of(ListingV3.class)),
+          Format.define("login", 2, JsonCodec.of(LoginV2.class)),
+          Format.define("order", 3, JsonCodec.of(OrderV3.class)),
+          new Formats.Types<>(ListingV3.class, LoginV2.class, OrderV3.class));
+
+  private FormatsV3() {}
+}

@@ -1,0 +1,217 @@
+package io.phasegate.harness.application;
+
+import io.phasegate.client.cache.Cache;
+import io.phasegate.client.queue.ConsumerOptions;
+import io.phasegate.client.queue.Queue;
+import io.phasegate.core.store.QueueRules;
+import io.phasegate.core.store.QueueStore;
+import io.phasegate.core.store.TableStore;
+import io.phasegate.harness.history.HistoryEntry;
+import io.phasegate.harness.history.Operation;
+import io.phasegate.harness.history.WriteIds;
+import io.phasegate.harness.spec.Ranges;
+import io.phasegate.harness.spec.Task;
+import io.phasegate.harness.workload.Dataset;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.LoadRowsRequest;
+import io.phasegate.protocol.QueuePartition;
+import io.phasegate.protocol.ReceiveRequest;
+import io.phasegate.protocol.ReceivedMessage;
+import io.phasegate.protocol.Row;
+import io.phasegate.protocol.SettleRequest;
+import io.phasegate.protocol.Settlement;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link Task.Load}. */
+final class LoadTask {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LoadTask.class);
+  private static final int BATCH_BYTES = 1 << 20;
+  private static final int MAX_ROW_RANGE_BYTES = 16 << 20;
+  private static final int MAX_MESSAGE_BATCH_SIZE = 2000;
+  private static final int CACHE_BATCH_SIZE = 256;
+
+  private final Application application;
+  private final Session session;
+  private final Task.Load task;
+  private final int valueBytes;
+
+  LoadTask(Application application, Session session, Task.Load task) {
+    this.application = application;
+    this.session = session;
+    this.task = task;
+    valueBytes = Math.max(200, application.spec.data().medianValueBytes());
+  }
+
+  void loadDatasets() throws InterruptedException {
+    for (RecordedDataset<?> dataset : application.datasets) {
+      if (dataset.definition instanceof Dataset.DerivedEntries) {
+        continue;
+      }
+      HistoryEntry entry =
+          dataset.beginEntry(Operation.LOAD, dataset.getKey(dataset.sliceSize), WriteIds.BULK_LOAD);
+      if (dataset.definition instanceof Dataset.Rows) {
+        loadRows(dataset);
+      } else if (dataset.definition instanceof Dataset.Messages) {
+        loadMessages(dataset);
+      } else {
+        loadCacheEntries(dataset);
+      }
+      dataset.completeEntry(entry, null);
+      LOGGER.info(
+          "Loaded recordCount={} of dataset={} in durationMillis={}",
+          dataset.sliceSize,
+          dataset.definition.name(),
+          entry.getLatencyMicros() / 1000);
+    }
+  }
+
+  private void loadRows(RecordedDataset<?> dataset) throws InterruptedException {
+    TableStore table = application.stores.getTable();
+    int rangeSize =
+        (int) Math.min(MAX_ROW_RANGE_BYTES, (long) BATCH_BYTES * table.getShardCount())
+            / valueBytes;
+    ParallelRanges.processRanges(
+        0,
+        dataset.sliceSize,
+        rangeSize,
+        task.threadCount(),
+        (start, end) -> {
+          FleetState state = session.client().getState();
+          Map<Integer, LoadRowsRequest.Builder> requests = new HashMap<>();
+          for (int ordinal = start; ordinal < end; ordinal++) {
+            long key = dataset.getKey(ordinal);
+            String rowKey = dataset.formatKey(key);
+            requests
+                .computeIfAbsent(
+                    table.getShard(rowKey),
+                    shard ->
+                        LoadRowsRequest.newBuilder()
+                            .setShard(shard)
+                            .setFormat(dataset.definition.format().getName()))
+                .addRows(
+                    Row.newBuilder()
+                        .setKey(rowKey)
+                        .setEnvelope(dataset.createEnvelope(key, WriteIds.BULK_LOAD, state)));
+          }
+          requests.values().stream()
+              .map(
+                  request ->
+                      DirectRequests.sendRequest(
+                          session, header -> table.loadRows(request.setHeader(header).build())))
+              .toList()
+              .forEach(CompletableFuture::join);
+        });
+  }
+
+  private <T> void loadCacheEntries(RecordedDataset<T> dataset) throws InterruptedException {
+    Cache<T> cache = session.client().getCache(dataset.definition.format());
+    ParallelRanges.processRanges(
+        0,
+        dataset.sliceSize,
+        CACHE_BATCH_SIZE,
+        task.threadCount(),
+        (start, end) ->
+            dataset
+                .getKeys(start, end)
+                .mapToObj(
+                    key ->
+                        cache.setAsync(
+                            dataset.formatKey(key), dataset.createValue(key, WriteIds.BULK_LOAD)))
+                .toList()
+                .forEach(result -> result.join().getOrThrow()));
+  }
+
+  private <T> void loadMessages(RecordedDataset<T> dataset) throws InterruptedException {
+    Ranges.checkRange(
+        "delayedMessageCount + inFlightMessageCount + deadLetterCount",
+        (long) task.delayedMessageCount() + task.inFlightMessageCount() + task.deadLetterCount(),
+        0,
+        dataset.sliceSize);
+    enqueueMessages(dataset, task.delayedMessageCount(), dataset.sliceSize, Duration.ZERO);
+    receiveMessages(dataset, task.deadLetterCount(), this::moveToDeadLetters);
+    receiveMessages(dataset, task.inFlightMessageCount(), (partition, messages) -> {});
+    enqueueMessages(dataset, 0, task.delayedMessageCount(), Duration.ofMillis(task.delayMillis()));
+  }
+
+  private <T> void enqueueMessages(
+      RecordedDataset<T> dataset, int firstOrdinal, int endOrdinal, Duration delay)
+      throws InterruptedException {
+    Queue<T> queue =
+        session.client().getQueue(dataset.definition.format(), dataset.definition.name());
+    int batchSize = Math.min(MAX_MESSAGE_BATCH_SIZE, BATCH_BYTES / valueBytes);
+    ParallelRanges.processRanges(
+        firstOrdinal,
+        endOrdinal,
+        batchSize,
+        task.threadCount(),
+        (start, end) -> {
+          List<T> values =
+              dataset
+                  .getKeys(start, end)
+                  .mapToObj(key -> dataset.createValue(key, WriteIds.BULK_LOAD))
+                  .toList();
+          queue.createBatch(values, delay).send().getOrThrow();
+        });
+  }
+
+  private void receiveMessages(
+      RecordedDataset<?> dataset,
+      int messageCount,
+      BiConsumer<QueuePartition, List<ReceivedMessage>> action) {
+    QueueStore store = application.stores.getQueue();
+    int remainingCount = messageCount;
+    int emptyShardCount = 0;
+    for (int shard = 0; remainingCount > 0; shard = (shard + 1) % store.getShardCount()) {
+      ReceiveRequest.Builder request =
+          ReceiveRequest.newBuilder()
+              .setPartition(dataset.getPartition(shard))
+              .addAllReadableVersions(dataset.definition.format().getVersions())
+              .setMaxCount(Math.min(remainingCount, QueueRules.MAX_PAGE_COUNT))
+              .setVisibilityTimeoutMillis(
+                  Math.max(
+                      task.delayMillis(), ConsumerOptions.DEFAULT.visibilityTimeout().toMillis()))
+              .setMaxAttempts(Integer.MAX_VALUE);
+      List<ReceivedMessage> messages =
+          DirectRequests.sendRequest(
+                  session, header -> store.receiveMessages(request.setHeader(header).build()))
+              .join()
+              .getMessagesList();
+      emptyShardCount = messages.isEmpty() ? emptyShardCount + 1 : 0;
+      if (emptyShardCount == store.getShardCount()) {
+        throw new IllegalStateException(
+            "queue="
+                + dataset.definition.name()
+                + " has no ready message, with remainingCount="
+                + remainingCount);
+      }
+      if (!messages.isEmpty()) {
+        action.accept(request.getPartition(), messages);
+      }
+      remainingCount -= messages.size();
+    }
+  }
+
+  private void moveToDeadLetters(QueuePartition partition, List<ReceivedMessage> messages) {
+    SettleRequest.Builder request = SettleRequest.newBuilder().setPartition(partition);
+    for (ReceivedMessage message : messages) {
+      request.addSettlements(
+          Settlement.newBuilder()
+              .setSequence(message.getMessage().getSequence())
+              .setLease(message.getLease())
+              .setAction(Settlement.Action.DEAD_LETTER)
+              .setReason("bulk load"));
+    }
+    DirectRequests.sendRequest(
+            session,
+            header ->
+                application.stores.getQueue().settleMessages(request.setHeader(header).build()))
+        .join();
+  }
+}

@@ -1,0 +1,45 @@
+# Checking every field of every read
+
+## Problem
+
+The checker must judge P2 field by field, including fields that only one version has, for runs of
+50 million operations and 30 million rows, from client histories alone. A process can be killed at
+any instruction. Recording must not disturb a p99 of 2 ms.
+
+## Decisions
+
+**Values are functions of (key, write ID), per field group.** The options were reasoned, not built:
+
+| Option | History per operation | Why not |
+|---|---|---|
+| Record the payloads | about 300 bytes; 15 GB a run | The checker would need every codec |
+| Record a digest per field | about 70 bytes | The 30 million loaded rows would need entries too |
+| Regenerate and compare in the reader (chosen) | 36 bytes + 8 per group | |
+
+The bulk load is one entry. Each version has its own generator, so the reference does not depend on
+the converters. A field group is a separate register that only some releases write, which turns
+"old code keeps the new field" into ordinary linearizability.
+
+**No search over orders.** Write IDs are unique, so the zone test of Gibbons and Korach applies: a
+history is illegal if two writes each took effect before the other was last current. That is one
+sort per key and one binary search per read, which matters because the hottest Zipf 1.1 key has
+about a tenth of all operations. `LinearizabilityTest` compares it with an exhaustive search on
+20,000 random histories.
+
+Wrong first attempt: the test is symmetric, so one stale read also made every correct read before
+it a violation, and the examples pointed at correct reads. A unit test showed it. Now a read is not
+blamed if real time already orders the two writes in its favor.
+
+**Partitions are scans, not files.** Writing partition files would double the disk use. Each
+partition instead scans the mapped histories three times and keeps only its writes on the heap.
+
+**Memory-mapped histories.** A buffered stream loses its tail at SIGKILL, and a write whose
+invocation is lost looks like a value that nobody wrote. A mapped page survives without a system
+call. The next 1 MiB segment is touched on another thread, since a first write to a page can wait
+for the file system's journal, which the stores keep busy.
+
+**One key slice per host.** Shuffling histories between 1,000 hosts needs a channel and
+synchronized clocks. With slices each host checks alone, on its monotonic clock, and sends
+histograms and one summary per epoch. The cost: processes on different hosts never contend for a
+key, and the fleet has 1,000 warm keys instead of one very hot key. The one-machine scenarios cover
+that contention.
