@@ -6,13 +6,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import io.phasegate.client.backfill.BackfillWorker;
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.cache.CacheQuorum;
 import io.phasegate.client.cache.ReadThroughCache;
 import io.phasegate.client.cache.RowSource;
-import io.phasegate.client.operation.ClientMetrics;
-import io.phasegate.client.operation.EpochTracker;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.queue.Queue;
 import io.phasegate.client.queue.QueueClient;
@@ -24,7 +21,6 @@ import io.phasegate.client.table.Table;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.format.Format;
-import io.phasegate.core.runtime.Cancellable;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.Stores;
 import io.phasegate.membership.MemberSession;
@@ -33,14 +29,11 @@ import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.MemberKind;
 import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.protocol.StoreKind;
-import io.phasegate.rpc.ChannelPool;
-import io.phasegate.rpc.LeaderClient;
 import io.phasegate.rpc.Transport;
 import io.phasegate.rpc.config.ClusterFile;
 import java.nio.file.Path;
@@ -72,37 +65,20 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class Phasegate implements AutoCloseable {
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
-
-  private final ClientResources resources;
+  private final ClientSession session;
   private final RegisterRequest registration;
-  private final EpochTracker epochs;
-  private final MemberSession session;
+  private final Stores stores;
   private final OperationRunner runner;
-  private final CompletableFuture<Void> admission = new CompletableFuture<>();
-  private final CompletableFuture<Void> closing = new CompletableFuture<>();
-  private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final @Nullable CacheQuorum cacheQuorum;
   private final @Nullable RowCommitter rowCommitter;
   private final QueueClient queues;
 
-  private Phasegate(Builder builder, ClusterConfig cluster, ClientResources resources) {
-    Environment environment = resources.environment;
-    Stores stores = resources.stores;
-    ClientMetrics metrics = new ClientMetrics(environment, builder.meterRegistry);
-    this.resources = resources;
-    registration =
-        builder.createRegistration(cluster, MemberSession.generateSessionId(environment));
-    epochs = new EpochTracker(getSessionId());
-    session =
-        new MemberSession(
-            environment,
-            resources.transport,
-            cluster.coordinator(),
-            registration,
-            resources.transport.getPeerChecker(),
-            new ApplicationMember(epochs, stores, metrics, builder.stateListener, admission));
-    runner = new OperationRunner(environment, epochs, session::handleFence, metrics);
+  private Phasegate(ClientSession session, RegisterRequest registration, Stores stores) {
+    this.session = session;
+    this.registration = registration;
+    this.stores = stores;
+    runner = session.runner;
+    Environment environment = runner.getEnvironment();
     cacheQuorum =
         stores.getAll().containsKey(StoreKind.CACHE)
             ? new CacheQuorum(environment, stores.getCache())
@@ -115,7 +91,7 @@ public final class Phasegate implements AutoCloseable {
                 new CacheInvalidator(environment, stores.getTable(), this::invalidateEntries))
             : null;
     queues = new QueueClient(runner, stores, this::getRowCommitter, this::checkDeclared);
-    closing.thenRun(queues::stopConsumers);
+    session.addCloseListener(queues::stopConsumers);
   }
 
   public static Builder builder() {
@@ -124,8 +100,7 @@ public final class Phasegate implements AutoCloseable {
 
   /** Returns the rows of {@code format}. Keep the instance: it combines concurrent updates. */
   public <T> Table<T> getTable(Format<T> format) {
-    return new Table<>(
-        runner, resources.stores.getTable(), getRowCommitter(), checkDeclared(format));
+    return new Table<>(runner, stores.getTable(), getRowCommitter(), checkDeclared(format));
   }
 
   /**
@@ -156,10 +131,7 @@ public final class Phasegate implements AutoCloseable {
             .formatted(tableFormat.getName(), cacheFormat.getName(), keyPrefix));
     RowSource<T> source =
         new RowSource<>(
-            resources.stores.getTable(),
-            checkDeclared(tableFormat),
-            checkDeclared(cacheFormat),
-            derive);
+            stores.getTable(), checkDeclared(tableFormat), checkDeclared(cacheFormat), derive);
     return new ReadThroughCache<>(runner, getCacheQuorum(), source, keyPrefix);
   }
 
@@ -181,7 +153,10 @@ public final class Phasegate implements AutoCloseable {
    * admitted. A coordinator outage does not make a session unready.
    */
   public Optional<String> findUnreadyReason() {
-    return epochs.findRefusal().map(refusal -> new PhasegateException(refusal).getMessage());
+    return session
+        .epochs
+        .findRefusal()
+        .map(refusal -> new PhasegateException(refusal).getMessage());
   }
 
   /** Returns the ID that {@code phasegate members} shows, in hexadecimal, for this session. */
@@ -191,7 +166,7 @@ public final class Phasegate implements AutoCloseable {
 
   /** Returns the adopted state, for diagnostics. Application logic never needs it. */
   public FleetState getState() {
-    return epochs.getState();
+    return session.epochs.getState();
   }
 
   /** Refuses new operations, waits a bounded time for those in flight, and deregisters. */
@@ -202,57 +177,7 @@ public final class Phasegate implements AutoCloseable {
 
   /** The asynchronous form of {@link #close}. Idempotent; the future never fails. */
   public CompletableFuture<Void> closeAsync() {
-    if (closing.complete(null)) {
-      CompletableFuture<Void> drained =
-          epochs
-              .closeAsync(
-                  Failure.newBuilder()
-                      .setCode(ErrorCode.FAILED_PRECONDITION)
-                      .setMessage("the session is closed")
-                      .build())
-              .copy();
-      Cancellable timeout =
-          resources.environment.schedule(DRAIN_TIMEOUT, () -> drained.complete(null));
-      drained
-          .thenRun(timeout::cancel)
-          .thenCompose(unused -> session.closeAsync())
-          .thenRun(resources::close)
-          .thenAccept(closed::complete);
-    }
-    return closed.copy();
-  }
-
-  private CompletableFuture<Phasegate> awaitAdmission(Duration timeout) {
-    Cancellable timer =
-        resources.environment.schedule(
-            timeout,
-            () ->
-                admission.completeExceptionally(
-                    new PhasegateException(
-                        ErrorCode.UNAVAILABLE,
-                        "neither the coordinator nor a shard admitted the process within connectTimeout="
-                            + timeout)));
-    new ShardAdmission(resources.environment, session, resources.stores, admission)
-        .scheduleAttempt();
-    session.start();
-    return admission
-        .whenComplete(
-            (unused, error) -> {
-              timer.cancel();
-              if (error != null) {
-                closeAsync();
-              }
-            })
-        .thenApply(unused -> this);
-  }
-
-  private void startBackfill(ClusterConfig cluster, List<Format<?>> formats, int threadCount) {
-    ChannelPool channels = resources.addOwnedResource(new ChannelPool(resources.transport));
-    LeaderClient coordinator =
-        new LeaderClient(resources.environment, channels, cluster.coordinator().nodes());
-    closing.thenRun(
-        BackfillWorker.start(runner, coordinator, resources.stores.getAll(), formats, threadCount)
-            ::close);
+    return session.closeAsync();
   }
 
   private CompletableFuture<Empty> invalidateEntries(List<CacheKey> keys) {
@@ -447,16 +372,18 @@ public final class Phasegate implements AutoCloseable {
       ClusterConfig config = requireNonNull(cluster);
       ClientResources resources = new ClientResources(config, environment, transport, stores);
       try {
-        Phasegate client = new Phasegate(this, config, resources);
+        RegisterRequest registration =
+            createRegistration(config, MemberSession.generateSessionId(resources.environment));
+        ClientSession session =
+            new ClientSession(config, resources, registration, meterRegistry, stateListener);
         if (backfill) {
-          List<Format<?>> declaredFormats = List.copyOf(formats.values());
-          int threadCount =
-              requireNonNullElse(
-                  backfillThreadCount, (resources.environment.getProcessorCount() + 1) / 2);
-          client.admission.thenRun(
-              () -> client.startBackfill(config, declaredFormats, threadCount));
+          int defaultThreadCount = (resources.environment.getProcessorCount() + 1) / 2;
+          session.addBackfillWorker(
+              List.copyOf(formats.values()),
+              requireNonNullElse(backfillThreadCount, defaultThreadCount));
         }
-        return client.awaitAdmission(connectTimeout);
+        Phasegate client = new Phasegate(session, registration, resources.stores);
+        return session.requestAdmission(connectTimeout).thenApply(unused -> client);
       } catch (RuntimeException e) {
         resources.close();
         throw e;

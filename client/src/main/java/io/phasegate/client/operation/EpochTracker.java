@@ -6,7 +6,6 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RequestHeader;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class EpochTracker {
   private final long sessionId;
   private final AtomicLong completedEpoch = new AtomicLong();
-  private volatile EpochReference current;
+  private volatile Epoch current;
   private volatile @Nullable Failure refusal;
   private CompletableFuture<Void> olderEpochsDrained = CompletableFuture.allOf();
   private boolean closed;
@@ -25,7 +24,7 @@ public final class EpochTracker {
   /** Creates a tracker at epoch 0, which has no formats. */
   public EpochTracker(long sessionId) {
     this.sessionId = sessionId;
-    this.current = new EpochReference(FleetState.getDefaultInstance(), sessionId);
+    this.current = createEpoch(FleetState.getDefaultInstance());
   }
 
   /**
@@ -34,23 +33,23 @@ public final class EpochTracker {
    * @return a future that completes when no attempt of a lower epoch is in flight
    */
   public CompletableFuture<Void> adoptState(FleetState state) {
-    EpochReference previous;
+    Epoch previous;
     CompletableFuture<Void> drained;
     synchronized (this) {
       previous = current;
-      if (closed || state.getEpoch() <= previous.attempt.state().getEpoch()) {
+      if (state.getEpoch() <= previous.attempt().state().getEpoch()) {
         return olderEpochsDrained;
       }
-      current = new EpochReference(state, sessionId);
-      drained = CompletableFuture.allOf(olderEpochsDrained, previous.drained);
+      current = createEpoch(state);
+      drained = CompletableFuture.allOf(olderEpochsDrained, previous.references().drained);
       olderEpochsDrained = drained;
     }
-    previous.release();
+    previous.references().release();
     return drained;
   }
 
   public FleetState getState() {
-    return current.attempt.state();
+    return current.attempt().state();
   }
 
   /** Records that the step of {@code epoch} is complete. A lower value is ignored. */
@@ -76,21 +75,9 @@ public final class EpochTracker {
     }
   }
 
-  /**
-   * Makes every later attempt fail with {@code failure}, permanently. Call it at most once.
-   *
-   * @return a future that completes when no attempt is in flight
-   */
-  public CompletableFuture<Void> closeAsync(Failure failure) {
-    CompletableFuture<Void> drained;
-    synchronized (this) {
-      closed = true;
-      refusal = failure;
-      drained = CompletableFuture.allOf(olderEpochsDrained, current.drained);
-      olderEpochsDrained = drained;
-    }
-    current.release();
-    return drained;
+  synchronized void refuseOperationsPermanently(Failure failure) {
+    refusal = failure;
+    closed = true;
   }
 
   /** Returns why operations are refused, or empty if the session is admitted. */
@@ -99,42 +86,28 @@ public final class EpochTracker {
   }
 
   /** Starts an attempt, or throws the refusal. The caller releases the result exactly once. */
-  EpochReference acquireEpoch() {
+  Epoch acquireEpoch() {
     Failure failure = refusal;
     if (failure != null) {
       throw new PhasegateException(failure);
     }
     while (true) {
-      EpochReference reference = current;
-      reference.referenceCount.incrementAndGet();
+      Epoch epoch = current;
+      epoch.references().retain();
       // If adoptState ran before the increment, the epoch may already be reported as drained.
-      if (reference == current) {
-        return reference;
+      if (epoch.references().equals(current.references())) {
+        return epoch;
       }
-      reference.release();
+      epoch.references().release();
     }
   }
 
-  /** One epoch. Its count includes one reference for as long as it is the current epoch. */
-  static final class EpochReference {
-    final Attempt attempt;
-    private final AtomicInteger referenceCount = new AtomicInteger(1);
-    private final CompletableFuture<Void> drained = new CompletableFuture<>();
-
-    private EpochReference(FleetState state, long sessionId) {
-      attempt =
-          new Attempt(
-              state,
-              RequestHeader.newBuilder()
-                  .setEpoch(state.getEpoch())
-                  .setSessionId(sessionId)
-                  .build());
-    }
-
-    void release() {
-      if (referenceCount.decrementAndGet() == 0) {
-        drained.complete(null);
-      }
-    }
+  private Epoch createEpoch(FleetState state) {
+    RequestHeader header =
+        RequestHeader.newBuilder().setEpoch(state.getEpoch()).setSessionId(sessionId).build();
+    return new Epoch(new Attempt(state, header), new ReferenceCount());
   }
+
+  /** One epoch, with a reference per attempt and one more while it is the current epoch. */
+  record Epoch(Attempt attempt, ReferenceCount references) {}
 }

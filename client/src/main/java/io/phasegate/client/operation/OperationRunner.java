@@ -1,6 +1,6 @@
 package io.phasegate.client.operation;
 
-import io.phasegate.client.operation.EpochTracker.EpochReference;
+import io.phasegate.client.operation.EpochTracker.Epoch;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.ErrorCode;
@@ -8,6 +8,7 @@ import io.phasegate.protocol.FleetState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Runs the store operations of one session, and repeats each one that a fence refuses, so that no
@@ -21,6 +22,7 @@ public final class OperationRunner {
   private final EpochTracker epochs;
   private final FenceHandler fenceHandler;
   private final ClientMetrics metrics;
+  private final ReferenceCount openOperations = new ReferenceCount();
 
   public OperationRunner(
       Environment environment,
@@ -42,15 +44,30 @@ public final class OperationRunner {
    *     without a call of {@code operation}, if the build is no longer capable
    */
   public <R> CompletableFuture<R> run(Function<Attempt, CompletableFuture<R>> operation) {
-    Execution<R> execution = new Execution<>(operation);
-    execution.startAttempt();
-    return execution.result;
+    return trackOperation(new Execution<>(operation)::start);
   }
 
   /** Like {@link #run(Function)}, and records the latency as foreground latency of {@code type}. */
   public <R> CompletableFuture<R> run(
       OperationType type, Function<Attempt, CompletableFuture<R>> operation) {
     return metrics.measureLatency(type, () -> run(operation));
+  }
+
+  /** Starts {@code operation}, which must not throw, and makes {@link #closeAsync} wait for it. */
+  public <R> CompletableFuture<R> trackOperation(Supplier<CompletableFuture<R>> operation) {
+    openOperations.retain();
+    CompletableFuture<R> result = operation.get();
+    result.whenComplete((value, error) -> openOperations.release());
+    return result;
+  }
+
+  /** Refuses every later attempt, and completes when no operation is in progress. Call it once. */
+  public CompletableFuture<Void> closeAsync() {
+    epochs.refuseOperationsPermanently(
+        new PhasegateException(ErrorCode.FAILED_PRECONDITION, "the session is closed")
+            .getFailure());
+    openOperations.release();
+    return openOperations.drained;
   }
 
   public Environment getEnvironment() {
@@ -86,22 +103,27 @@ public final class OperationRunner {
       this.operation = operation;
     }
 
-    void startAttempt() {
-      EpochReference reference;
+    CompletableFuture<R> start() {
+      startAttempt();
+      return result;
+    }
+
+    private void startAttempt() {
+      Epoch epoch;
       try {
-        reference = epochs.acquireEpoch();
+        epoch = epochs.acquireEpoch();
       } catch (PhasegateException refusal) {
         fail(refusal);
         return;
       }
-      invokeOperation(reference.attempt)
+      invokeOperation(epoch.attempt())
           .whenComplete(
               (value, error) -> {
-                reference.release();
+                epoch.references().release();
                 if (error == null) {
                   result.complete(value);
                 } else {
-                  handleFailure(reference.attempt, PhasegateException.from(error));
+                  handleFailure(epoch.attempt(), PhasegateException.from(error));
                 }
               });
     }

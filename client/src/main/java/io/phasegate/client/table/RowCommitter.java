@@ -95,6 +95,10 @@ public final class RowCommitter {
     }
 
     CompletableFuture<Exchange> start() {
+      return runner.trackOperation(this::commitAndInvalidate);
+    }
+
+    private CompletableFuture<Exchange> commitAndInvalidate() {
       runExchange();
       return decided.thenCompose(
           exchange ->

@@ -156,6 +156,8 @@ class TableClientTest extends AccountFixture {
   void finishesWriteInFlightBeforeClosing() {
     startCachingApplication();
     CompletableFuture<WriteResult> write = application.table.putAsync("key", ACCOUNT);
+    simulation.getNetwork().partitionHosts(List.of("web"), List.of("cache-1", "cache-2"));
+    simulation.schedule(Duration.ofSeconds(2), simulation.getNetwork()::healPartitions);
     simulation.awaitResult(application.client.closeAsync());
 
     assertThat(write.getNow(null)).isInstanceOf(WriteResult.Acknowledged.class);

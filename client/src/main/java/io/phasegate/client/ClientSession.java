@@ -1,0 +1,112 @@
+package io.phasegate.client;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.phasegate.client.backfill.BackfillWorker;
+import io.phasegate.client.operation.ClientMetrics;
+import io.phasegate.client.operation.EpochTracker;
+import io.phasegate.client.operation.OperationRunner;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.runtime.Cancellable;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.membership.MemberSession;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RegisterRequest;
+import io.phasegate.rpc.ChannelPool;
+import io.phasegate.rpc.LeaderClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The life cycle of an application's session, from admission to deregistration. Thread-safe. */
+final class ClientSession {
+  /** Above the timeouts of a read, a commit and an invalidation together. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(1);
+
+  private final ClusterConfig cluster;
+  private final ClientResources resources;
+  private final Environment environment;
+  private final MemberSession member;
+  private final CompletableFuture<Void> admission = new CompletableFuture<>();
+  private final CompletableFuture<Void> closing = new CompletableFuture<>();
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  final EpochTracker epochs;
+  final OperationRunner runner;
+
+  ClientSession(
+      ClusterConfig cluster,
+      ClientResources resources,
+      RegisterRequest registration,
+      MeterRegistry meterRegistry,
+      Consumer<FleetState> stateListener) {
+    this.cluster = cluster;
+    this.resources = resources;
+    environment = resources.environment;
+    epochs = new EpochTracker(registration.getIdentity().getSessionId());
+    ClientMetrics metrics = new ClientMetrics(environment, meterRegistry);
+    member =
+        new MemberSession(
+            environment,
+            resources.transport,
+            cluster.coordinator(),
+            registration,
+            resources.transport.getPeerChecker(),
+            new ApplicationMember(epochs, resources.stores, metrics, stateListener, admission));
+    runner = new OperationRunner(environment, epochs, member::handleFence, metrics);
+  }
+
+  /** Completes when the session is admitted. If the future fails, the session closes itself. */
+  CompletableFuture<Void> requestAdmission(Duration timeout) {
+    String timeoutMessage =
+        "neither the coordinator nor a shard admitted the process within connectTimeout=" + timeout;
+    Cancellable timer =
+        environment.schedule(
+            timeout,
+            () ->
+                admission.completeExceptionally(
+                    new PhasegateException(ErrorCode.UNAVAILABLE, timeoutMessage)));
+    new ShardAdmission(environment, member, resources.stores, admission).scheduleAttempt();
+    member.start();
+    return admission.whenComplete(
+        (unused, error) -> {
+          timer.cancel();
+          if (error != null) {
+            closeAsync();
+          }
+        });
+  }
+
+  /** Runs a backfill worker from the session's admission until it closes. */
+  void addBackfillWorker(List<Format<?>> formats, int threadCount) {
+    ChannelPool channels = resources.addOwnedResource(new ChannelPool(resources.transport));
+    LeaderClient coordinator =
+        new LeaderClient(environment, channels, cluster.coordinator().nodes());
+    admission.thenRun(
+        () ->
+            addCloseListener(
+                BackfillWorker.start(
+                        runner, coordinator, resources.stores.getAll(), formats, threadCount)
+                    ::close));
+  }
+
+  /** Runs {@code listener} when the session starts to close, before operations are refused. */
+  void addCloseListener(Runnable listener) {
+    closing.thenRun(listener);
+  }
+
+  CompletableFuture<Void> closeAsync() {
+    if (closing.complete(null)) {
+      CompletableFuture<Void> drained = runner.closeAsync().copy();
+      Cancellable timer = environment.schedule(DRAIN_TIMEOUT, () -> drained.complete(null));
+      drained
+          .thenRun(timer::cancel)
+          .thenCompose(unused -> member.closeAsync())
+          .thenRun(resources::close)
+          .thenAccept(closed::complete);
+    }
+    return closed.copy();
+  }
+}

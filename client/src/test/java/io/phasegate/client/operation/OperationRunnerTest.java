@@ -1,0 +1,139 @@
+package io.phasegate.client.operation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
+import io.phasegate.core.store.FenceRules;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.Heartbeat;
+import io.phasegate.simulator.SimulatedProcess;
+import io.phasegate.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class OperationRunnerTest {
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedProcess process = simulation.startProcess("application");
+  private final EpochTracker epochs = new EpochTracker(7);
+  private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
+  private final ClientMetrics metrics = new ClientMetrics(process, registry);
+  private final OperationRunner runner =
+      new OperationRunner(process, epochs, epochs::adoptState, metrics);
+
+  record Item(String name) {}
+
+  @Test
+  void adoptionWaitsForAttemptsOfEveryOlderEpochOnly() {
+    CompletableFuture<String> oldAttempt = new CompletableFuture<>();
+    runner.run(attempt -> oldAttempt);
+    epochs.adoptState(createState(1));
+    CompletableFuture<Void> adopted = epochs.adoptState(createState(2));
+    runner.run(attempt -> new CompletableFuture<>());
+    assertThat(adopted).isNotDone();
+
+    oldAttempt.complete("done");
+
+    assertThat(adopted).isCompleted();
+  }
+
+  @Test
+  void releasesEpochOfOperationThatThrows() {
+    assertThat(
+            runner.run(
+                attempt -> {
+                  throw new StackOverflowError();
+                }))
+        .isCompletedExceptionally();
+
+    assertThat(epochs.adoptState(createState(1))).isCompleted();
+  }
+
+  @Test
+  void repeatsRefusedOperationWithStateOfFence() {
+    List<Long> attemptedEpochs = new ArrayList<>();
+
+    CompletableFuture<String> result =
+        runner.run(
+            attempt -> {
+              attemptedEpochs.add(attempt.header().getEpoch());
+              FenceRules.checkEpoch(createState(5), attempt.header());
+              return CompletableFuture.completedFuture("accepted");
+            });
+
+    assertThat(result).isCompletedWithValue("accepted");
+    assertThat(attemptedEpochs).containsExactly(0L, 5L);
+  }
+
+  @Test
+  void stopsRetryingIfReplicaMapStaysSealed() {
+    CompletableFuture<String> result =
+        runner.run(
+            attempt ->
+                CompletableFuture.failedFuture(
+                    new PhasegateException(ErrorCode.STALE_REPLICA_MAP, "sealed")));
+
+    assertThatThrownBy(() -> simulation.awaitResult(result))
+        .hasMessageStartingWith("STALE_REPLICA_MAP");
+  }
+
+  @Test
+  void refusalAfterPartialEffectHasUnknownOutcome() {
+    FenceHandler refuseSession =
+        fence -> {
+          epochs.refuseOperations(Failure.newBuilder().setCode(ErrorCode.NOT_ADMITTED).build());
+          return CompletableFuture.allOf();
+        };
+    Failure stale =
+        Failure.newBuilder()
+            .setCode(ErrorCode.STALE_EPOCH)
+            .setFence(createState(5))
+            .setOutcomeUnknown(true)
+            .build();
+
+    CompletableFuture<WriteResult> result =
+        new OperationRunner(process, epochs, refuseSession, metrics)
+            .run(attempt -> CompletableFuture.failedFuture(new PhasegateException(stale)));
+
+    assertThat(result.exceptionally(WriteResult::fromError))
+        .isCompletedWithValue(new WriteResult.Unknown(ErrorCode.NOT_ADMITTED, ""));
+  }
+
+  @Test
+  void reportsEachLatencyAndConversionFailureInOneHeartbeat() {
+    CompletableFuture<String> response = new CompletableFuture<>();
+    process.schedule(Duration.ofMillis(3), () -> response.complete("done"));
+    simulation.awaitResult(runner.run(OperationType.TABLE_READ, attempt -> response));
+    Format<Item> format = Format.define("item", 1, JsonCodec.of(Item.class));
+    assertThatThrownBy(
+            () -> metrics.decodeRecord(format, Envelope.newBuilder().setVersion(1).build()))
+        .hasMessageStartingWith("CONVERSION_FAILED");
+    Heartbeat.Builder first = Heartbeat.newBuilder();
+    Heartbeat.Builder second = Heartbeat.newBuilder();
+
+    metrics.drainTo(first);
+    metrics.drainTo(second);
+
+    assertThat(first.getConversionFailureCountsMap()).isEqualTo(Map.of("item", 1));
+    assertThat(first.getLatencies(0).getOperation()).isEqualTo("table-read");
+    assertThat(first.getLatencies(0).getBucketCountsList()).containsExactly(1);
+    assertThat(first.getLatencies(0).getBucketMicros(0)).isBetween(3000, 3030);
+    assertThat(second.build()).isEqualTo(Heartbeat.getDefaultInstance());
+    assertThat(registry.get("phasegate.client.operations").timer().count()).isEqualTo(1);
+  }
+
+  private static FleetState createState(long epoch) {
+    return FleetState.newBuilder().setEpoch(epoch).build();
+  }
+}
