@@ -4,6 +4,8 @@ import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.util.JsonFormat;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.Stores;
 import io.phasegate.membership.AdminClient;
 import io.phasegate.protocol.FleetStatus;
 import io.phasegate.rpc.ChannelPool;
@@ -11,6 +13,7 @@ import io.phasegate.rpc.Role;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.config.ClusterFile;
 import io.phasegate.rpc.netty.NettyTransport;
+import io.phasegate.store.driver.StoreConnector;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
@@ -65,6 +69,16 @@ abstract class OperatorCommand implements Callable<Integer> {
       lines.forEach(output::println);
     }
     output.flush();
+  }
+
+  /** Opens the cluster's stores for the duration of {@code operation}. */
+  final <R> R callStores(BiFunction<Environment, Stores, R> operation) {
+    ClusterConfig cluster = ClusterFile.load(options.getClusterFile());
+    try (SystemEnvironment environment = new SystemEnvironment();
+        NettyTransport transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
+        Stores stores = StoreConnector.openStores(cluster, environment, transport)) {
+      return operation.apply(environment, stores);
+    }
   }
 
   /** Prints to the error stream, so that the output stays parseable. */

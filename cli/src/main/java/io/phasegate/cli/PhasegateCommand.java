@@ -40,6 +40,7 @@ import picocli.CommandLine.TypeConversionException;
       EvictCommand.class,
       HistoryCommand.class,
       QuarantineCommand.class,
+      DeadLettersCommand.class,
       RetireCommand.class,
       CacheCommand.class,
       CompletionCommand.class,

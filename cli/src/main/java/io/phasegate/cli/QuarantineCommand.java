@@ -4,8 +4,6 @@ import com.google.protobuf.ByteString;
 import io.phasegate.client.cache.CacheQuorum;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
-import io.phasegate.core.config.ClusterConfig;
-import io.phasegate.core.store.Stores;
 import io.phasegate.membership.AdminClient;
 import io.phasegate.membership.backfill.BackfillMethods;
 import io.phasegate.protocol.ErrorCode;
@@ -16,11 +14,6 @@ import io.phasegate.protocol.QuarantineRequest;
 import io.phasegate.protocol.QuarantineRequest.Action;
 import io.phasegate.protocol.QuarantineResponse;
 import io.phasegate.protocol.QuarantinedRecord;
-import io.phasegate.rpc.Role;
-import io.phasegate.rpc.SystemEnvironment;
-import io.phasegate.rpc.config.ClusterFile;
-import io.phasegate.rpc.netty.NettyTransport;
-import io.phasegate.store.driver.StoreConnector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,14 +69,11 @@ final class QuarantineCommand {
       QuarantineResponse response = sendRequest(admin, request);
       if (response.getInvalidationsCount() > 0) {
         FleetState state = admin.getStatus(format).join().getCommittedState();
-        ClusterConfig cluster = ClusterFile.load(options.getClusterFile());
-        try (SystemEnvironment environment = new SystemEnvironment();
-            NettyTransport transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
-            Stores stores = StoreConnector.openStores(cluster, environment, transport)) {
-          new CacheQuorum(environment, stores.getCache())
-              .invalidate(state, response.getInvalidationsList())
-              .join();
-        }
+        callStores(
+            (environment, stores) ->
+                new CacheQuorum(environment, stores.getCache())
+                    .invalidate(state, response.getInvalidationsList())
+                    .join());
       }
       printResult(response, List.of(outcome + " key=" + response.getKey()));
       return ExitCode.SUCCESS;

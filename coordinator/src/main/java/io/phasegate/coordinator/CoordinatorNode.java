@@ -4,6 +4,8 @@ import io.phasegate.consensus.RaftHost;
 import io.phasegate.consensus.SystemDisk;
 import io.phasegate.coordinator.hook.OrchestratorHook;
 import io.phasegate.coordinator.liveness.NodeRoster;
+import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.core.runtime.Cancellable;
 import io.phasegate.core.runtime.Disk;
 import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.core.store.Stores;
@@ -12,7 +14,9 @@ import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A running coordinator replica. */
 public final class CoordinatorNode implements NodeService {
@@ -25,7 +29,8 @@ public final class CoordinatorNode implements NodeService {
       NodeContext context,
       Stores stores,
       Disk disk,
-      Function<Executor, OrchestratorHook> hookFactory) {
+      Function<Executor, OrchestratorHook> hookFactory,
+      Consumer<LeaderTerm> termListener) {
     this.stores = stores;
     hookPool =
         context
@@ -34,7 +39,14 @@ public final class CoordinatorNode implements NodeService {
     OrchestratorHook hook = hookFactory.apply(hookPool);
     host = RaftHost.open(context, disk);
     Replica replica =
-        new Replica(context, host, disk, term -> new Leader(context, term, stores, hook));
+        new Replica(
+            context,
+            host,
+            disk,
+            term -> {
+              termListener.accept(term);
+              return new Leader(context, term, stores, hook);
+            });
     new CoordinatorEndpoint(replica, new NodeRoster(context.cluster()))
         .registerMethods(context.handlers());
     member = NodeMember.start(context);
@@ -48,17 +60,27 @@ public final class CoordinatorNode implements NodeService {
 
   /** Starts a replica on {@code disk}, with the orchestrator hook of the cluster file. */
   public static NodeService start(NodeContext context, Stores stores, Disk disk) {
+    return startWithLeaderTask(context, stores, disk, () -> () -> {});
+  }
+
+  /**
+   * Starts a replica that calls {@code taskStarter} when it becomes the leader, and cancels the
+   * task when it no longer is.
+   */
+  public static NodeService startWithLeaderTask(
+      NodeContext context, Stores stores, Disk disk, Supplier<Cancellable> taskStarter) {
     return new CoordinatorNode(
         context,
         stores,
         disk,
-        executor -> OrchestratorHook.create(context.cluster().coordinator(), executor));
+        executor -> OrchestratorHook.create(context.cluster().coordinator(), executor),
+        term -> term.addEndListener(taskStarter.get()::cancel));
   }
 
   /** Starts a replica with its own implementation of the orchestrator hook. */
   public static NodeService start(
       NodeContext context, Stores stores, Disk disk, OrchestratorHook hook) {
-    return new CoordinatorNode(context, stores, disk, executor -> hook);
+    return new CoordinatorNode(context, stores, disk, executor -> hook, term -> {});
   }
 
   @Override

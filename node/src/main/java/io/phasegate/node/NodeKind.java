@@ -1,6 +1,6 @@
 package io.phasegate.node;
 
-import io.phasegate.coordinator.CoordinatorNode;
+import io.phasegate.consensus.SystemDisk;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
@@ -8,7 +8,6 @@ import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
 import io.phasegate.store.cache.CacheNode;
-import io.phasegate.store.driver.StoreConnector;
 import io.phasegate.store.queue.QueueNode;
 import io.phasegate.store.table.TableNode;
 import java.util.List;
@@ -44,11 +43,7 @@ public enum NodeKind {
 
   NodeService startService(NodeContext context) {
     return switch (this) {
-      case COORDINATOR ->
-          CoordinatorNode.start(
-              context,
-              StoreConnector.openStores(
-                  context.cluster(), context.environment(), context.transport()));
+      case COORDINATOR -> CoordinatorService.start(context, new SystemDisk());
       case TABLE -> TableNode.start(context);
       case QUEUE -> QueueNode.start(context);
       case CACHE -> CacheNode.start(context);

@@ -7,6 +7,8 @@ import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.protocol.AdminResult;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -23,6 +25,7 @@ public final class LeaderTerm implements Executor {
   private final EventLoop loop;
   private final CoordinatorState state;
   private final CommandLog log;
+  private final List<Runnable> endListeners = new ArrayList<>();
   private Runnable evaluator = () -> {};
   private boolean evaluationQueued;
   private boolean ended;
@@ -88,8 +91,13 @@ public final class LeaderTerm implements Executor {
     loop.schedule(delay, () -> runUnlessEnded(task));
   }
 
+  public void addEndListener(Runnable listener) {
+    endListeners.add(listener);
+  }
+
   public void end() {
     ended = true;
+    endListeners.forEach(Runnable::run);
   }
 
   private void runUnlessEnded(Runnable task) {

@@ -2,7 +2,6 @@ package io.phasegate.simulator.cluster;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.phasegate.client.Phasegate;
-import io.phasegate.coordinator.CoordinatorNode;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
@@ -11,6 +10,7 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Disk;
 import io.phasegate.core.store.Stores;
 import io.phasegate.membership.AdminClient;
+import io.phasegate.node.CoordinatorService;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.AdminResult;
 import io.phasegate.protocol.ChangeStatus;
@@ -65,7 +65,7 @@ public final class SimulatedCluster {
   public SimulatedCluster(Simulation simulation, StoreKind... storeKinds) {
     this.simulation = simulation;
     this.config = createConfig(storeKinds);
-    startNodes(config.coordinator().nodes(), SimulatedCluster::startCoordinator);
+    startNodes(config.coordinator().nodes(), CoordinatorService::start);
     config
         .stores()
         .forEach(
@@ -180,12 +180,6 @@ public final class SimulatedCluster {
       List<NodeConfig> configs, BiFunction<NodeContext, Disk, NodeService> serviceFactory) {
     configs.forEach(
         node -> nodes.put(node.id(), new SimulatedNode(simulation, config, node, serviceFactory)));
-  }
-
-  private static NodeService startCoordinator(NodeContext context, Disk disk) {
-    Stores stores =
-        StoreConnector.openStores(context.cluster(), context.environment(), context.transport());
-    return CoordinatorNode.start(context, stores, disk);
   }
 
   private static NodeService startStore(StoreKind kind, NodeContext context, Disk disk) {

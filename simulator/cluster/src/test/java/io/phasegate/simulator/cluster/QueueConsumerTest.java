@@ -1,0 +1,94 @@
+package io.phasegate.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.phasegate.client.queue.DeadLetters;
+import io.phasegate.client.queue.MessageBatch;
+import io.phasegate.client.queue.QueueConsumer;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.protocol.StoreKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class QueueConsumerTest extends QueueFixture {
+  private final Worker<Payment> worker = new Worker<>(DUAL_BUILD);
+
+  @Test
+  void limitsConcurrencyAndSettlesRunningHandlersBeforeClosing() {
+    worker.enqueuePayments(Collections.nCopies(20, PAYMENT));
+    CompletableFuture<Void> handlersReleased = new CompletableFuture<>();
+    QueueConsumer consumer =
+        worker.payments.consumeAsync(OPTIONS.withConcurrency(5), message -> handlersReleased);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    CompletableFuture<Void> closed = consumer.closeAsync();
+    assertThat(closed).isNotDone();
+    handlersReleased.complete(null);
+    simulation.awaitResult(closed);
+
+    assertThat(countPendingMessages("payments")).isEqualTo(15);
+  }
+
+  @Test
+  void servesEveryPartitionWhileAnotherHasBacklog() {
+    worker.enqueuePayments(Collections.nCopies(1_000, PAYMENT));
+    worker.enqueuePayments(List.of(new Payment("bob", 1, "")));
+    List<String> accounts = new ArrayList<>();
+
+    worker.payments.consume(
+        OPTIONS.withConcurrency(1), message -> accounts.add(message.getValue().account()));
+    simulation.runUntil(() -> accounts.size() == 10, Duration.ofSeconds(10));
+
+    assertThat(accounts).contains("bob");
+  }
+
+  @Test
+  void resolvesUnknownOutcomeWithoutDuplicate() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    MessageBatch<Payment> batch = worker.payments.createBatch(List.of(PAYMENT), Duration.ZERO);
+    for (NodeConfig node : cluster.getConfig().getStore(StoreKind.QUEUE).nodes()) {
+      simulation.getNetwork().dropTraffic(node.address().host(), worker.process.getHost());
+    }
+    assertThat(simulation.awaitResult(batch.sendAsync())).isInstanceOf(WriteResult.Unknown.class);
+    simulation.getNetwork().healPartitions();
+
+    assertThat(simulation.awaitResult(batch.sendAsync()))
+        .isInstanceOf(WriteResult.Acknowledged.class);
+    assertThat(countPendingMessages("payments")).isEqualTo(2);
+  }
+
+  @Test
+  void listsAndReplaysDeadLettersAcrossPagesAndShards() {
+    worker.enqueuePayments(Collections.nCopies(1_100, PAYMENT));
+    worker.enqueuePayments(Collections.nCopies(100, PAYMENT));
+    QueueConsumer consumer =
+        worker.payments.consumeAsync(
+            OPTIONS.withMaxAttempts(1).withConcurrency(500), QueueFixture::failHandler);
+    waitUntil(() -> countPendingMessages("payments") == 0);
+    simulation.awaitResult(consumer.closeAsync());
+    DeadLetters deadLetters = worker.payments.getDeadLetters();
+
+    assertThat(simulation.awaitResult(deadLetters.listAsync(1_150)))
+        .hasSize(1_150)
+        .doesNotHaveDuplicates();
+    assertThat(simulation.awaitResult(deadLetters.replayAllAsync())).isEqualTo(1_200);
+    assertThat(countPendingMessages("payments")).isEqualTo(1_200);
+  }
+
+  @Test
+  void refusesInvalidArgumentsByName() {
+    assertThat(simulation.awaitResult(worker.payments.enqueueAsync(PAYMENT, Duration.ofMillis(-1))))
+        .isInstanceOfSatisfying(
+            WriteResult.Refused.class,
+            refused -> assertThat(refused.message()).contains("delayMillis=-1"));
+    assertThatThrownBy(() -> worker.client.getQueue(DUAL_BUILD, "a/b"))
+        .hasMessageContaining("queue=\"a/b\"");
+    assertThatThrownBy(() -> OPTIONS.withConcurrency(0)).hasMessageContaining("concurrency=0");
+  }
+}
