@@ -26,6 +26,7 @@
     <module>node</module>
     <module>testkit</module>
     <module>simulator/cluster</module>
+    <module>harness/servers</module>
     <module>harness/workload</module>
     <module>harness/checker</module>
     <module>examples/marketplace</module>

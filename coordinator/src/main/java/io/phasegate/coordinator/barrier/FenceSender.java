@@ -1,7 +1,10 @@
 package io.phasegate.coordinator.barrier;
 
+import io.phasegate.coordinator.log.LogCommand;
 import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.FencedStore;
+import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.StoreKind;
@@ -14,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the log's fence to every shard, and keeps sending it to those that lag. */
 final class FenceSender {
-  private static final Duration CACHE_REFRESH_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CACHE_REFRESH_INTERVAL = Duration.ofMillis(250);
 
   private final LeaderTerm term;
   private final Map<StoreKind, FencedStore> stores;
@@ -24,7 +27,9 @@ final class FenceSender {
   FenceSender(LeaderTerm term, Map<StoreKind, FencedStore> stores) {
     this.term = term;
     this.stores = stores;
-    Optional.ofNullable(stores.get(StoreKind.CACHE)).ifPresent(this::refreshCacheFence);
+    if (stores.get(StoreKind.CACHE) instanceof CacheStore cache) {
+      refreshCacheFence(cache);
+    }
   }
 
   /** Starts to send the log's fence, unless it is being sent already. */
@@ -50,11 +55,18 @@ final class FenceSender {
   }
 
   /** A cache replica loses its fence in a restart, and an external one cannot ask for it. */
-  private void refreshCacheFence(FencedStore cache) {
-    if (fence.getEpoch() > 0) {
-      IntStream.range(0, cache.getShardCount()).forEach(shard -> raiseFence(cache, shard));
-    }
+  private void refreshCacheFence(CacheStore cache) {
+    IntStream.range(0, cache.getShardCount())
+        .forEach(shard -> cache.restoreFence(shard, this::readFence));
     term.schedule(CACHE_REFRESH_INTERVAL, () -> refreshCacheFence(cache));
+  }
+
+  /** Commits a command first, so that a deposed leader cannot return an old fence. */
+  private CompletableFuture<FleetState> readFence() {
+    return CompletableFuture.completedFuture(
+            LogCommand.newBuilder().setPropose(Empty.getDefaultInstance()))
+        .thenComposeAsync(term::appendCommand, term)
+        .thenApplyAsync(result -> term.getState().getSteps().getFence(), term);
   }
 
   private CompletableFuture<?> raiseFence(FencedStore store, int shard) {

@@ -3,6 +3,7 @@ package io.phasegate.core.store;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FillEntryRequest;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InvalidateEntryRequest;
 import io.phasegate.protocol.ReadEntryRequest;
 import io.phasegate.protocol.ReadEntryResponse;
@@ -11,6 +12,7 @@ import io.phasegate.protocol.WriteEntryResponse;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The atomic operations of independent cache replicas, over which the client runs its quorum logic.
@@ -40,6 +42,16 @@ public interface CacheStore extends FencedStore {
 
   /** Sends later requests to the addresses of {@code replicaMap}, unless a newer map is in use. */
   void adoptReplicaMap(CacheReplicaMap replicaMap);
+
+  /**
+   * Gives a fence to a replica that has none, after a first start or a restart. The coordinator
+   * calls this periodically. {@link #raiseFence} cannot do it, because that call may be old.
+   *
+   * @param fenceReader reads the coordinator's fence linearizably; called only after the replica's
+   *     current process was seen to lack a fence
+   */
+  CompletableFuture<Empty> restoreFence(
+      int shard, Supplier<CompletableFuture<FleetState>> fenceReader);
 
   /** Returns the entry, unless it is expired or not of a readable version, and a token. Fenced. */
   CompletableFuture<ReadEntryResponse> readEntry(ReadEntryRequest request);

@@ -7,6 +7,7 @@ import io.phasegate.core.store.CacheStore;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FillEntryRequest;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InvalidateEntryRequest;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.ReadEntryRequest;
@@ -20,6 +21,7 @@ import io.phasegate.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The client side of the built-in cache. Shard {@code i} is node {@code i} of the cluster file. */
 public final class CacheDriver extends StoreDriver implements CacheStore {
@@ -95,6 +97,13 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
   public CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
     adoptReplicaMap(request.getState().getCacheReplicaMap());
     return super.raiseFence(request);
+  }
+
+  @Override
+  public CompletableFuture<Empty> restoreFence(
+      int shard, Supplier<CompletableFuture<FleetState>> fenceReader) {
+    // A built-in replica receives its fence when it registers with the coordinator.
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }
 
   @Override

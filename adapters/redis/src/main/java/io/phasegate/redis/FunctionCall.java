@@ -1,0 +1,84 @@
+package io.phasegate.redis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.MessageLite;
+import io.phasegate.protocol.EntryAddress;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.FillToken;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Builds the arguments of one function of replica.lua. */
+final class FunctionCall {
+  private static final int SLOT_COUNT = 16_384;
+
+  private final String name;
+  private final List<byte[]> arguments = new ArrayList<>();
+
+  FunctionCall(String name) {
+    this.name = name;
+  }
+
+  static String getKeyPrefix(String format) {
+    return "phasegate:v1:entry:" + format + ":";
+  }
+
+  String getQualifiedName() {
+    return "phasegate_v1_" + name;
+  }
+
+  FunctionCall addKey(String format, String key) {
+    return addText(getKeyPrefix(format) + key);
+  }
+
+  /** Adds the key and its token slot. */
+  FunctionCall addAddress(EntryAddress address) {
+    return addKey(address.getFormat(), address.getKey())
+        .addNumber(
+            Math.floorMod((address.getFormat() + ":" + address.getKey()).hashCode(), SLOT_COUNT));
+  }
+
+  FunctionCall addToken(FillToken token) {
+    return addIdentifier(token.getIncarnation()).addNumber(token.getCounter());
+  }
+
+  /** Adds the version, the residuals' versions and the serialized envelope. */
+  FunctionCall addEnvelope(Envelope envelope) {
+    return addNumber(envelope.getVersion())
+        .addText(
+            envelope.getResidualsList().stream()
+                .map(residual -> Integer.toString(residual.getVersion()))
+                .collect(Collectors.joining("\n")))
+        .addMessage(envelope);
+  }
+
+  /** Adds a revision or an incarnation. */
+  FunctionCall addIdentifier(long value) {
+    return addText(HexFormat.of().toHexDigits(value));
+  }
+
+  FunctionCall addNumber(long value) {
+    return addText(Long.toUnsignedString(value));
+  }
+
+  FunctionCall addText(String text) {
+    arguments.add(text.getBytes(UTF_8));
+    return this;
+  }
+
+  FunctionCall addMessage(MessageLite message) {
+    arguments.add(message.toByteArray());
+    return this;
+  }
+
+  byte[][] toArguments(String runId, long epoch) {
+    return Stream.concat(
+            Stream.of(runId.getBytes(UTF_8), Long.toString(epoch).getBytes(UTF_8)),
+            arguments.stream())
+        .toArray(byte[][]::new);
+  }
+}

@@ -1,0 +1,59 @@
+package io.phasegate.redis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FillToken;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+
+/** Reads the elements of an array that a function of replica.lua returned, in order. */
+final class FunctionReply {
+  private final Iterator<?> elements;
+
+  FunctionReply(List<?> elements) {
+    this.elements = elements.iterator();
+  }
+
+  boolean hasRemaining() {
+    return elements.hasNext();
+  }
+
+  FunctionReply readArray() {
+    return new FunctionReply((List<?>) elements.next());
+  }
+
+  String readText() {
+    Object element = elements.next();
+    return element instanceof byte[] bytes ? new String(bytes, UTF_8) : String.valueOf(element);
+  }
+
+  long readNumber() {
+    return Long.parseUnsignedLong(readText());
+  }
+
+  boolean readFlag() {
+    return readNumber() != 0;
+  }
+
+  long readIdentifier() {
+    return HexFormat.fromHexDigitsToLong(readText());
+  }
+
+  FillToken readToken() {
+    return FillToken.newBuilder().setIncarnation(readIdentifier()).setCounter(readNumber()).build();
+  }
+
+  <T> T readMessage(Parser<T> parser) {
+    try {
+      return parser.parseFrom((byte[]) elements.next());
+    } catch (InvalidProtocolBufferException e) {
+      throw new PhasegateException(
+          ErrorCode.INTERNAL, "the cache server returned a malformed record: " + e.getMessage());
+    }
+  }
+}

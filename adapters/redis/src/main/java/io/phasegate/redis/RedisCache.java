@@ -1,0 +1,374 @@
+package io.phasegate.redis;
+
+import io.lettuce.core.ClientOptions;
+import io.lettuce.core.RedisClient;
+import io.lettuce.core.RedisURI;
+import io.lettuce.core.SocketOptions;
+import io.lettuce.core.TimeoutOptions;
+import io.lettuce.core.resource.ClientResources;
+import io.phasegate.core.Limits;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.runtime.Futures;
+import io.phasegate.core.store.CacheStore;
+import io.phasegate.core.store.FenceRules;
+import io.phasegate.protocol.AdmitProcessRequest;
+import io.phasegate.protocol.CacheEntry;
+import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.ConfirmProposalRequest;
+import io.phasegate.protocol.ConfirmProposalResponse;
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.ConvertResponse;
+import io.phasegate.protocol.ConvertedRecord;
+import io.phasegate.protocol.CountVersionsRequest;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.EntryAddress;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FillEntryRequest;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.InspectRecordRequest;
+import io.phasegate.protocol.InspectRecordResponse;
+import io.phasegate.protocol.InvalidateEntryRequest;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.ReadEntryRequest;
+import io.phasegate.protocol.ReadEntryResponse;
+import io.phasegate.protocol.RepairRecordRequest;
+import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.ScanRequest;
+import io.phasegate.protocol.ScanResponse;
+import io.phasegate.protocol.SplitRangeRequest;
+import io.phasegate.protocol.SplitRangeResponse;
+import io.phasegate.protocol.VersionCounts;
+import io.phasegate.protocol.WriteEntryRequest;
+import io.phasegate.protocol.WriteEntryResponse;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** One replica group of independent Redis or Valkey servers. */
+final class RedisCache implements CacheStore {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_PENDING_COMMAND_COUNT = 100_000;
+  private static final Empty EMPTY = Empty.getDefaultInstance();
+
+  private final RedisClient client;
+  private final Environment environment;
+  private final List<FencedReplica> replicas;
+
+  private RedisCache(
+      RedisClient client, Environment environment, List<ServerConnection> connections) {
+    this.client = client;
+    this.environment = environment;
+    this.replicas = connections.stream().map(FencedReplica::new).toList();
+  }
+
+  /**
+   * Connects, and throws FAILED_PRECONDITION if a server that answers is unsafe or listed twice.
+   */
+  static RedisCache open(List<RedisURI> servers, Environment environment) {
+    RedisClient client =
+        RedisClient.create(
+            ClientResources.builder().ioThreadPoolSize(2).computationThreadPoolSize(2).build());
+    // Lettuce's own reconnection would send buffered calls to a restarted server with the old run
+    // ID.
+    client.setOptions(
+        ClientOptions.builder()
+            .autoReconnect(false)
+            .requestQueueSize(MAX_PENDING_COMMAND_COUNT)
+            .socketOptions(SocketOptions.builder().connectTimeout(TIMEOUT).keepAlive(true).build())
+            .timeoutOptions(TimeoutOptions.enabled(TIMEOUT))
+            .build());
+    List<ServerConnection> connections =
+        servers.stream()
+            .map(
+                uri ->
+                    new ServerConnection(
+                        client, RedisURI.builder(uri).withTimeout(TIMEOUT).build(), environment))
+            .toList();
+    RedisCache cache = new RedisCache(client, environment, connections);
+    try {
+      checkServers(connections);
+    } catch (PhasegateException e) {
+      cache.close();
+      throw e;
+    }
+    return cache;
+  }
+
+  private static void checkServers(List<ServerConnection> connections) {
+    Set<String> runIds = new HashSet<>();
+    for (ServerConnection connection : connections) {
+      try {
+        if (!runIds.add(connection.getRunId().join())) {
+          throw ServerRequirements.createRefusal(
+              connection.getAddress(),
+              "is listed twice, so it would count as a majority by itself");
+        }
+      } catch (CompletionException e) {
+        // An unreachable server is checked when it connects.
+        if (PhasegateException.from(e).getCode() == ErrorCode.FAILED_PRECONDITION) {
+          throw PhasegateException.from(e);
+        }
+      }
+    }
+  }
+
+  @Override
+  public int getShardCount() {
+    return replicas.size();
+  }
+
+  @Override
+  public int getReplicaCount() {
+    return replicas.size();
+  }
+
+  @Override
+  public List<String> getNodeIds(int shard) {
+    return List.of();
+  }
+
+  @Override
+  public void adoptReplicaMap(CacheReplicaMap replicaMap) {
+    // The servers are fixed; a replica map names only built-in nodes.
+  }
+
+  @Override
+  public CompletableFuture<ReadEntryResponse> readEntry(ReadEntryRequest request) {
+    EntryAddress address = request.getAddress();
+    return replicas
+        .get(address.getShard())
+        .runOperation(
+            new FunctionCall("read_entry").addKey(address.getFormat(), address.getKey()),
+            fence -> FenceRules.checkEpoch(fence, request.getHeader()))
+        .thenApply(
+            reply -> {
+              ReadEntryResponse.Builder response =
+                  ReadEntryResponse.newBuilder().setToken(reply.readToken());
+              if (reply.hasRemaining()) {
+                CacheEntry entry =
+                    CacheEntry.newBuilder()
+                        .setRevision(reply.readIdentifier())
+                        .setTableBacked(reply.readFlag())
+                        .setEnvelope(reply.readMessage(Envelope.parser()))
+                        .build();
+                if (request.getReadableVersionsList().contains(entry.getEnvelope().getVersion())) {
+                  response.setEntry(entry);
+                }
+              }
+              return response.build();
+            });
+  }
+
+  @Override
+  public CompletableFuture<Empty> fillEntry(FillEntryRequest request) {
+    EntryAddress address = request.getAddress();
+    FunctionCall call =
+        new FunctionCall("fill_entry")
+            .addAddress(address)
+            .addToken(request.getToken())
+            .addIdentifier(request.getEntry().getRevision())
+            .addNumber(request.getTtlMillis());
+    return storeEnvelope(
+            address.getShard(),
+            call,
+            request.getHeader(),
+            address.getFormat(),
+            request.getEntry().getEnvelope())
+        .thenApply(reply -> EMPTY);
+  }
+
+  @Override
+  public CompletableFuture<WriteEntryResponse> writeEntry(WriteEntryRequest request) {
+    EntryAddress address = request.getAddress();
+    FunctionCall call =
+        new FunctionCall("write_entry")
+            .addAddress(address)
+            .addToken(request.getToken())
+            .addIdentifier(request.getEntry().getRevision())
+            .addNumber(request.getOrder())
+            .addNumber(request.getFirstCounter())
+            .addNumber(request.getMergeBelowVersion())
+            .addNumber(request.getTtlMillis());
+    return storeEnvelope(
+            address.getShard(),
+            call,
+            request.getHeader(),
+            address.getFormat(),
+            request.getEntry().getEnvelope())
+        .thenApply(
+            reply -> {
+              WriteEntryResponse.Builder response =
+                  WriteEntryResponse.newBuilder()
+                      .setToken(reply.readToken())
+                      .setApplied(reply.readFlag());
+              if (reply.hasRemaining()) {
+                response
+                    .setUnmergedOrder(reply.readNumber())
+                    .setUnmergedEnvelope(reply.readMessage(Envelope.parser()));
+              }
+              return response.build();
+            });
+  }
+
+  @Override
+  public CompletableFuture<Empty> invalidateEntry(InvalidateEntryRequest request) {
+    return replicas
+        .get(request.getAddress().getShard())
+        .runOperation(
+            new FunctionCall("invalidate_entry").addAddress(request.getAddress()),
+            fence -> {
+              if (request.hasHeader()) {
+                FenceRules.checkEpoch(fence, request.getHeader());
+              }
+            })
+        .thenApply(reply -> EMPTY);
+  }
+
+  @Override
+  public CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
+    return replicas
+        .get(request.getShard())
+        .raiseFence(request.getState())
+        .thenApply(fence -> EMPTY);
+  }
+
+  @Override
+  public CompletableFuture<Empty> restoreFence(
+      int shard, Supplier<CompletableFuture<FleetState>> fenceReader) {
+    return replicas
+        .get(shard)
+        .restoreFence(fenceReader, environment.nextRandomLong() | 1)
+        .thenApply(reply -> EMPTY);
+  }
+
+  @Override
+  public CompletableFuture<VersionCounts> countVersions(CountVersionsRequest request) {
+    return EntryScans.countVersions(replicas.get(request.getShard()), request.getFormat());
+  }
+
+  @Override
+  public CompletableFuture<ConfirmProposalResponse> confirmProposal(
+      ConfirmProposalRequest request) {
+    return replicas
+        .get(request.getShard())
+        .readFence()
+        .thenApply(fence -> ConfirmProposalResponse.getDefaultInstance());
+  }
+
+  @Override
+  public CompletableFuture<FleetState> admitProcess(AdmitProcessRequest request) {
+    return CompletableFuture.failedFuture(
+        new PhasegateException(
+            ErrorCode.FAILED_PRECONDITION,
+            "a cache server has no durable state in which to record a process"));
+  }
+
+  @Override
+  public CompletableFuture<SplitRangeResponse> splitRange(SplitRangeRequest request) {
+    // A server has one thread, which one worker's pipelined calls already saturate.
+    return CompletableFuture.completedFuture(
+        SplitRangeResponse.newBuilder().addRanges(request.getRange()).build());
+  }
+
+  @Override
+  public CompletableFuture<ScanResponse> scanRecords(ScanRequest request) {
+    return EntryScans.scanRecords(replicas.get(request.getShard()), request);
+  }
+
+  @Override
+  public CompletableFuture<ConvertResponse> convertRecords(ConvertRequest request) {
+    return Futures.collectResults(
+            request.getRecordsList().stream()
+                .map(converted -> convertRecord(request, converted))
+                .toList())
+        .thenApply(
+            replies ->
+                ConvertResponse.newBuilder()
+                    .setConvertedCount(
+                        (int) replies.stream().filter(FunctionReply::readFlag).count())
+                    .build());
+  }
+
+  private CompletableFuture<FunctionReply> convertRecord(
+      ConvertRequest request, ConvertedRecord converted) {
+    FunctionCall call =
+        new FunctionCall("convert_entry")
+            .addKey(request.getFormat(), converted.getLocator().toStringUtf8())
+            .addIdentifier(converted.getExpectedRevision())
+            .addNumber(converted.getExpectedVersion());
+    return storeEnvelope(
+        request.getShard(),
+        call,
+        request.getHeader(),
+        request.getFormat(),
+        converted.getEnvelope());
+  }
+
+  @Override
+  public CompletableFuture<InspectRecordResponse> inspectRecord(InspectRecordRequest request) {
+    InspectRecordResponse.Builder response =
+        InspectRecordResponse.newBuilder().setKey(request.getLocator().toStringUtf8());
+    return EntryScans.readRecord(
+            replicas.get(request.getShard()), request.getFormat(), request.getLocator())
+        .thenApply(scanned -> scanned.map(response::setRecord).orElse(response).build());
+  }
+
+  @Override
+  public CompletableFuture<Empty> repairRecord(RepairRecordRequest request) {
+    String key = request.getLocator().toStringUtf8();
+    FunctionCall call =
+        new FunctionCall("repair_entry")
+            .addKey(request.getFormat(), key)
+            .addIdentifier(request.getExpectedRevision());
+    return (request.hasReplacement()
+            ? storeEnvelope(
+                request.getShard(),
+                call,
+                request.getHeader(),
+                request.getFormat(),
+                request.getReplacement())
+            : replicas
+                .get(request.getShard())
+                .runOperation(call, fence -> FenceRules.checkEpoch(fence, request.getHeader())))
+        .thenApply(
+            reply -> {
+              if (!reply.readFlag()) {
+                throw new PhasegateException(
+                    ErrorCode.CONFLICT,
+                    "key="
+                        + key
+                        + " does not have expectedRevision="
+                        + request.getExpectedRevision());
+              }
+              return EMPTY;
+            });
+  }
+
+  private CompletableFuture<FunctionReply> storeEnvelope(
+      int shard, FunctionCall call, RequestHeader header, String format, Envelope envelope) {
+    return replicas
+        .get(shard)
+        .runOperation(
+            call.addEnvelope(envelope),
+            fence -> {
+              FenceRules.checkWrite(fence, header, format, envelope.getVersion());
+              Limits.checkEnvelope(envelope);
+            });
+  }
+
+  @Override
+  public void close() {
+    client
+        .shutdownAsync()
+        .whenComplete(
+            (unused, error) ->
+                client.getResources().shutdown(0, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+  }
+}

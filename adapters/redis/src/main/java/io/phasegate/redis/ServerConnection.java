@@ -1,0 +1,141 @@
+package io.phasegate.redis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lettuce.core.RedisClient;
+import io.lettuce.core.RedisURI;
+import io.lettuce.core.ScriptOutputType;
+import io.lettuce.core.api.StatefulRedisConnection;
+import io.lettuce.core.codec.ByteArrayCodec;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.protocol.ErrorCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The connection to one server. A socket cannot outlive the server process, so the run ID that is
+ * read after connecting identifies the process for every later call. Thread-safe.
+ */
+final class ServerConnection {
+  private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
+  private static final String LIBRARY = readLibrary();
+
+  private final RedisClient client;
+  private final RedisURI uri;
+  private final Environment environment;
+  private CompletableFuture<Session> session;
+  private long connectStartNanos;
+
+  /** One socket, and the server process at its other end. */
+  record Session(StatefulRedisConnection<byte[], byte[]> connection, String runId) {}
+
+  ServerConnection(RedisClient client, RedisURI uri, Environment environment) {
+    this.client = client;
+    this.uri = uri;
+    this.environment = environment;
+    this.session = openSession();
+  }
+
+  Address getAddress() {
+    return new Address(uri.getHost(), uri.getPort());
+  }
+
+  CompletableFuture<String> getRunId() {
+    return getSession().thenApply(Session::runId);
+  }
+
+  CompletableFuture<FunctionReply> callFunction(FunctionCall call, long epoch) {
+    return callFunction(getSession(), call, epoch);
+  }
+
+  CompletableFuture<FunctionReply> callFunction(
+      CompletableFuture<Session> callSession, FunctionCall call, long epoch) {
+    return callSession
+        .thenCompose(
+            current ->
+                current
+                    .connection()
+                    .async()
+                    .<List<Object>>fcall(
+                        call.getQualifiedName(),
+                        ScriptOutputType.MULTI,
+                        new byte[0][],
+                        call.toArguments(current.runId(), epoch)))
+        .handle(
+            (elements, error) -> {
+              if (error != null) {
+                throw translateError(PhasegateException.from(error));
+              }
+              return new FunctionReply(elements);
+            });
+  }
+
+  private PhasegateException translateError(PhasegateException error) {
+    Throwable cause = error.getCause();
+    if (cause == null) {
+      return error;
+    }
+    String message = String.valueOf(cause.getMessage());
+    return message.startsWith("OOM")
+        ? new PhasegateException(
+            ErrorCode.OVERLOADED, "cache server=" + getAddress() + ": " + message)
+        : PhasegateException.createUnknownOutcome(
+            ErrorCode.UNAVAILABLE, "cache server=" + getAddress() + ": " + message);
+  }
+
+  synchronized CompletableFuture<Session> getSession() {
+    boolean broken =
+        session.isCompletedExceptionally()
+            || (session.isDone() && !session.join().connection().isOpen());
+    if (broken
+        && environment.getMonotonicNanos() - connectStartNanos >= RECONNECT_DELAY.toNanos()) {
+      session.thenAccept(previous -> previous.connection().closeAsync());
+      session = openSession();
+    }
+    return session;
+  }
+
+  private CompletableFuture<Session> openSession() {
+    connectStartNanos = environment.getMonotonicNanos();
+    return client
+        .connectAsync(ByteArrayCodec.INSTANCE, uri)
+        .toCompletableFuture()
+        .thenCompose(
+            connection ->
+                connection
+                    .async()
+                    .info()
+                    .thenApply(
+                        info ->
+                            new Session(
+                                connection, ServerRequirements.checkServer(getAddress(), info)))
+                    .thenCompose(
+                        opened ->
+                            connection
+                                .async()
+                                .functionLoad(LIBRARY, true)
+                                .thenApply(libraryName -> opened))
+                    .whenComplete(
+                        (opened, error) -> {
+                          if (error != null) {
+                            connection.closeAsync();
+                          }
+                        }));
+  }
+
+  private static String readLibrary() {
+    try (InputStream input =
+        Objects.requireNonNull(ServerConnection.class.getResourceAsStream("replica.lua"))) {
+      return new String(input.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

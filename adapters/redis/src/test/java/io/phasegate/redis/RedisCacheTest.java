@@ -1,0 +1,224 @@
+package io.phasegate.redis;
+
+import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
+import static io.phasegate.store.conformance.StoreFixtures.createState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.store.CacheStore;
+import io.phasegate.harness.servers.RedisServer;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.EntryAddress;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.InvalidateEntryRequest;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.SystemEnvironment;
+import io.phasegate.store.conformance.CacheConformance;
+import io.phasegate.store.conformance.StoreFixtures;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RedisCacheTest extends CacheConformance {
+  private static final InvalidateEntryRequest INVALIDATION =
+      InvalidateEntryRequest.newBuilder()
+          .setAddress(EntryAddress.newBuilder().setFormat(StoreFixtures.FORMAT).setKey("key"))
+          .build();
+
+  @TempDir Path directory;
+  private final SystemEnvironment environment = new SystemEnvironment();
+  private final List<AutoCloseable> resources = new ArrayList<>(List.of(environment));
+  private RedisServer server;
+  private CacheStore store;
+
+  @BeforeEach
+  void startCache() throws Exception {
+    assumeTrue(
+        RedisServer.findExecutable().isPresent() || "true".equals(System.getenv("CI")),
+        RedisServer.INSTALL_HINT);
+    server = startServer();
+    store = openCache(server.getUri(), startServer().getUri(), startServer().getUri());
+    IntStream.range(0, 3).forEach(shard -> restoreFence(shard, FleetState.getDefaultInstance()));
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    Collections.reverse(resources);
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+  }
+
+  @Override
+  protected CacheStore getStore() {
+    return store;
+  }
+
+  @Override
+  protected <T> T awaitResult(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw PhasegateException.from(e);
+    }
+  }
+
+  @Override
+  protected void restartReplica() {
+    restartFromSnapshot();
+    restoreFence(0, createState(2, 1, 1));
+  }
+
+  @Override
+  protected void advanceTime(Duration duration) {
+    CompletableFuture.runAsync(
+            () -> {}, CompletableFuture.delayedExecutor(duration.toMillis(), TimeUnit.MILLISECONDS))
+        .join();
+  }
+
+  @Test
+  void ignoresEntriesAndFenceOfOldSnapshot() throws Exception {
+    raiseFence(1, 1, 1);
+    awaitResult(writeRecord(1, "key", createEnvelope(1, "1")));
+    assertThat(server.sendCommand("SAVE")).isEqualTo("+OK");
+    awaitResult(store.invalidateEntry(INVALIDATION));
+    raiseFence(2, 1, 1);
+    server.restart();
+    advanceTime(Duration.ofMillis(200));
+    assertFailure(
+        store.raiseFence(RaiseFenceRequest.newBuilder().setState(createState(1, 1, 1)).build()),
+        ErrorCode.UNAVAILABLE);
+    assertFailure(sendRead(1, 1), ErrorCode.UNAVAILABLE);
+    restoreFence(0, createState(2, 1, 1));
+    assertFailure(sendRead(1, 1), ErrorCode.STALE_EPOCH);
+    assertThat(awaitResult(sendRead(2, 1)).hasEntry()).isFalse();
+  }
+
+  @Test
+  void doesNotRestoreFenceThatWasReadBeforeAnotherRestart() throws Exception {
+    server.sendCommand("FLUSHALL");
+    CompletableFuture<Boolean> readStarted = new CompletableFuture<>();
+    CompletableFuture<FleetState> delayedFence = new CompletableFuture<>();
+    CompletableFuture<Empty> restoration =
+        store.restoreFence(
+            0,
+            () -> {
+              readStarted.complete(true);
+              return delayedFence;
+            });
+    readStarted.join();
+    server.restart();
+    advanceTime(Duration.ofMillis(200));
+    delayedFence.complete(createState(1, 1, 1));
+    assertFailure(restoration, ErrorCode.UNAVAILABLE);
+    assertFailure(sendRead(1, 1), ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void missesAfterControlHashIsEvicted() throws Exception {
+    raiseFence(1, 1, 1);
+    awaitResult(writeRecord(1, "key", createEnvelope(1, "1")));
+    assertThat(server.sendCommand("DEL phasegate:v1:control")).isEqualTo(":1");
+    assertFailure(sendRead(1, 1), ErrorCode.UNAVAILABLE);
+    restoreFence(0, createState(1, 1, 1));
+    assertThat(awaitResult(sendRead(1, 1)).hasEntry()).isFalse();
+  }
+
+  @Test
+  void invalidatesAndRaisesFenceOnFullServer() throws Exception {
+    raiseFence(1, 1, 1);
+    awaitResult(writeRecord(1, "key", createEnvelope(1, "1")));
+    assertThat(server.sendCommand("CONFIG SET maxmemory 1")).isEqualTo("+OK");
+    assertFailure(writeRecord(1, "other", createEnvelope(1, "1")), ErrorCode.OVERLOADED);
+    awaitResult(store.invalidateEntry(INVALIDATION));
+    raiseFence(2, 1, 1);
+    assertThat(awaitResult(sendRead(2, 1)).hasEntry()).isFalse();
+  }
+
+  @Test
+  void refusesConfigurationThatCouldRestoreInvalidatedEntry() throws Exception {
+    String replicaUri =
+        startServer("--replicaof", "127.0.0.1", server.getUri().replaceAll(".*:", "")).getUri();
+    assertThatThrownBy(() -> openCache(replicaUri)).hasMessageContaining("replication");
+    String uri = startServer().getUri();
+    assertThatThrownBy(() -> openCache(uri, uri + "/1", uri + "/2"))
+        .hasMessageContaining("listed twice");
+    assertThatThrownBy(() -> openCache(uri, replicaUri)).hasMessageContaining("1 or 3");
+    assertThatThrownBy(() -> openCache(uri.replace("redis://", "redis-sentinel://secret@")))
+        .hasMessageContaining("Sentinel")
+        .hasMessageNotContaining("secret");
+    Address address = new Address("localhost", 1);
+    assertThatThrownBy(
+            () ->
+                ServerRequirements.checkServer(
+                    address, "redis_version:7.2.0\nrun_id:a\ncluster_enabled:1"))
+        .hasMessageContaining("cluster_enabled=1");
+    assertThatThrownBy(
+            () -> ServerRequirements.checkServer(address, "redis_version:6.2.0\nrun_id:a"))
+        .hasMessageContaining("version=6.2.0");
+  }
+
+  private void restartFromSnapshot() {
+    assertDoesNotThrow(
+        () -> {
+          server.sendCommand("SAVE");
+          server.restart();
+        });
+  }
+
+  private void restoreFence(int shard, FleetState state) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        awaitResult(store.restoreFence(shard, () -> CompletableFuture.completedFuture(state)));
+        return;
+      } catch (PhasegateException e) {
+        if (attemptCount == 100) {
+          throw e;
+        }
+        advanceTime(Duration.ofMillis(100));
+      }
+    }
+  }
+
+  private RedisServer startServer(String... arguments) throws Exception {
+    RedisServer started =
+        new RedisServer(directory.resolve("server-" + resources.size()), arguments);
+    resources.add(started);
+    return started;
+  }
+
+  private CacheStore openCache(String... uris) {
+    CacheStore opened =
+        new RedisProvider()
+            .openStore(
+                StoreKind.CACHE,
+                new StoreConfig(
+                    "redis",
+                    1,
+                    1,
+                    List.of(),
+                    new ObjectMapper().valueToTree(Map.of("servers", uris))),
+                environment);
+    resources.add(opened);
+    return opened;
+  }
+}

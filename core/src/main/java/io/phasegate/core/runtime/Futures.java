@@ -1,0 +1,17 @@
+package io.phasegate.core.runtime;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Combinators that {@link CompletableFuture} lacks. */
+public final class Futures {
+  private Futures() {}
+
+  /**
+   * Completes when all {@code futures} have, with their results in order or with a failure of one.
+   */
+  public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
+  }
+}

@@ -1,0 +1,115 @@
+package io.phasegate.harness.servers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** A Redis or Valkey process. The variable PHASEGATE_REDIS_SERVER selects another executable. */
+public final class RedisServer implements AutoCloseable {
+  public static final String INSTALL_HINT =
+      "redis-server is not on PATH; install it with `apt-get install redis-server`";
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
+
+  private final ProcessBuilder builder;
+  private final int port;
+  private Process process;
+
+  /** Starts a server in {@code directory} on a free port, and waits until it answers. */
+  public RedisServer(Path directory, String... extraArguments)
+      throws IOException, InterruptedException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = socket.getLocalPort();
+    }
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                findExecutable().orElseThrow(() -> new IOException(INSTALL_HINT)).toString(),
+                "--bind",
+                "127.0.0.1",
+                "--port",
+                Integer.toString(port),
+                "--save",
+                ""));
+    command.addAll(List.of(extraArguments));
+    builder =
+        new ProcessBuilder(command)
+            .directory(Files.createDirectories(directory).toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(directory.resolve("server.log").toFile()));
+    process = builder.start();
+    waitUntilServing();
+  }
+
+  public static Optional<Path> findExecutable() {
+    String name = System.getenv().getOrDefault("PHASEGATE_REDIS_SERVER", "redis-server");
+    return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
+        .map(directory -> Path.of(directory).resolve(name))
+        .filter(Files::isExecutable)
+        .findFirst();
+  }
+
+  public String getUri() {
+    return "redis://127.0.0.1:" + port;
+  }
+
+  public ProcessHandle getProcess() {
+    return process.toHandle();
+  }
+
+  /** Sends an inline command and returns the first line of the reply. */
+  public String sendCommand(String command) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.setSoTimeout((int) START_TIMEOUT.toMillis());
+      socket.getOutputStream().write((command + "\r\n").getBytes(UTF_8));
+      return String.valueOf(
+          new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine());
+    }
+  }
+
+  /** Kills the process if it runs, then starts another with the same port and directory. */
+  public void restart() throws IOException, InterruptedException {
+    close();
+    process = builder.start();
+    waitUntilServing();
+  }
+
+  private void waitUntilServing() throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+    while (!isServing()) {
+      if (process.waitFor(10, TimeUnit.MILLISECONDS) || System.nanoTime() - deadlineNanos > 0) {
+        close();
+        throw new IOException(
+            "the server did not start; see server.log in directory=" + builder.directory());
+      }
+    }
+  }
+
+  private boolean isServing() {
+    try {
+      return sendCommand("PING").equals("+PONG");
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Kills the process. */
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+  }
+}

@@ -1,0 +1,28 @@
+# The fence on Redis and Valkey
+
+## Evaluating the rules once
+
+Porting the fence rules to Lua would have made a second copy of them. Instead the client evaluates
+`FenceRules` against its copy of the fence and sends that copy's epoch. The function compares two
+numbers, and returns the current fence if they differ. The cost is one extra round trip per client
+and server after each step.
+
+## Restoring the fence after a restart
+
+The coordinator first re-sent its fence to every cache replica each second. Review found that unsafe:
+a deposed leader that resumes from a pause would give a restarted server an old fence, and stale
+writes would be accepted until the next second. Now `raiseFence` never creates a fence. `restoreFence`
+sees on one connection that the fence is missing, commits a command to the coordinator's log, and
+stores the fence on that same connection.
+
+## Incarnation
+
+The server's run ID alone is not enough as the incarnation. An `allkeys` policy can evict the control
+hash within one run; the token counter would restart, and revoked tokens would become valid. Each
+creation of the control hash draws a random incarnation, so no eviction policy has to be refused.
+
+## Counts
+
+Counters would drift, because eviction and expiry remove keys without running a function. Counting
+uses `SCAN`, whose full iteration returns every key that exists throughout it. After the fence no
+old-version entry can appear, so zero is exact.
