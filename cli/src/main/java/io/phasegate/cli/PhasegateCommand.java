@@ -43,6 +43,7 @@ import picocli.CommandLine.TypeConversionException;
       DeadLettersCommand.class,
       RetireCommand.class,
       CacheCommand.class,
+      ReplicaCommand.class,
       CompletionCommand.class,
       DemoCommand.class,
       ClusterCommand.class,

@@ -130,8 +130,13 @@ final class RestartRecovery {
   }
 
   private void adoptFloor(List<ReplicaReport> reports) {
+    VoteFloor newFloor = VoteFloor.fromReports(reports);
+    if (floor != null && floor.isReachedBy(newFloor.position())) {
+      // Every floor is safe, and one that rose with the leader's log might never be reached.
+      return;
+    }
     boolean first = floor == null;
-    floor = VoteFloor.fromReports(reports);
+    floor = newFloor;
     waitReason =
         "catching up to logTerm=%d, logIndex=%d"
             .formatted(floor.position().getTerm(), floor.position().getIndex());

@@ -169,6 +169,17 @@ final class ReplicationTest {
   }
 
   @Test
+  void groupOutlivesHungDiskOnLeader() {
+    cluster.nodesWithHungDisk.add(0);
+    cluster.appendValue(0);
+
+    cluster.waitUntil(() -> !cluster.getGroup(0).isLeader());
+
+    cluster.commitValues(10);
+    assertThat(cluster.getUnreadyReason(0)).contains("syncTimeout");
+  }
+
+  @Test
   void acknowledgesNothingThatOnlyMinorityHasSynced() {
     cluster.disks.get(0).setSyncFailing(true);
     cluster.disks.get(1).setSyncFailing(true);

@@ -3,6 +3,8 @@ package io.phasegate.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.consensus.protocol.LogPosition;
+import io.phasegate.consensus.protocol.PeerMessage;
 import io.phasegate.consensus.protocol.TrustDiskRequest;
 import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.Transport;
@@ -126,6 +128,26 @@ final class RestartTest {
   }
 
   @Test
+  void electsOnlyEligibleReplicaAlthoughItsPeerIsSeveralTermsAhead() {
+    SimulatedCluster cluster = new SimulatedCluster(3, RaftOptions.DEFAULT);
+    cluster.isolateNode(C);
+    cluster.commitValues(3);
+    cluster.stopNodes(A);
+    PeerMessage lateVoteRequest =
+        PeerMessage.newBuilder()
+            .setSenderId("node0")
+            .setTerm(9)
+            .setVoteRequest(LogPosition.getDefaultInstance())
+            .build();
+    openChannel(cluster, C).send(RaftMethods.DELIVER_MESSAGE, lateVoteRequest);
+    cluster.runForSeconds(1);
+
+    cluster.simulation.getNetwork().healPartitions();
+
+    assertThat(cluster.waitForLeader()).isEqualTo(B);
+  }
+
+  @Test
   void replicaWithLostStateButIntactLogCopiesSnapshot() {
     SimulatedCluster cluster = new SimulatedCluster(3, SimulatedCluster.SMALL_LOG);
     cluster.commitValues(500);
@@ -222,11 +244,16 @@ final class RestartTest {
     cluster.startNodes(node);
   }
 
-  private static List<Integer> trustDisk(SimulatedCluster cluster, int node, String reason) {
+  private static RpcChannel openChannel(SimulatedCluster cluster, int node) {
     Transport transport = cluster.simulation.startProcess("operator").createTransport();
+    return transport.openChannel(cluster.configs.get(node).address());
+  }
+
+  private static List<Integer> trustDisk(SimulatedCluster cluster, int node, String reason) {
+
     TrustDiskRequest request =
         TrustDiskRequest.newBuilder().setOperator("ana").setReason(reason).build();
-    RpcChannel channel = transport.openChannel(cluster.configs.get(node).address());
+    RpcChannel channel = openChannel(cluster, node);
     return cluster
         .simulation
         .awaitResult(channel.call(RaftMethods.TRUST_DISK, request, SimulatedCluster.TIMEOUT))

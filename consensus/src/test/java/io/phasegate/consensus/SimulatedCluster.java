@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -37,6 +39,7 @@ final class SimulatedCluster {
   final Map<Integer, TestNode<ValueList>> nodes = new TreeMap<>();
 
   final Map<Integer, SimulatedProcess> processes = new TreeMap<>();
+  final Set<Integer> nodesWithHungDisk = new TreeSet<>();
   Duration maxSyncDelay = Duration.ofMillis(4);
   private final RaftOptions options;
 
@@ -74,10 +77,7 @@ final class SimulatedCluster {
     for (int index : indexes) {
       if (!nodes.containsKey(index)) {
         SimulatedProcess process = simulation.startProcess("host" + index);
-        Environment environment =
-            new SlowLogEnvironment(
-                process,
-                () -> Duration.ofNanos(simulation.getRandom().nextLong(maxSyncDelay.toNanos())));
+        Environment environment = new SlowLogEnvironment(process, () -> drawSyncDelay(index));
         NodeContext context =
             TestNode.createContext(
                 TestNode.createCluster(configs, DATA_DIRECTORY),
@@ -90,6 +90,12 @@ final class SimulatedCluster {
             new TestNode<>(context, disks.get(index), options, histories.size(), ValueList::new));
       }
     }
+  }
+
+  private Duration drawSyncDelay(int index) {
+    return nodesWithHungDisk.contains(index)
+        ? Duration.ofDays(1)
+        : Duration.ofNanos(simulation.getRandom().nextLong(maxSyncDelay.toNanos()));
   }
 
   void startAllNodes() {

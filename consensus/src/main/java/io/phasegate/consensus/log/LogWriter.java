@@ -2,6 +2,7 @@ package io.phasegate.consensus.log;
 
 import io.phasegate.consensus.protocol.LogRecord;
 import io.phasegate.core.runtime.DiskFile;
+import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.EventLoop;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class LogWriter implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogWriter.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(5);
   private static final int WRITE_THRESHOLD_BYTES = 256 << 10;
 
   /**
@@ -37,6 +39,7 @@ final class LogWriter implements AutoCloseable {
   record Append(LogRecord record, RecordLocation location, CompletableFuture<Void> synced) {}
 
   private final SegmentFiles files;
+  private final Environment environment;
   private final EventLoop loop;
   private final int segmentBytes;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
@@ -49,11 +52,14 @@ final class LogWriter implements AutoCloseable {
   private volatile int segment;
   private int segmentLength;
   private int segmentRecordCount;
-  private boolean writing;
+  private volatile boolean writing;
+  private volatile long batchStartNanos;
 
-  LogWriter(SegmentFiles files, LogScanner.Extent extent, int segmentBytes, EventLoop loop) {
+  LogWriter(
+      SegmentFiles files, LogScanner.Extent extent, int segmentBytes, Environment environment) {
     this.files = files;
-    this.loop = loop;
+    this.environment = environment;
+    this.loop = environment.createEventLoop("raft-log");
     this.segmentBytes = segmentBytes;
     this.segment = extent.lastSegment();
     this.segmentLength = extent.lastSegmentLength();
@@ -83,8 +89,13 @@ final class LogWriter implements AutoCloseable {
     return segment;
   }
 
-  /** Returns the error of the batch that is being retried. */
+  /** Returns the error of a batch that is being retried, or on which the disk hangs. */
   Optional<String> findFailure() {
+    if (failure == null
+        && writing
+        && environment.getMonotonicNanos() - batchStartNanos > SYNC_TIMEOUT.toNanos()) {
+      return Optional.of("log write failed: not synced within syncTimeout=" + SYNC_TIMEOUT);
+    }
     return Optional.ofNullable(failure);
   }
 
@@ -95,6 +106,7 @@ final class LogWriter implements AutoCloseable {
   }
 
   private synchronized void scheduleNextBatch() {
+    batchStartNanos = environment.getMonotonicNanos();
     writing = !batch.isEmpty();
     if (writing) {
       loop.execute(() -> writeUntilSynced(takeBatch()));

@@ -37,7 +37,7 @@ public final class SharedLog implements AutoCloseable {
       throw e;
     }
     firstSegment = extent.firstSegment();
-    writer = new LogWriter(files, extent, segmentBytes, environment.createEventLoop("raft-log"));
+    writer = new LogWriter(files, extent, segmentBytes, environment);
   }
 
   /** Returns the log of {@code groupId}. Call once for each group, from the opening thread. */

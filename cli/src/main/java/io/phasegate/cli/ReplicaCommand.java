@@ -1,0 +1,106 @@
+package io.phasegate.cli;
+
+import com.google.protobuf.util.JsonFormat;
+import io.phasegate.consensus.RaftMethods;
+import io.phasegate.consensus.protocol.TrustDiskRequest;
+import io.phasegate.consensus.protocol.TrustDiskResponse;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.node.ClusterNode;
+import io.phasegate.node.NodeKind;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.rpc.Role;
+import io.phasegate.rpc.RpcChannel;
+import io.phasegate.rpc.Transport;
+import io.phasegate.rpc.config.ClusterFile;
+import io.phasegate.rpc.netty.NettyTransport;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "replica",
+    description = "Recovers the replicas of the coordinator, the table and the queue.",
+    subcommands = ReplicaCommand.TrustDisk.class)
+final class ReplicaCommand {
+  private static final String RISK =
+      "Acknowledged writes that only the silent or emptied nodes held will be lost. Empty the data"
+          + " directory of each silent node before it starts again.";
+
+  private ReplicaCommand() {}
+
+  @Command(
+      name = "trust-disk",
+      description = {
+        "Lets a restarted node's replicas proceed without the peers that they wait for.",
+        "Prefer to start or replace those peers. The node records this command in raft/audit.log.",
+        RISK
+      },
+      footer = {
+        "%nExample:",
+        "  phasegate replica trust-disk table-2 --reason 'table-1 is lost' --accept-data-loss"
+      })
+  static final class TrustDisk implements Callable<Integer> {
+    @Mixin private CommonOptions options;
+    @Spec private CommandSpec spec;
+
+    @Parameters(paramLabel = "NODE_ID", description = "The waiting node's id in the cluster file.")
+    private String nodeId;
+
+    @Option(names = "--reason", paramLabel = "TEXT", description = "The reason, for the audit log.")
+    private String reason = "not given";
+
+    @Option(names = "--accept-data-loss", description = "Confirm the risk. Required.")
+    private boolean dataLossAccepted;
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterConfig cluster = ClusterFile.load(options.getClusterFile());
+      ClusterNode node = ClusterNode.getNode(cluster, nodeId);
+      if (node.kind() == NodeKind.CACHE) {
+        throw new PhasegateException(
+            ErrorCode.INVALID_ARGUMENT, "nodeId=" + nodeId + " is a cache node, which has no log");
+      }
+      if (!dataLossAccepted) {
+        throw new PhasegateException(
+            ErrorCode.FAILED_PRECONDITION, RISK + " To proceed, add --accept-data-loss.");
+      }
+      TrustDiskRequest request =
+          TrustDiskRequest.newBuilder()
+              .setOperator(System.getProperty("user.name"))
+              .setReason(reason)
+              .build();
+      Duration timeout = options.getTimeout(OperatorCommand.DEFAULT_CALL_TIMEOUT);
+      try (Transport transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
+          RpcChannel channel = transport.openChannel(node.config().address())) {
+        printResponse(channel.call(RaftMethods.TRUST_DISK, request, timeout).join());
+      }
+      return ExitCode.SUCCESS;
+    }
+
+    private void printResponse(TrustDiskResponse response) throws IOException {
+      PrintWriter output = spec.commandLine().getOut();
+      if (options.isJson()) {
+        output.println(
+            JsonFormat.printer()
+                .alwaysPrintFieldsWithNoPresence()
+                .omittingInsignificantWhitespace()
+                .print(response));
+      } else if (response.getGroupIdsCount() == 0) {
+        output.println("No change: no replica on node=" + nodeId + " is waiting.");
+      } else {
+        output.println(
+            "Trusted the disk of node=%s for groups=%s. %s"
+                .formatted(nodeId, response.getGroupIdsList(), RISK));
+      }
+      output.flush();
+    }
+  }
+}
