@@ -191,6 +191,7 @@ class ExactlyOnceTest extends QueueFixture {
     Envelope oldEnvelope =
         DUAL_BUILD.encode(PAYMENT, oldWorker.client.getState().getFormatsOrThrow(FORMAT), null);
     oldWorker.stop();
+    worker.enqueuePayments(List.of(PAYMENT));
     cluster.startChange(FORMAT, 2, Hold.BEFORE_BACKFILL);
     cluster.runUntilPhase(FORMAT, Phase.MIGRATING);
     // An epoch above the fence stores what a handler killed just before the switch leaves.
