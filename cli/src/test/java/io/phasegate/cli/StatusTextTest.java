@@ -1,0 +1,41 @@
+package io.phasegate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.protocol.BackfillProgress;
+import io.phasegate.protocol.Change;
+import io.phasegate.protocol.ChangeStatus;
+import io.phasegate.protocol.FleetStatus;
+import io.phasegate.protocol.Phase;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StatusTextTest {
+  @ParameterizedTest
+  @CsvSource({"MIGRATING, 25, 2m30s", "ROLLING_BACK, 75, 50s"})
+  void computesProgressInTheDirectionOfTheBackfill(
+      Phase phase, int expectedPercent, String expectedEta) {
+    ChangeStatus.Builder change =
+        ChangeStatus.newBuilder()
+            .setChange(
+                Change.newBuilder()
+                    .setFormat("cart")
+                    .setFromVersion(1)
+                    .setTargetVersion(2)
+                    .setPhase(phase))
+            .putRecordCounts(1, 750)
+            .putRecordCounts(2, 250)
+            .setBackfill(
+                BackfillProgress.newBuilder()
+                    .setRecordsPerSecond(5)
+                    .setThrottleReason("foreground p99"));
+
+    assertThat(
+            String.join(
+                "\n",
+                StatusText.formatStatus(FleetStatus.newBuilder().addChanges(change).build(), "")))
+        .contains(
+            "backfill: " + expectedPercent + "%, 5 records/s, ETA " + expectedEta,
+            "throttled: foreground p99");
+  }
+}
