@@ -1,5 +1,8 @@
 package io.phasegate.coordinator;
 
+import static io.phasegate.coordinator.TestRequests.createRegisterRequest;
+
+import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.membership.MemberListener;
 import io.phasegate.membership.MemberSession;
@@ -8,8 +11,6 @@ import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.Heartbeat;
-import io.phasegate.protocol.MemberIdentity;
-import io.phasegate.protocol.MemberKind;
 import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.protocol.ServiceBuild;
 import io.phasegate.simulator.SimulatedProcess;
@@ -32,17 +33,10 @@ final class SimulatedApplication implements MemberListener {
     this.process = process;
     transport = new TrackingTransport(cluster, process.createTransport());
     RegisterRequest registration =
-        RegisterRequest.newBuilder()
-            .setKind(MemberKind.APPLICATION)
-            .setIdentity(
-                MemberIdentity.newBuilder()
-                    .setSessionId(MemberSession.generateSessionId(process))
-                    .setService(build.getService())
-                    .setBuild(build.getBuild())
-                    .setHost(process.getHost())
-                    .setProbePort(probePort))
-            .addAllCapabilities(build.getCapabilitiesList())
-            .build();
+        createRegisterRequest(
+            MemberSession.generateSessionId(process),
+            build,
+            new Address(process.getHost(), probePort));
     session =
         new MemberSession(
             process,

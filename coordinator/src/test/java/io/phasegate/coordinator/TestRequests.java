@@ -1,11 +1,15 @@
 package io.phasegate.coordinator;
 
+import io.phasegate.core.config.Address;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.ContractChange;
 import io.phasegate.protocol.EvictMembers;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.Hold;
+import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.protocol.MemberKind;
 import io.phasegate.protocol.PromoteChange;
+import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.protocol.ResumeChange;
 import io.phasegate.protocol.RollbackChange;
 import io.phasegate.protocol.ServiceBuild;
@@ -31,6 +35,21 @@ public final class TestRequests {
         .setService(service)
         .setBuild(Arrays.toString(versions))
         .addCapabilities(capability)
+        .build();
+  }
+
+  public static RegisterRequest createRegisterRequest(
+      long sessionId, ServiceBuild build, Address probeAddress) {
+    return RegisterRequest.newBuilder()
+        .setKind(MemberKind.APPLICATION)
+        .setIdentity(
+            MemberIdentity.newBuilder()
+                .setSessionId(sessionId)
+                .setService(build.getService())
+                .setBuild(build.getBuild())
+                .setHost(probeAddress.host())
+                .setProbePort(probeAddress.port()))
+        .addAllCapabilities(build.getCapabilitiesList())
         .build();
   }
 

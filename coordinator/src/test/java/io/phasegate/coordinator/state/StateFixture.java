@@ -1,17 +1,16 @@
 package io.phasegate.coordinator.state;
 
+import static io.phasegate.coordinator.TestRequests.createRegisterRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.coordinator.log.Completion;
 import io.phasegate.coordinator.log.LogCommand;
 import io.phasegate.coordinator.log.ZeroCount;
+import io.phasegate.core.config.Address;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.AdminResult;
 import io.phasegate.protocol.Change;
-import io.phasegate.protocol.MemberIdentity;
-import io.phasegate.protocol.MemberKind;
 import io.phasegate.protocol.Phase;
-import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.protocol.ServiceBuild;
 import java.util.List;
 
@@ -45,15 +44,7 @@ abstract class StateFixture {
 
   static LogCommand.Builder createRegistration(long sessionId, ServiceBuild build) {
     return LogCommand.newBuilder()
-        .setRegister(
-            RegisterRequest.newBuilder()
-                .setKind(MemberKind.APPLICATION)
-                .setIdentity(
-                    MemberIdentity.newBuilder()
-                        .setSessionId(sessionId)
-                        .setService(build.getService())
-                        .setBuild(build.getBuild()))
-                .addAllCapabilities(build.getCapabilitiesList()));
+        .setRegister(createRegisterRequest(sessionId, build, new Address("web", 9000)));
   }
 
   long registerSession(ServiceBuild build) {
