@@ -123,15 +123,19 @@ final class OperationSender<T> implements LoadGenerator.Sender {
   private Call createCachedRead(Phasegate client) {
     ReadThroughCache<T> cache = getReadThroughCache(client);
     return entry ->
-        cache
-            .lookUpAsync(formatKey(entry))
-            .thenAccept(
-                lookup -> {
-                  if (lookup.cacheHit()) {
-                    entry.markCacheHit();
-                  }
-                  dataset.completeRead(entry, lookup.result());
-                });
+        cache.lookUpAsync(formatKey(entry)).thenAccept(lookup -> completeLookup(entry, lookup));
+  }
+
+  private void completeLookup(HistoryEntry entry, ReadThroughCache.Lookup<T> lookup) {
+    if (lookup.cacheHit()) {
+      entry.markCacheHit();
+    } else if (dataset.definition instanceof Dataset.DerivedEntries
+        && lookup.result() instanceof ReadResult.Value<T> derived) {
+      // The stored version is that of the source row, which has another format.
+      dataset.completeWithValue(entry, derived.value(), /* storedVersion= */ 0);
+      return;
+    }
+    dataset.completeRead(entry, lookup.result());
   }
 
   private ReadThroughCache<T> getReadThroughCache(Phasegate client) {

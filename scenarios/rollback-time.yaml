@@ -1,0 +1,31 @@
+# The time of a rollback with about 1% of the marketplace's rows, scattered, in the new format.
+extends: [marketplace.yaml]
+
+data:
+  zipfExponent: 0
+
+fleet:
+  web:
+    traffic:
+      - {dataset: listings, operation: table_write, ratePerSecond: 5000}
+      - {dataset: logins, operation: cache_write, ratePerSecond: 1000}
+      - {dataset: orders, operation: enqueue, ratePerSecond: 700}
+  old: {joinDuration: 200ms}
+
+timeline:
+  - load: {release: v1, threads: $bulkThreads, jvmOptions: [-Xmx4g, -XX:+UseParallelGC]}
+  - deploy: {targets: old, release: v1}
+  - deploy: {targets: [web, worker, converter], release: v1-v2}
+  - stage: change
+  - start: {formats: $formats, version: 2, holds: [before_backfill]}
+  - waitForPhase: {formats: $formats, phase: migrating}
+  - sleep: 61s
+  - rollback: {formats: $formats}
+  - waitForPhase: {formats: $formats, phase: rolled_back}
+  - join: old
+  - stage: verification
+  - stop: applications
+  - verify: {release: v1, threads: $bulkThreads, datasets: [listings, logins], jvmOptions: [-Xmx4g]}
+
+expectedMinimums:
+  changes/0/convertedRecordCount: 300000

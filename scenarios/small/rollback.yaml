@@ -1,0 +1,9 @@
+extends: [../rollback.yaml, ../common/two-cores.yaml]
+
+variables:
+  phaseDuration: 1s
+  throttledRecordsPerSecond: 500
+
+fleet:
+  web: {processes: 2, warmup: 0s}
+  worker: {backfillThreadsPerProcess: 1}
