@@ -44,6 +44,14 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <!-- Builds the release jars before the scenario tests run. -->
+    <dependency>
+      <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-example-marketplace</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

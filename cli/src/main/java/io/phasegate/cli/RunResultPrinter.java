@@ -12,6 +12,9 @@ final class RunResultPrinter {
   private static final String CHANGE_ROW = "%-16s %-12s %10s %10s %13s %11s %12s%n";
   private static final String LATENCY_ROW = "%-16s %-12s %10s %10s %13s %11s%n";
 
+  /** The percentiles of shorter phases are noise, and appear only in the JSON report. */
+  private static final int MIN_PHASE_SECONDS = 10;
+
   private final PrintWriter output;
 
   RunResultPrinter(PrintWriter output) {
@@ -21,7 +24,10 @@ final class RunResultPrinter {
   void printResult(RunResult result) {
     Report report = result.report();
     printChanges(report.changes());
-    printLatencies(report.latencies());
+    printLatencies(
+        report.latencies().stream()
+            .filter(latency -> latency.durationSeconds() >= MIN_PHASE_SECONDS)
+            .toList());
     output.printf(
         Locale.ROOT,
         "%n%,d operations, %,d sessions, %,d faults, %,d application errors, %,d of %,d stale writes accepted%n",

@@ -1,0 +1,98 @@
+package io.phasegate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.rpc.config.ClusterFile;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class ClusterCommandTest {
+  @TempDir private Path directory;
+  private Path clusterFile;
+
+  private CommandResult runCommand(String... arguments) {
+    return CommandResult.runCommand(
+        Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + clusterFile)).toArray());
+  }
+
+  private void writeClusterFile(int port) throws IOException {
+    clusterFile =
+        Files.writeString(
+            directory.resolve("cluster.yaml"),
+            """
+        tlsDirectory: tls
+        coordinator:
+          nodes: [{id: only, address: "127.0.0.1:%d"}]
+        """
+                .formatted(port));
+  }
+
+  private static ServerSocket bindFreePort() throws IOException {
+    return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  }
+
+  @AfterEach
+  void stopNodes() {
+    runCommand("cluster", "down").expectExitCode(ExitCode.SUCCESS);
+  }
+
+  @Test
+  void everyCommandIsSafeToRepeat() throws IOException {
+    try (ServerSocket socket = bindFreePort()) {
+      writeClusterFile(socket.getLocalPort());
+    }
+    runCommand("cluster", "init").expectExitCode(ExitCode.SUCCESS);
+
+    String firstOutput = runCommand("cluster", "up").expectExitCode(ExitCode.SUCCESS);
+    assertThat(firstOutput).containsPattern("only +ready \\(pid [0-9]+\\)");
+    assertThat(runCommand("cluster", "up").expectExitCode(ExitCode.SUCCESS)).isEqualTo(firstOutput);
+    assertThat(runCommand("node", "only").expectExitCode(ExitCode.REFUSED))
+        .contains("already running");
+    runCommand("status").expectExitCode(ExitCode.SUCCESS);
+
+    assertThat(runCommand("cluster", "down").output()).contains("stopped");
+    assertThat(runCommand("cluster", "down").output()).contains("No node is running");
+  }
+
+  @Test
+  void upNamesTheCauseWhenANodeExits() throws IOException {
+    try (ServerSocket socket = bindFreePort()) {
+      writeClusterFile(socket.getLocalPort());
+      runCommand("cluster", "init").expectExitCode(ExitCode.SUCCESS);
+
+      assertThat(runCommand("cluster", "up").expectExitCode(ExitCode.UNAVAILABLE))
+          .contains("nodeId=only exited", "cannot listen on address");
+    }
+  }
+
+  @Test
+  void secondInitDoesNotBootstrapANodeThatLostItsData() throws IOException {
+    clusterFile = directory.resolve("cluster.yaml");
+    runCommand("cluster", "init").expectExitCode(ExitCode.SUCCESS);
+    Path nodeDirectory = ClusterFile.load(clusterFile).dataDirectory().resolve("table-1");
+    assertThat(nodeDirectory).isNotEmptyDirectory();
+    FileUtils.deleteDirectory(nodeDirectory.toFile());
+
+    assertThat(runCommand("cluster", "init").expectExitCode(ExitCode.SUCCESS))
+        .startsWith("Already initialized");
+    assertThat(nodeDirectory).doesNotExist();
+  }
+
+  @Test
+  void nodeRefusesAnUnknownId() throws IOException {
+    writeClusterFile(1);
+
+    assertThat(runCommand("node", "other").expectExitCode(ExitCode.USAGE))
+        .contains("nodeId=other", "[only]");
+  }
+}
