@@ -38,3 +38,12 @@ The plan was Caffeine. The replica needs a lock per operation anyway, to make th
 token check and the counts by version atomic. Caffeine's admission policy can also reject a login
 that was just acknowledged. So the replica has 512 locked segments, each a `LinkedHashMap` with
 second-chance eviction, which a conversion sweep does not reorder.
+
+## Wrong guess: a majority is enough
+
+The first version started the next round as soon as two replicas had refused a token. The third had
+not replied yet, so it got the old token again and never stored the entry. Fault-free scenario runs
+showed misses of acknowledged logins (2 of 3 runs), and so did the test that pauses one replica.
+Sending the third copy after the acknowledgement is unsafe: it could follow a `delete` there, and form
+a majority with a replica that the `delete` has not reached. Now a refused round waits up to 10 ms
+for every token, and a reader whose two replies disagree twice in the same way waits for the third.

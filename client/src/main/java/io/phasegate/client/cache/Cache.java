@@ -1,6 +1,7 @@
 package io.phasegate.client.cache;
 
 import io.phasegate.client.operation.Attempt;
+import io.phasegate.client.operation.BlockingCalls;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.result.ReadResult;
@@ -39,25 +40,25 @@ public final class Cache<T> {
   }
 
   public ReadResult<T> get(String key) {
-    return getAsync(key).join();
+    return BlockingCalls.awaitResult(() -> getAsync(key));
   }
 
   public CompletableFuture<ReadResult<T>> getAsync(String key) {
     return runner
         .run(
             OperationType.CACHE_READ,
-            attempt -> quorum.retryOperation(() -> readEntry(attempt, key, 1)))
+            attempt -> quorum.retryOperation(() -> readEntry(attempt, key)))
         .exceptionally(ReadResult::fromError);
   }
 
   /** Stores {@code value} with no expiry. */
   public WriteResult set(String key, T value) {
-    return setAsync(key, value).join();
+    return BlockingCalls.awaitResult(() -> setAsync(key, value));
   }
 
   /** Stores {@code value} until {@code ttl} has passed. */
   public WriteResult set(String key, T value, Duration ttl) {
-    return setAsync(key, value, ttl).join();
+    return BlockingCalls.awaitResult(() -> setAsync(key, value, ttl));
   }
 
   public CompletableFuture<WriteResult> setAsync(String key, T value) {
@@ -75,7 +76,7 @@ public final class Cache<T> {
   }
 
   public WriteResult delete(String key) {
-    return deleteAsync(key).join();
+    return BlockingCalls.awaitResult(() -> deleteAsync(key));
   }
 
   public CompletableFuture<WriteResult> deleteAsync(String key) {
@@ -90,20 +91,30 @@ public final class Cache<T> {
         .exceptionally(WriteResult::fromError);
   }
 
-  private CompletableFuture<ReadResult<T>> readEntry(Attempt attempt, String key, int readCount) {
+  private CompletableFuture<ReadResult<T>> readEntry(Attempt attempt, String key) {
+    return quorum
+        .readEntry(attempt, format, key)
+        .thenCompose(read -> resolveDisagreement(attempt, key, read, 1))
+        .thenApply(
+            read -> {
+              CacheEntry hit = read.findHit();
+              return hit == null ? new ReadResult.Miss<>() : decoder.decodeHit(attempt, read, hit);
+            });
+  }
+
+  /** Reads again while a write is in flight. If nothing changes, the slowest replica decides. */
+  private CompletableFuture<QuorumRead> resolveDisagreement(
+      Attempt attempt, String key, QuorumRead read, int readCount) {
+    if (read.findHit() != null || read.isAbsent() || readCount == MAX_READ_COUNT) {
+      return CompletableFuture.completedFuture(read);
+    }
     return quorum
         .readEntry(attempt, format, key)
         .thenCompose(
-            read -> {
-              CacheEntry hit = read.findHit();
-              if (hit != null) {
-                return CompletableFuture.completedFuture(decoder.decodeHit(attempt, read, hit));
-              }
-              // Replicas disagree while a write is in flight.
-              return read.isAbsent() || readCount == MAX_READ_COUNT
-                  ? CompletableFuture.completedFuture(new ReadResult.Miss<>())
-                  : readEntry(attempt, key, readCount + 1);
-            });
+            next ->
+                next.hasSameRevisions(read)
+                    ? next.awaitAllReplies()
+                    : resolveDisagreement(attempt, key, next, readCount + 1));
   }
 
   private CompletableFuture<WriteResult> writeEntry(String key, T value, long ttlMillis) {

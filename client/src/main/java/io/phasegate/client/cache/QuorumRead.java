@@ -10,7 +10,9 @@ import io.phasegate.protocol.ReadEntryRequest;
 import io.phasegate.protocol.ReadEntryResponse;
 import io.phasegate.protocol.RequestHeader;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What a majority of replicas hold for one key, and the tokens that they issued. */
@@ -68,6 +70,18 @@ final class QuorumRead {
 
   private static boolean isAbsent(ReplicaGroup group, List<Reply<ReadEntryResponse>> replies) {
     return countRevision(replies, 0) >= group.store.getQuorumSize();
+  }
+
+  /** Returns whether the same replicas replied to {@code other} with the same revisions. */
+  boolean hasSameRevisions(QuorumRead other) {
+    return getRevisions().equals(other.getRevisions());
+  }
+
+  private Map<Integer, Long> getRevisions() {
+    return replies.stream()
+        .collect(
+            Collectors.toMap(
+                Reply::replicaIndex, reply -> reply.response().getEntry().getRevision()));
   }
 
   boolean isUnanimous() {

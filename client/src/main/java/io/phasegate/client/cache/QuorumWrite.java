@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class QuorumWrite {
   private static final int MAX_ROUND_COUNT = 32;
 
+  /** From this round on, a majority suffices although another replica has refused the token. */
+  private static final int MAX_UNANIMITY_ROUND_COUNT = 3;
+
   private final ReplicaGroup group;
   private final AtomicReferenceArray<FillToken> latestTokens;
   private final LongSupplier revisionGenerator;
@@ -87,7 +90,7 @@ final class QuorumWrite {
     return QuorumRound.start(
             group,
             index -> sendRequest(index, requests[index].setOrder(order).build()),
-            this::isDecided)
+            QuorumWrite::isAppliedByAll)
         .getMajorityReplies()
         .thenCompose(replies -> handleReplies(roundNumber, replies));
   }
@@ -108,14 +111,18 @@ final class QuorumWrite {
             });
   }
 
-  private boolean isDecided(List<Reply<WriteEntryResponse>> replies) {
-    int unmergedCount = countReplies(replies, WriteEntryResponse::hasUnmergedEnvelope);
-    return unmergedCount == 0 || unmergedCount >= group.store.getQuorumSize();
+  /** A round that must be repeated waits for every replica's token, so that all get the entry. */
+  private static boolean isAppliedByAll(List<Reply<WriteEntryResponse>> replies) {
+    return countReplies(replies, WriteEntryResponse::getApplied) == replies.size();
   }
 
   private CompletableFuture<Long> handleReplies(
       int roundNumber, List<Reply<WriteEntryResponse>> replies) {
-    if (countReplies(replies, WriteEntryResponse::getApplied) >= group.store.getQuorumSize()) {
+    // No copy may be sent after the acknowledgement: it could undo a later delete.
+    if (isAppliedByAll(replies)
+        || (roundNumber >= MAX_UNANIMITY_ROUND_COUNT
+            && countReplies(replies, WriteEntryResponse::getApplied)
+                >= group.store.getQuorumSize())) {
       return CompletableFuture.completedFuture(template.getEntry().getRevision());
     }
     int unmergedCount = countReplies(replies, WriteEntryResponse::hasUnmergedEnvelope);

@@ -1,6 +1,7 @@
 package io.phasegate.client.cache;
 
 import io.phasegate.client.operation.Attempt;
+import io.phasegate.client.operation.BlockingCalls;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.result.ReadResult;
@@ -51,7 +52,7 @@ public final class ReadThroughCache<T> {
   }
 
   public ReadResult<T> get(String rowKey) {
-    return getAsync(rowKey).join();
+    return BlockingCalls.awaitResult(() -> getAsync(rowKey));
   }
 
   /** The future never fails, and completes on an I/O thread, so its callbacks must not block. */

@@ -1,0 +1,219 @@
+package io.phasegate.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.client.cache.Cache;
+import io.phasegate.client.cache.ReadThroughCache;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.format.Format;
+import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.ReplaceCacheReplica;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.simulator.SimulatedNetwork;
+import io.phasegate.store.cache.CacheNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+class CacheClientTest extends AccountFixture {
+  @Test
+  @Tag("R1")
+  void returnsNewValueWhenOtherBuildUpdatesCachedRow() {
+    Application<AccountV1> oldBuild = startCachingApplication("old", OLD_BUILD);
+    Application<AccountV2> newBuild = startCachingApplication("new", DUAL_BUILD);
+    ReadThroughCache<AccountV1> oldCache = oldBuild.client.getReadThroughCache(OLD_BUILD, "");
+    ReadThroughCache<AccountV2> newCache = newBuild.client.getReadThroughCache(DUAL_BUILD, "");
+    newBuild.put("key", new AccountV2(1, "email")).getOrThrow();
+    assertCached(newCache, new AccountV2(1, "email"));
+
+    oldBuild.put("key", new AccountV1(2, "fax")).getOrThrow();
+    assertCached(oldCache, new AccountV1(2, "fax"));
+    assertCached(newCache, new AccountV2(2, "email"));
+
+    newBuild.put("key", new AccountV2(3, "email")).getOrThrow();
+    assertCached(oldCache, new AccountV1(3, "fax"));
+    assertRefused(
+        simulation.awaitResult(
+            oldBuild.client.getCache(OLD_BUILD).setAsync("key", new AccountV1(4, ""))),
+        ErrorCode.FAILED_PRECONDITION);
+  }
+
+  @Test
+  @Tag("R3")
+  void keepsCacheOnlyEntryThroughWholeRollout() {
+    Application<AccountV1> oldBuild = startApplication("old", OLD_BUILD);
+    Cache<AccountV1> oldCache = oldBuild.client.getCache(OLD_BUILD);
+    Cache<AccountV2> newCache = startCache("dual", DUAL_BUILD);
+    setEntry(newCache, new AccountV2(1, "email"));
+    setEntry(oldCache, new AccountV1(2, "fax"));
+    assertThat(getEntry(newCache)).contains(new AccountV2(2, "email"));
+    setEntry(newCache, new AccountV2(3, "email"));
+    assertThat(getEntry(oldCache)).contains(new AccountV1(3, "fax"));
+
+    oldBuild.stop();
+    runUpgrade();
+
+    assertThat(getEntry(startCache("new", NEW_BUILD))).contains(new AccountV2(3, "email"));
+  }
+
+  @Test
+  @Tag("R5")
+  @Tag("B5")
+  void servesNoOldEntryFromReplicaPausedThroughUpgrade() {
+    startApplication("old", OLD_BUILD).stop();
+    Application<AccountV2> application = startApplication("dual", DUAL_BUILD);
+    long sessionId = application.client.getSessionId();
+    Cache<AccountV2> cache = application.client.getCache(DUAL_BUILD);
+    setEntry(cache, new AccountV2(1, ""));
+    cluster.getNode("cache-1").getProcess().pause();
+    runUpgrade();
+    cluster.getNode("cache-1").getProcess().resume();
+    Cache<AccountV2> newCache = startCache("new", NEW_BUILD);
+    assertThat(getEntry(newCache)).contains(new AccountV2(1, ""));
+
+    cluster.getNode("cache-2").getProcess().kill();
+
+    assertThat(getEntry(newCache)).isIn(Optional.empty(), Optional.of(new AccountV2(1, "")));
+    setEntry(cache, new AccountV2(2, ""));
+    assertThat(getEntry(newCache)).contains(new AccountV2(2, ""));
+    assertThat(application.client.getSessionId()).isEqualTo(sessionId);
+  }
+
+  @Test
+  void refillsEachReplicaOfRollingRestart() {
+    Application<AccountV1> application = startCachingApplication("web", OLD_BUILD);
+    ReadThroughCache<AccountV1> cache = application.client.getReadThroughCache(OLD_BUILD, "");
+    application.put("key", new AccountV1(1, "")).getOrThrow();
+    assertCached(cache, new AccountV1(1, ""));
+    for (int number = 1; number <= 3; number++) {
+      assertThat(simulation.awaitResult(cache.lookUpAsync("key")).cacheHit()).isTrue();
+      simulation.runFor(Duration.ofSeconds(1));
+      cluster.getNode("cache-" + number).restart();
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(simulation.awaitResult(cache.lookUpAsync("key")).cacheHit()).isTrue();
+  }
+
+  @Test
+  @Tag("C2")
+  void invalidatesReplacementReplicaForWriterWithOldMap() {
+    Application<AccountV1> writer = startCachingApplication("writer", OLD_BUILD);
+    ReadThroughCache<AccountV1> cache =
+        startCachingApplication("reader", OLD_BUILD).client.getReadThroughCache(OLD_BUILD, "");
+    writer.put("key", new AccountV1(1, "")).getOrThrow();
+    SimulatedNetwork network = simulation.getNetwork();
+    network.partitionHosts(
+        List.of("writer"), List.of("coordinator-1", "coordinator-2", "coordinator-3", "cache-2"));
+    network.partitionHosts(List.of("reader"), List.of("cache-1", "cache-3"));
+    network.partitionHosts(
+        List.of("cache-3"), List.of("coordinator-1", "coordinator-2", "coordinator-3"));
+    replaceThirdReplica();
+    simulation.runFor(Duration.ofSeconds(40));
+    assertCached(cache, new AccountV1(1, ""));
+
+    writer.put("key", new AccountV1(2, "")).getOrThrow();
+
+    assertCached(cache, new AccountV1(2, ""));
+  }
+
+  @Test
+  void convergesOnUnreplacedValueOfHotKeyUnderDuplicatesAndReordering() {
+    List<Cache<AccountV1>> caches =
+        IntStream.range(0, 8).mapToObj(index -> startCache("web-" + index, OLD_BUILD)).toList();
+    simulation.getNetwork().setFaultRates(0, 0.2, 0.2);
+    for (int burst = 0; burst < 100; burst++) {
+      List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
+      for (int index = 0; index < 24; index++) {
+        writes.add(
+            caches
+                .get(index % caches.size())
+                .setAsync("key", new AccountV1(burst, "writer-" + index)));
+        simulation.runFor(Duration.ofNanos(40_000));
+      }
+      writes.forEach(write -> simulation.awaitResult(write).getOrThrow());
+      assertThat(getEntry(caches.get(0)).map(AccountV1::balance))
+          .isIn(Optional.empty(), Optional.of((long) burst));
+    }
+    simulation.getNetwork().setFaultRates(0, 0, 0);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(getEntry(caches.get(0)).map(AccountV1::balance)).contains(99L);
+  }
+
+  private void replaceThirdReplica() {
+    ClusterConfig config = cluster.getConfig();
+    StoreConfig cache = config.getStore(StoreKind.CACHE);
+    NodeConfig replacement = new NodeConfig("cache-3", new Address("replacement", 7000), 0);
+    StoreConfig editedCache =
+        new StoreConfig(
+            cache.type(),
+            1,
+            3,
+            List.of(cache.nodes().get(0), cache.nodes().get(1), replacement),
+            cache.options());
+    new SimulatedNode(
+        simulation,
+        new ClusterConfig(
+            config.name(),
+            config.dataDirectory(),
+            null,
+            config.coordinator(),
+            Map.of(StoreKind.CACHE, editedCache)),
+        replacement,
+        (context, disk) -> CacheNode.start(context));
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setReplaceCacheReplica(
+                ReplaceCacheReplica.newBuilder()
+                    .setNodeId(replacement.id())
+                    .setAddress(replacement.address().toString())));
+  }
+
+  private <T> Application<T> startCachingApplication(String host, Format<T> format) {
+    Application<T> application =
+        new Application<>(
+            cluster.startApplication(
+                host,
+                builder ->
+                    builder
+                        .buildName(format.toString())
+                        .format(format)
+                        .cacheBinding(format, format, "")),
+            format);
+    simulation.runFor(Duration.ofSeconds(1));
+    return application;
+  }
+
+  private <T> Cache<T> startCache(String host, Format<T> format) {
+    return startApplication(host, format).client.getCache(format);
+  }
+
+  /**
+   * Asserts that a read returns {@code expected}, and that the next one is a hit with that value.
+   */
+  private <T> void assertCached(ReadThroughCache<T> cache, T expected) {
+    assertThat(simulation.awaitResult(cache.getAsync("key")).getOrThrow()).contains(expected);
+    simulation.runFor(Duration.ofMillis(100));
+    ReadThroughCache.Lookup<T> lookup = simulation.awaitResult(cache.lookUpAsync("key"));
+    assertThat(lookup.cacheHit()).isTrue();
+    assertThat(lookup.result().getOrThrow()).contains(expected);
+  }
+
+  private <T> void setEntry(Cache<T> cache, T value) {
+    simulation.awaitResult(cache.setAsync("key", value)).getOrThrow();
+  }
+
+  private <T> Optional<T> getEntry(Cache<T> cache) {
+    return simulation.awaitResult(cache.getAsync("key")).getOrThrow();
+  }
+}
