@@ -72,7 +72,7 @@ final class RestartRecovery {
     GroupLog log = group.log();
     if (!complete && floor != null && floor.isReachedBy(log.getPosition(log.getLastIndex()))) {
       complete = true;
-      log.saveState(log.getState().toBuilder().setDataLost(false));
+      clearDataLoss();
     }
   }
 
@@ -83,7 +83,14 @@ final class RestartRecovery {
   /** Exempts the next survey from the restart rule. Returns whether the replica was waiting. */
   boolean trustDisk() {
     trusted = !complete;
+    if (trusted) {
+      clearDataLoss();
+    }
     return trusted;
+  }
+
+  private void clearDataLoss() {
+    group.log().saveState(group.log().getState().toBuilder().setDataLost(false));
   }
 
   private void evaluateSurvey(Map<String, CompletableFuture<ReplicaReport>> calls) {

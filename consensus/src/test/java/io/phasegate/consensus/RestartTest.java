@@ -166,6 +166,8 @@ final class RestartTest {
     cluster.runForSeconds(1);
     replaceDisk(cluster, A, new SimulatedDisk());
     replaceDisk(cluster, B, new SimulatedDisk());
+    cluster.stopNodes(C);
+    cluster.startNodes(C);
     cluster.runForSeconds(30);
     assertThat(cluster.getUnreadyReason(A)).contains("a majority", "never bootstrapped");
 
