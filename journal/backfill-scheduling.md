@@ -31,6 +31,16 @@ A p99 over one second of a few hundred operations is noisy, and five operation t
 each second. So the controller counts the samples above its target, and decreases only when they exceed 1% by two standard
 deviations.
 
+One run on real processes: 8 million lossy rows, three table nodes, one worker with 8 threads, 2,500 reads and 2,500 writes
+a second. Other jobs raised the 32-core machine's load average to 78 during it, so it does not measure the budget's rate.
+The write p99 was 42 ms before and 93 ms over the first minute of the backfill, which misses the limit. The first 4 s had
+157-209 ms while under 3,000 rows/s were converted, so the rate was not the cause; cold code and the other jobs are both
+candidates. The budget then held 18,000-39,000 rows/s, and reached 319,000 some 10 s after the traffic stopped.
+
+That run showed one defect: the early spike ended slow start, and at 1.15 a second the budget needs 43 s from its minimum
+to its maximum. It now grows by 1.5 whenever every p99 is nearer to its baseline than to its target, which takes 15 s. This
+change has only been tested against a latency model.
+
 ## The epoch of a batch
 
 Holding the session's epoch during conversion would let a slow converter delay every step's Adopt stage. The worker

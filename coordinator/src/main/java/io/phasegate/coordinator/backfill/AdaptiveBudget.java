@@ -85,10 +85,12 @@ final class AdaptiveBudget {
             ? "storeLagMillis=" + storeLagMillis + " exceeded limitMillis=" + MAX_STORE_LAG_MILLIS
             : "";
     boolean nearTarget = false;
+    boolean aboveBaseline = false;
     for (Map.Entry<String, OperationLatency> entry : operations.entrySet()) {
       OperationLatency operation = entry.getValue();
       OperationLatency.Verdict verdict = operation.closeWindow(idle);
       nearTarget |= verdict == OperationLatency.Verdict.NEAR_TARGET;
+      aboveBaseline |= verdict == OperationLatency.Verdict.BELOW_TARGET;
       if (verdict == OperationLatency.Verdict.ABOVE_TARGET) {
         overload =
             "operation=%s reached p99Micros=%d with baselineMicros=%d and limitMicros=%d"
@@ -111,7 +113,7 @@ final class AdaptiveBudget {
         concurrency =
             Math.min(
                 MAX_CONCURRENCY,
-                concurrency * (slowStart || !loaded ? SLOW_START_FACTOR : INCREASE_FACTOR));
+                concurrency * (slowStart || !aboveBaseline ? SLOW_START_FACTOR : INCREASE_FACTOR));
       }
     }
     emptyWindowCount = Math.min(emptyWindowCount + 1, WINDOWS_WITHOUT_LOAD);

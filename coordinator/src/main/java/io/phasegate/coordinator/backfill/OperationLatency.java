@@ -22,6 +22,8 @@ final class OperationLatency {
   enum Verdict {
     /** Too few samples for a p99. */
     UNKNOWN,
+    /** Nearer to the baseline than to the target. */
+    NEAR_BASELINE,
     BELOW_TARGET,
     /** Above the target by no more than sampling noise. */
     NEAR_TARGET,
@@ -54,7 +56,7 @@ final class OperationLatency {
     window.reset();
     double permittedCount = sampleCount * 0.01;
     if (slowCount <= permittedCount) {
-      return Verdict.BELOW_TARGET;
+      return p99Micros <= (baseline + target) / 2 ? Verdict.NEAR_BASELINE : Verdict.BELOW_TARGET;
     }
     return slowCount <= permittedCount + 2 * Math.sqrt(permittedCount)
         ? Verdict.NEAR_TARGET

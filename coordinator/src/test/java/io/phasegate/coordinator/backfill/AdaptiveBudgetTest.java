@@ -36,7 +36,7 @@ class AdaptiveBudgetTest {
   void keepsAMinimumUnderOverloadAndRecovers() {
     runBackfill(60, concurrency -> 10 * BASELINE_MICROS);
     assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.MIN_CONCURRENCY);
-    runBackfill(60, concurrency -> BASELINE_MICROS);
+    runBackfill(15, concurrency -> BASELINE_MICROS);
     assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
   }
 
