@@ -120,7 +120,9 @@ final class BackfillOperations {
   /** Returns the span of the request's records, if they are a whole scan that is still current. */
   private static Optional<RecentChanges.Span> findUnchangedSpan(
       ShardTransaction transaction, ConvertRequest request) {
-    if (request.getRecordsCount() == 0 || request.getSerializedSize() < MIN_SPAN_BYTES) {
+    if (Boolean.getBoolean("experiment.lookups")
+        || request.getRecordsCount() == 0
+        || request.getSerializedSize() < MIN_SPAN_BYTES) {
       return Optional.empty();
     }
     RecentChanges.Span span =

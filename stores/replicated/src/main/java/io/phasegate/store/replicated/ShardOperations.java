@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
-import io.phasegate.core.Limits;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.AdmitProcessRequest;
 import io.phasegate.protocol.ConfirmProposalRequest;
@@ -17,6 +16,7 @@ import io.phasegate.protocol.RepairRecordRequest;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.SplitRangeRequest;
+import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.store.driver.Deduplication;
@@ -199,7 +199,7 @@ public final class ShardOperations {
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> runWrite(
       RpcMethod<Q, R> method, Q request, int shard, @Nullable RequestHeader header) {
     ShardReplica replica = replicas.apply(shard);
-    Limits.checkSize("requestBytes", request.getSerializedSize(), Limits.MAX_BATCH_BYTES);
+
     observer.recordRequest(header);
     if (header != null && replica.isStale(header)) {
       observer.recordStaleWrite(header);
@@ -209,7 +209,12 @@ public final class ShardOperations {
       return replica.read(
           transaction -> (R) handler.applyRequest(transaction, request.toByteString()));
     }
-    return (CompletableFuture<R>) replica.write(method, request);
+    // Encoding a large batch would delay the foreground requests of this I/O thread.
+    Executor executor =
+        method.priority() == Priority.BACKGROUND ? backgroundExecutor : Runnable::run;
+    return (CompletableFuture<R>)
+        CompletableFuture.completedFuture(request)
+            .thenComposeAsync(message -> replica.write(method, message), executor);
   }
 
   private static <Q extends Message, T> T runFenced(

@@ -31,7 +31,7 @@ record ShardReplica(
 
   CompletableFuture<MessageLite> write(RpcMethod<?, ?> method, MessageLite request) {
     ByteString command =
-        ShardStateMachine.encodeCommand(method.id(), request, environment.getWallClockMillis());
+        ShardCommands.encodeCommand(method.id(), request, environment.getWallClockMillis());
     return group.proposeCommand(command, method.priority()).thenCompose(result -> result);
   }
 

@@ -40,16 +40,6 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
     this.state = new ShardState(storage);
   }
 
-  static ByteString encodeCommand(int methodId, MessageLite request, long wallClockMillis) {
-    return ShardCommand.newBuilder()
-        .setLayoutVersion(ShardState.LAYOUT_VERSION)
-        .setMethodId(methodId)
-        .setWallClockMillis(wallClockMillis)
-        .setRequest(request.toByteString())
-        .build()
-        .toByteString();
-  }
-
   /** Thread-safe. */
   long getFenceEpoch() {
     return state.getControl().getFence().getEpoch();
@@ -111,7 +101,7 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
     try {
       result =
           CompletableFuture.completedFuture(
-              handler.applyRequest(transaction, command.getRequest()));
+              handler.applyRequest(transaction, ShardCommands.decodeRequest(command)));
     } catch (UncheckedIOException e) {
       // A storage failure is local to this replica, so treating it as a refusal would diverge.
       throw e;

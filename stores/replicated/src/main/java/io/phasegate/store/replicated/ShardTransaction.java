@@ -66,7 +66,7 @@ public final class ShardTransaction {
       return mutation instanceof Mutation.Put put ? put.value() : null;
     }
     for (Mutation.DeleteRange range : deletedRanges) {
-      if (Arrays.compareUnsigned(range.start(), key) <= 0
+      if (Arrays.compareUnsigned(range.key(), key) <= 0
           && Arrays.compareUnsigned(key, range.end()) < 0) {
         return null;
       }
@@ -144,7 +144,7 @@ public final class ShardTransaction {
       } else if (mutation instanceof Mutation.Delete delete) {
         pointMutations.put(delete.key(), delete);
       } else if (mutation instanceof Mutation.DeleteRange range) {
-        pointMutations.subMap(range.start(), range.end()).clear();
+        pointMutations.subMap(range.key(), range.end()).clear();
         deletedRanges.add(range);
       }
     }

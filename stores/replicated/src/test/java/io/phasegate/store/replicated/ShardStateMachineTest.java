@@ -124,7 +124,7 @@ class ShardStateMachineTest {
   }
 
   private static ByteString encodeCommand(MessageLite request) {
-    return ShardStateMachine.encodeCommand(METHOD_ID, request, 0);
+    return ShardCommands.encodeCommand(METHOD_ID, request, 0);
   }
 
   private static DeduplicatedRequest createRequest(long position) {

@@ -57,7 +57,7 @@ public final class MemoryStorage implements KeyValueStorage {
       } else if (mutation instanceof Mutation.Delete delete) {
         entries.remove(delete.key());
       } else if (mutation instanceof Mutation.DeleteRange range) {
-        getRange(range.start(), range.end()).clear();
+        getRange(range.key(), range.end()).clear();
       }
     }
   }

@@ -3,13 +3,15 @@ package io.phasegate.store.replicated.storage;
 /** One change in an atomic write. Its arrays are never modified. */
 @SuppressWarnings("ArrayRecordComponent") // Mutations are never compared, and copies cost per row.
 public sealed interface Mutation {
+  /** Returns the changed key, or the start of the changed range. */
+  byte[] key();
+
   record Put(byte[] key, byte[] value) implements Mutation {}
 
   record Delete(byte[] key) implements Mutation {}
 
   /**
-   * Deletes the keys from {@code start} to below {@code end}, at a cost independent of their
-   * number.
+   * Deletes the keys from {@code key} to below {@code end}, at a cost independent of their number.
    */
-  record DeleteRange(byte[] start, byte[] end) implements Mutation {}
+  record DeleteRange(byte[] key, byte[] end) implements Mutation {}
 }

@@ -6,17 +6,25 @@ import io.phasegate.core.runtime.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -77,6 +85,16 @@ final class RocksStorage implements KeyValueStorage {
   public void write(List<Mutation> mutations) {
     runOnDatabase(
         handle -> {
+          if (WRITE_PATH.equals("ingest") && mutations.size() > 500) {
+            ingestMutations(handle, mutations);
+            return;
+          }
+          if (!WRITE_PATH.equals("calls")) {
+            try (WriteBatch batch = WriteBatches.createBatch(mutations)) {
+              handle.write(writeOptions, batch);
+            }
+            return;
+          }
           try (WriteBatch batch = new WriteBatch()) {
             for (Mutation mutation : mutations) {
               if (mutation instanceof Mutation.Put put) {
@@ -84,7 +102,7 @@ final class RocksStorage implements KeyValueStorage {
               } else if (mutation instanceof Mutation.Delete delete) {
                 batch.delete(delete.key());
               } else if (mutation instanceof Mutation.DeleteRange range) {
-                batch.deleteRange(range.start(), range.end());
+                batch.deleteRange(range.key(), range.end());
               }
             }
             handle.write(writeOptions, batch);
@@ -150,6 +168,35 @@ final class RocksStorage implements KeyValueStorage {
   public void close() {
     closeDatabase();
     writeOptions.close();
+  }
+
+  private static final String WRITE_PATH = System.getProperty("experiment.writePath", "serialized");
+
+  /** For measurement only: the deletions are not atomic with the ingestion. */
+  private void ingestMutations(RocksDB handle, List<Mutation> mutations) throws RocksDBException {
+    NavigableMap<byte[], byte[]> puts = new TreeMap<>(Arrays::compareUnsigned);
+    List<Mutation> others = new ArrayList<>();
+    for (Mutation mutation : mutations) {
+      if (mutation instanceof Mutation.Put put && put.key()[0] == 'R') {
+        puts.put(put.key(), put.value());
+      } else {
+        others.add(mutation);
+      }
+    }
+    String file = getSiblingDirectory("sst").toString();
+    try (EnvOptions envOptions = new EnvOptions();
+        SstFileWriter writer = new SstFileWriter(envOptions, options);
+        IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
+      writer.open(file);
+      for (Map.Entry<byte[], byte[]> put : puts.entrySet()) {
+        writer.put(put.getKey(), put.getValue());
+      }
+      writer.finish();
+      handle.ingestExternalFile(List.of(file), ingestOptions.setMoveFiles(true));
+    }
+    try (WriteBatch batch = WriteBatches.createBatch(others)) {
+      handle.write(writeOptions, batch);
+    }
   }
 
   private RocksDB openDatabase() {

@@ -73,7 +73,8 @@ final class ConversionBenchmark extends FencedStoreFixture {
         JsonNodeFactory.instance
             .objectNode()
             .put("compression", System.getProperty("compression", "lz4"));
-    List<String> jvmOptions = List.of(System.getProperty("nodeJvmOptions", "-Xmx1g").split(" "));
+    List<String> jvmOptions =
+        List.of(System.getProperty("nodeJvmOptions", "-Xmx1g -XX:+UseZGC").split(" "));
     try (BenchmarkCluster cluster = new BenchmarkCluster(SHARD_COUNT, options, jvmOptions);
         SystemEnvironment environment = new SystemEnvironment();
         Transport transport = new NettyTransport(3);
