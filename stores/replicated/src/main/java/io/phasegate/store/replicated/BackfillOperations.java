@@ -21,6 +21,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Counts, splits, scans and converts the versioned records of a shard. */
 final class BackfillOperations {
@@ -80,7 +82,7 @@ final class BackfillOperations {
     RecordCursor cursor = new RecordCursor(transaction, groups, request.getRange());
     return () -> {
       try (cursor) {
-        List<ScannedRecord> records = cursor.readPage(request.getMaxBytes());
+        List<ScannedRecord> records = cursor.readBatch(request.getMaxBytes());
         for (ScannedRecord record : records) {
           FenceRules.checkReadable(
               request.getFormat(),
@@ -101,7 +103,7 @@ final class BackfillOperations {
     for (ConvertedRecord record : request.getRecordsList()) {
       records.checkWrite(request.getHeader(), request.getFormat(), record.getEnvelope());
     }
-    Optional<RecentChanges.Span> unchangedSpan = findUnchangedSpan(transaction, request);
+    Optional<LocatorSpan> unchangedSpan = findUnchangedSpan(transaction, request);
     int convertedCount = 0;
     if (unchangedSpan.isPresent()) {
       records.replaceSpan(unchangedSpan.get(), request.getRecordsList());
@@ -118,15 +120,13 @@ final class BackfillOperations {
   }
 
   /** Returns the span of the request's records, if they are a whole scan that is still current. */
-  private static Optional<RecentChanges.Span> findUnchangedSpan(
+  private static Optional<LocatorSpan> findUnchangedSpan(
       ShardTransaction transaction, ConvertRequest request) {
-    if (Boolean.getBoolean("experiment.lookups")
-        || request.getRecordsCount() == 0
-        || request.getSerializedSize() < MIN_SPAN_BYTES) {
+    if (request.getRecordsCount() == 0 || request.getSerializedSize() < MIN_SPAN_BYTES) {
       return Optional.empty();
     }
-    RecentChanges.Span span =
-        new RecentChanges.Span(
+    LocatorSpan span =
+        new LocatorSpan(
             request.getFormat(),
             request.getRecords(0).getLocator(),
             request.getRecords(request.getRecordsCount() - 1).getLocator());
@@ -168,13 +168,33 @@ final class BackfillOperations {
         (int) Math.min(MAX_RANGE_COUNT, Integer.toUnsignedLong(request.getMaxRangeCount()));
     SplitRangeResponse.Builder response = SplitRangeResponse.newBuilder();
     ByteString start = range.getStart();
-    for (byte[] splitKey :
-        storage.findSplitKeys(
-            group.createRecordKey(start), group.createEndKey(range), maxRangeCount)) {
-      ByteString end = group.extractLocator(splitKey);
+    for (ByteString end : findSplitLocators(storage, group, range, maxRangeCount)) {
       response.addRanges(LocatorRange.newBuilder().setStart(start).setEnd(end));
       start = end;
     }
     return response.addRanges(range.toBuilder().setStart(start)).build();
+  }
+
+  /** Divides the group's pages and its record keys separately, and samples the bounds of both. */
+  private static List<ByteString> findSplitLocators(
+      KeyValueStorage storage, VersionGroup group, LocatorRange range, int maxRangeCount) {
+    List<ByteString> bounds =
+        Stream.of(group.getPageKeys(), group.getRecordKeys())
+            .flatMap(
+                keys ->
+                    storage
+                        .findSplitKeys(
+                            keys.createKey(range.getStart()),
+                            keys.createEndKey(range.getEnd()),
+                            maxRangeCount)
+                        .stream()
+                        .map(keys::extractLocator))
+            .distinct()
+            .sorted(LocatorSpan.ORDER)
+            .toList();
+    int rangeCount = Math.min(maxRangeCount, bounds.size() + 1);
+    return IntStream.range(1, rangeCount)
+        .mapToObj(index -> bounds.get(index * (bounds.size() + 1) / rangeCount - 1))
+        .toList();
   }
 }

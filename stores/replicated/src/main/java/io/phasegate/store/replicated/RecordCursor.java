@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.phasegate.core.Limits;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.ScannedRecord;
-import io.phasegate.store.replicated.storage.Cursor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,28 +13,21 @@ import java.util.PriorityQueue;
  * Reads the records of several version groups in locator order. May be handed to another thread.
  */
 public final class RecordCursor implements AutoCloseable {
-  private static final int MAX_PAGE_RECORD_COUNT = 65_536;
+  private static final int MAX_BATCH_RECORD_COUNT = 65_536;
 
-  /** What a record adds to a page besides its locator and envelope. */
+  /** What a record adds to a batch besides its locator and envelope. */
   private static final int RECORD_OVERHEAD_BYTES = 16;
 
-  private record Source(VersionGroup group, Cursor cursor) {}
-
-  private record Head(Source source, ByteString locator) {}
-
-  private final List<Source> sources = new ArrayList<>();
-  private final PriorityQueue<Head> heads =
+  private final List<GroupCursor> sources = new ArrayList<>();
+  private final PriorityQueue<GroupCursor> heads =
       new PriorityQueue<>(
-          Comparator.comparing(Head::locator, ByteString.unsignedLexicographicalComparator()));
+          Comparator.comparing(source -> source.getRecord().getLocator(), LocatorSpan.ORDER));
   private boolean started;
 
   RecordCursor(ShardTransaction transaction, List<VersionGroup> groups, LocatorRange range) {
     for (VersionGroup group : groups) {
-      sources.add(
-          new Source(
-              group,
-              transaction.openCursor(
-                  group.createRecordKey(range.getStart()), group.createEndKey(range))));
+      sources.add(GroupCursor.openRecordKeys(transaction, group, range));
+      sources.add(GroupCursor.openPages(transaction, group, range));
     }
   }
 
@@ -49,15 +41,14 @@ public final class RecordCursor implements AutoCloseable {
 
   /** Returns the locator of the next record, or an empty one if no record remains. */
   public ByteString getNextLocator() {
-    return hasNext() ? heads.element().locator() : ByteString.EMPTY;
+    return hasNext() ? heads.element().getRecord().getLocator() : ByteString.EMPTY;
   }
 
   /** Consumes the next record. {@link #hasNext} must have returned true. */
   public ScannedRecord readNext() {
-    Head head = heads.remove();
-    ScannedRecord record =
-        RecordValues.decodeRecord(head.locator(), head.source().cursor().getValue());
-    advanceSource(head.source());
+    GroupCursor source = heads.remove();
+    ScannedRecord record = source.getRecord();
+    advanceSource(source);
     return record;
   }
 
@@ -65,11 +56,11 @@ public final class RecordCursor implements AutoCloseable {
    * Consumes records until they fill {@code maxBytes}, or half of the batch limit, which leaves
    * room for their conversion to be larger. Returns at least one record if any remains.
    */
-  public List<ScannedRecord> readPage(int maxBytes) {
+  public List<ScannedRecord> readBatch(int maxBytes) {
     long remainingBytes = Math.min(Integer.toUnsignedLong(maxBytes), Limits.MAX_BATCH_BYTES / 2);
     List<ScannedRecord> records = new ArrayList<>();
     while (hasNext()
-        && (records.isEmpty() || (remainingBytes > 0 && records.size() < MAX_PAGE_RECORD_COUNT))) {
+        && (records.isEmpty() || (remainingBytes > 0 && records.size() < MAX_BATCH_RECORD_COUNT))) {
       ScannedRecord record = readNext();
       records.add(record);
       remainingBytes -=
@@ -82,12 +73,12 @@ public final class RecordCursor implements AutoCloseable {
 
   @Override
   public void close() {
-    sources.forEach(source -> source.cursor().close());
+    sources.forEach(GroupCursor::close);
   }
 
-  private void advanceSource(Source source) {
-    if (source.cursor().advance()) {
-      heads.add(new Head(source, source.group().extractLocator(source.cursor().getKey())));
+  private void advanceSource(GroupCursor source) {
+    if (source.advance()) {
+      heads.add(source);
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.phasegate.store.replicated;
 
-import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
@@ -14,7 +13,7 @@ import net.jpountz.lz4.LZ4Factory;
  */
 final class ShardCommands {
   private static final int MIN_COMPRESSED_BYTES = 16 << 10;
-  private static final String CODEC = System.getProperty("experiment.logCodec", "lz4");
+
   private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
   private ShardCommands() {}
@@ -27,9 +26,9 @@ final class ShardCommands {
             .setMethodId(methodId)
             .setWallClockMillis(wallClockMillis);
     byte[] bytes = request.toByteArray();
-    if (bytes.length >= MIN_COMPRESSED_BYTES && !CODEC.equals("none")) {
+    if (bytes.length >= MIN_COMPRESSED_BYTES) {
       command.setUncompressedBytes(bytes.length);
-      bytes = CODEC.equals("zstd") ? Zstd.compress(bytes, 1) : LZ4.fastCompressor().compress(bytes);
+      bytes = LZ4.fastCompressor().compress(bytes);
     }
     return command.setRequest(UnsafeByteOperations.unsafeWrap(bytes)).build().toByteString();
   }
@@ -39,11 +38,7 @@ final class ShardCommands {
       return command.getRequest();
     }
     byte[] request = new byte[command.getUncompressedBytes()];
-    if (CODEC.equals("zstd")) {
-      Zstd.decompress(request, command.getRequest().toByteArray());
-    } else {
-      LZ4.safeDecompressor().decompress(command.getRequest().toByteArray(), request);
-    }
+    LZ4.safeDecompressor().decompress(command.getRequest().toByteArray(), request);
     return UnsafeByteOperations.unsafeWrap(request);
   }
 }

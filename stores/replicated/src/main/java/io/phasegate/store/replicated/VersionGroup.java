@@ -1,8 +1,5 @@
 package io.phasegate.store.replicated;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import io.phasegate.protocol.LocatorRange;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +15,9 @@ final class VersionGroup {
   private final String format;
   private final int version;
   private final List<Integer> residualVersions;
-  private final byte[] prefix;
+  private final byte[] id;
+  private final KeySpace recordKeys;
+  private final KeySpace pageKeys;
 
   VersionGroup(String format, int version, List<Integer> residualVersions) {
     this.format = format;
@@ -27,7 +26,9 @@ final class VersionGroup {
     ByteBuffer versions = ByteBuffer.allocate(1 + Integer.BYTES * (1 + residualVersions.size()));
     versions.putInt(version).put((byte) residualVersions.size());
     residualVersions.forEach(versions::putInt);
-    this.prefix = Keys.createKey(Keys.RECORD, Keys.encodeName(format), versions.array());
+    this.id = Keys.concatenate(Keys.encodeName(format), versions.array());
+    this.recordKeys = new KeySpace(Keys.createKey(Keys.RECORD, id));
+    this.pageKeys = new KeySpace(Keys.createKey(Keys.PAGE, id));
   }
 
   static VersionGroup parseCountKey(byte[] key) {
@@ -55,29 +56,20 @@ final class VersionGroup {
   }
 
   byte[] createCountKey() {
-    byte[] key = prefix.clone();
-    key[0] = Keys.GROUP_COUNT;
-    return key;
+    return Keys.createKey(Keys.GROUP_COUNT, id);
   }
 
-  byte[] createRecordKey(ByteString locator) {
-    byte[] key = Arrays.copyOf(prefix, prefix.length + locator.size());
-    locator.copyTo(key, prefix.length);
-    return key;
+  KeySpace getRecordKeys() {
+    return recordKeys;
   }
 
-  byte[] createEndKey(LocatorRange range) {
-    return range.getEnd().isEmpty() ? Keys.getPrefixEnd(prefix) : createRecordKey(range.getEnd());
-  }
-
-  ByteString extractLocator(byte[] recordKey) {
-    return UnsafeByteOperations.unsafeWrap(
-        recordKey, prefix.length, recordKey.length - prefix.length);
+  KeySpace getPageKeys() {
+    return pageKeys;
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof VersionGroup group && Arrays.equals(prefix, group.prefix);
+    return other instanceof VersionGroup group && Arrays.equals(id, group.id);
   }
 
   @Override

@@ -10,9 +10,13 @@ import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.store.replicated.storage.Mutation;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * A transaction's access to the records that carry an envelope, addressed by format and locator.
@@ -23,8 +27,8 @@ public final class VersionedRecords {
 
   private final ShardTransaction transaction;
   private final ShardState state;
-  private final List<GroupDelta> deltas = new ArrayList<>();
-  private final List<RecentChanges.Span> changedSpans = new ArrayList<>();
+  private final List<GroupRecords> openGroups = new ArrayList<>();
+  private final List<LocatorSpan> changedSpans = new ArrayList<>();
 
   VersionedRecords(ShardTransaction transaction, ShardState state) {
     this.transaction = transaction;
@@ -39,20 +43,9 @@ public final class VersionedRecords {
   }
 
   public Optional<ScannedRecord> find(String format, ByteString locator) {
-    List<VersionGroup> storedGroups = state.getGroupCounts().getGroups(format);
-    List<VersionGroup> groups = new ArrayList<>(storedGroups);
-    for (GroupDelta delta : deltas) {
-      if (delta.group.getFormat().equals(format) && !storedGroups.contains(delta.group)) {
-        groups.add(delta.group);
-      }
-    }
-    for (VersionGroup group : groups) {
-      byte[] value = transaction.get(group.createRecordKey(locator));
-      if (value != null) {
-        return Optional.of(RecordValues.decodeRecord(locator, value));
-      }
-    }
-    return Optional.empty();
+    state.getGroupCounts().getGroups(format).forEach(this::openGroup);
+    return searchGroups(format, group -> group.findByKey(locator))
+        .or(() -> searchGroups(format, group -> group.findInPages(locator)));
   }
 
   /**
@@ -64,16 +57,33 @@ public final class VersionedRecords {
 
   /** Stores a record at a non-empty {@code locator} that the caller knows to have none. */
   public void insert(String format, ByteString locator, long revision, Envelope envelope) {
-    insertUntracked(format, locator, revision, envelope);
-    changedSpans.add(new RecentChanges.Span(format, locator, locator));
+    openGroup(format, envelope).insert(createRecord(locator, revision, envelope));
+    changedSpans.add(new LocatorSpan(format, locator, locator));
+  }
+
+  /**
+   * Stores many new records, whose locators ascend, at a fraction of the cost of {@link #insert}.
+   * The transaction must not access them afterwards.
+   */
+  public void insertAll(String format, List<ScannedRecord> records) {
+    Map<GroupRecords, List<ScannedRecord>> recordsByGroup = new LinkedHashMap<>();
+    for (ScannedRecord record : records) {
+      recordsByGroup
+          .computeIfAbsent(openGroup(format, record.getEnvelope()), group -> new ArrayList<>())
+          .add(record);
+    }
+    recordsByGroup.forEach(GroupRecords::insertAll);
+    if (!records.isEmpty()) {
+      changedSpans.add(
+          new LocatorSpan(
+              format, records.get(0).getLocator(), records.get(records.size() - 1).getLocator()));
+    }
   }
 
   /** Deletes {@code record}, which the caller has read and not changed since. */
   public void delete(String format, ScannedRecord record) {
-    GroupDelta delta = getDelta(format, record.getEnvelope());
-    delta.recordCount--;
-    transaction.delete(delta.group.createRecordKey(record.getLocator()));
-    changedSpans.add(new RecentChanges.Span(format, record.getLocator(), record.getLocator()));
+    openGroup(format, record.getEnvelope()).delete(record.getLocator());
+    changedSpans.add(new LocatorSpan(format, record.getLocator(), record.getLocator()));
   }
 
   /** Deletes the record at {@code locator}, if there is one. */
@@ -83,81 +93,94 @@ public final class VersionedRecords {
 
   /** Replaces {@code record}, which the caller has read and not changed since. */
   public void replace(String format, ScannedRecord record, long revision, Envelope envelope) {
-    GroupDelta source = getDelta(format, record.getEnvelope());
-    source.recordCount--;
-    if (!source.equals(getDelta(format, envelope))) {
-      transaction.delete(source.group.createRecordKey(record.getLocator()));
+    ByteString locator = record.getLocator();
+    GroupRecords source = openGroup(format, record.getEnvelope());
+    GroupRecords target = openGroup(format, envelope);
+    if (source.equals(target)) {
+      target.replace(createRecord(locator, revision, envelope));
+    } else {
+      source.delete(locator);
+      target.insert(createRecord(locator, revision, envelope));
     }
-    insert(format, record.getLocator(), revision, envelope);
+    changedSpans.add(new LocatorSpan(format, locator, locator));
+  }
+
+  public static ScannedRecord createRecord(ByteString locator, long revision, Envelope envelope) {
+    return ScannedRecord.newBuilder()
+        .setLocator(locator)
+        .setRevision(revision)
+        .setEnvelope(envelope)
+        .build();
   }
 
   /**
-   * Replaces {@code records} with no lookup. They must be all the records that their version groups
-   * have in {@code span}.
+   * Replaces {@code records} with no lookup, as the transaction's only access to records. They must
+   * be all the records that their version groups have in {@code span}.
    */
-  void replaceSpan(RecentChanges.Span span, List<ConvertedRecord> records) {
-    String format = span.format();
-    List<GroupDelta> sources = new ArrayList<>();
-    for (ConvertedRecord record : records) {
-      GroupDelta source =
-          getDelta(format, record.getExpectedVersion(), record.getExpectedResidualVersionsList());
-      source.recordCount--;
-      if (!sources.contains(source)) {
-        sources.add(source);
-        transaction.deleteRange(
-            source.group.createRecordKey(span.first()),
-            Keys.getSuccessor(source.group.createRecordKey(span.last())));
-      }
-    }
+  void replaceSpan(LocatorSpan span, List<ConvertedRecord> records) {
+    Map<GroupRecords, Long> sourceCounts =
+        records.stream()
+            .collect(
+                Collectors.groupingBy(
+                    record ->
+                        openGroup(
+                            span.format(),
+                            record.getExpectedVersion(),
+                            record.getExpectedResidualVersionsList()),
+                    LinkedHashMap::new,
+                    Collectors.counting()));
     // A group can be both a source and a target, so every deletion precedes every insertion.
-    for (ConvertedRecord record : records) {
-      insertUntracked(
-          format, record.getLocator(), record.getExpectedRevision(), record.getEnvelope());
-    }
-    changedSpans.add(span);
+    sourceCounts.forEach((source, recordCount) -> source.deleteSpan(span, recordCount));
+    insertAll(
+        span.format(),
+        records.stream()
+            .map(
+                record ->
+                    createRecord(
+                        record.getLocator(), record.getExpectedRevision(), record.getEnvelope()))
+            .toList());
   }
 
   /** Publishes the changes to the shard's cached state, and emits the mutations of the counts. */
   void commitChanges(Consumer<Mutation> output) {
-    for (GroupDelta delta : deltas) {
-      if (delta.recordCount != 0) {
-        output.accept(state.getGroupCounts().addToCount(delta.group, delta.recordCount));
-      }
-    }
+    openGroups.forEach(group -> group.commitCount(state.getGroupCounts(), output));
     state.getRecentChanges().recordChanges(transaction.getCommandSequence(), changedSpans);
   }
 
-  private void insertUntracked(
-      String format, ByteString locator, long revision, Envelope envelope) {
-    GroupDelta delta = getDelta(format, envelope);
-    delta.recordCount++;
-    transaction.put(
-        delta.group.createRecordKey(locator), RecordValues.encodeValue(revision, envelope));
-  }
-
-  private GroupDelta getDelta(String format, Envelope envelope) {
-    return getDelta(format, envelope.getVersion(), RecordValues.listResidualVersions(envelope));
-  }
-
-  private GroupDelta getDelta(String format, int version, List<Integer> residualVersions) {
-    for (GroupDelta delta : deltas) {
-      if (delta.group.hasVersions(version, residualVersions)
-          && delta.group.getFormat().equals(format)) {
-        return delta;
+  private Optional<ScannedRecord> searchGroups(
+      String format, Function<GroupRecords, Optional<ScannedRecord>> lookup) {
+    for (GroupRecords group : openGroups) {
+      Optional<ScannedRecord> record =
+          group.getGroup().getFormat().equals(format) ? lookup.apply(group) : Optional.empty();
+      if (record.isPresent()) {
+        return record;
       }
     }
-    GroupDelta delta = new GroupDelta(new VersionGroup(format, version, residualVersions));
-    deltas.add(delta);
-    return delta;
+    return Optional.empty();
   }
 
-  /** The transaction's change to the number of records in one group. */
-  private static final class GroupDelta {
-    final VersionGroup group;
-    long recordCount;
+  private GroupRecords openGroup(String format, Envelope envelope) {
+    return openGroup(format, envelope.getVersion(), RecordValues.listResidualVersions(envelope));
+  }
 
-    GroupDelta(VersionGroup group) {
-      this.group = group;
+  private GroupRecords openGroup(String format, int version, List<Integer> residualVersions) {
+    for (GroupRecords open : openGroups) {
+      if (open.getGroup().hasVersions(version, residualVersions)
+          && open.getGroup().getFormat().equals(format)) {
+        return open;
+      }
     }
+    return openGroup(new VersionGroup(format, version, residualVersions));
+  }
+
+  private GroupRecords openGroup(VersionGroup group) {
+    for (GroupRecords open : openGroups) {
+      if (open.getGroup().equals(group)) {
+        return open;
+      }
+    }
+    GroupRecords opened = new GroupRecords(transaction, group);
+    openGroups.add(opened);
+    return opened;
   }
 }

@@ -43,7 +43,7 @@ final class RowReads {
     return () -> {
       try (cursor) {
         ListRowsResponse.Builder response = ListRowsResponse.newBuilder();
-        for (ScannedRecord row : cursor.readPage(request.getMaxBytes())) {
+        for (ScannedRecord row : cursor.readBatch(request.getMaxBytes())) {
           FenceRules.checkReadable(
               request.getFormat(),
               row.getEnvelope().getVersion(),

@@ -101,7 +101,11 @@ final class RowWrites {
       rows.keySet().removeIf(locator -> records.find(format, locator).isPresent());
     }
     long revision = transaction.getCommandSequence();
-    rows.forEach((locator, envelope) -> records.insert(format, locator, revision, envelope));
+    records.insertAll(
+        format,
+        rows.entrySet().stream()
+            .map(row -> VersionedRecords.createRecord(row.getKey(), revision, row.getValue()))
+            .toList());
     return LoadRowsResponse.newBuilder()
         .setInsertedCount(rows.size())
         .setRevision(revision)

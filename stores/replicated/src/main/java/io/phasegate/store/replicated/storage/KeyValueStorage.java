@@ -7,10 +7,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The ordered key-value data of one shard replica. One thread reads and writes; {@link #flush},
  * {@link #createSnapshot}, {@link #findSplitKeys} and open cursors may run beside it. A crash
- * leaves a prefix of the writes that includes every flushed one. A storage failure throws {@link
- * java.io.UncheckedIOException}.
+ * leaves a prefix of the writes that includes every flushed one. Both bounds of a range are bulk
+ * keys, or neither is. A storage failure throws {@link java.io.UncheckedIOException}.
  */
 public interface KeyValueStorage extends AutoCloseable {
+  /** The first byte of the keys whose values are large, written in bulk and rarely replaced. */
+  char BULK_KIND = 'B';
+
+  static boolean isBulkKey(byte[] key) {
+    return key[0] == BULK_KIND;
+  }
+
   byte @Nullable [] get(byte[] key);
 
   /** Opens a cursor over the keys from {@code start} to below {@code end}. Performs no I/O. */

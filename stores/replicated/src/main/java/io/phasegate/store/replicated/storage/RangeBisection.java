@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -22,19 +23,26 @@ final class RangeBisection {
   /** How many bytes after the common prefix of the range's keys a split key may use. */
   private static final int PRECISION_BYTES = 24;
 
+  /** Scales the estimates of bulk keys, which leave out the values in blob files. */
+  private static final int BLOB_BYTES_PER_KEY_BYTE = 128;
+
   private final RocksDB database;
+  private final ColumnFamilyHandle family;
   private final int keyLength;
 
-  private RangeBisection(RocksDB database, int keyLength) {
+  private RangeBisection(RocksDB database, ColumnFamilyHandle family, int keyLength) {
     this.database = database;
+    this.family = family;
     this.keyLength = keyLength;
   }
 
-  static List<byte[]> findSplitKeys(RocksDB database, byte[] start, byte[] end, int maxRangeCount)
+  static List<byte[]> findSplitKeys(
+      RocksDB database, ColumnFamilyHandle family, byte[] start, byte[] end, int maxRangeCount)
       throws RocksDBException {
     try (Slice upperBound = new Slice(end);
         ReadOptions options = new ReadOptions();
-        RocksIterator iterator = database.newIterator(options.setIterateUpperBound(upperBound))) {
+        RocksIterator iterator =
+            database.newIterator(family, options.setIterateUpperBound(upperBound))) {
       iterator.seek(start);
       iterator.status();
       if (!iterator.isValid()) {
@@ -47,7 +55,7 @@ final class RangeBisection {
       int prefixLength = Arrays.mismatch(firstKey, lastKey);
       return prefixLength < 0
           ? List.of()
-          : new RangeBisection(database, prefixLength + PRECISION_BYTES)
+          : new RangeBisection(database, family, prefixLength + PRECISION_BYTES)
               .divideRange(firstKey, lastKey, maxRangeCount);
     }
   }
@@ -80,13 +88,19 @@ final class RangeBisection {
   }
 
   private long estimateBytes(BigInteger start, BigInteger end) {
-    try (Slice startSlice = new Slice(toKey(start));
+    byte[] startKey = toKey(start);
+    try (Slice startSlice = new Slice(startKey);
         Slice endSlice = new Slice(toKey(end))) {
-      return database
-          .getApproximateSizes(
-              List.of(new Range(startSlice, endSlice)),
-              SizeApproximationFlag.INCLUDE_FILES,
-              SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+      List<Range> ranges = List.of(new Range(startSlice, endSlice));
+      return KeyValueStorage.isBulkKey(startKey)
+          ? database.getApproximateSizes(family, ranges, SizeApproximationFlag.INCLUDE_FILES)[0]
+              * BLOB_BYTES_PER_KEY_BYTE
+          : database
+              .getApproximateSizes(
+                  family,
+                  ranges,
+                  SizeApproximationFlag.INCLUDE_FILES,
+                  SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -24,15 +25,19 @@ final class RocksCursor implements Cursor {
 
   RocksCursor(
       RocksDB database,
+      ColumnFamilyHandle family,
       byte[] start,
       byte[] end,
       Function<RocksDBException, UncheckedIOException> failureConverter,
       Consumer<RocksCursor> closeListener) {
     this.start = start;
     this.upperBound = new Slice(end);
-    // A scan must not evict the blocks of hot rows.
-    this.readOptions = new ReadOptions().setIterateUpperBound(upperBound).setFillCache(false);
-    this.iterator = database.newIterator(readOptions);
+    // A scan must not evict the blocks of hot rows. The blocks of bulk keys hold no values.
+    this.readOptions =
+        new ReadOptions()
+            .setIterateUpperBound(upperBound)
+            .setFillCache(KeyValueStorage.isBulkKey(start));
+    this.iterator = database.newIterator(family, readOptions);
     this.failureConverter = failureConverter;
     this.closeListener = closeListener;
   }

@@ -1,17 +1,22 @@
 package io.phasegate.store.replicated.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Disk;
 import io.phasegate.protocol.ErrorCode;
 import java.nio.file.Path;
+import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteBufferManager;
 
@@ -27,7 +32,9 @@ public final class RocksEngine implements StorageEngine {
   private final LRUCache blockCache;
   private final WriteBufferManager writeBufferManager;
   private final BloomFilter filter;
-  private final Options options;
+  private final DBOptions options;
+  private final ColumnFamilyOptions defaultFamily;
+  private final ColumnFamilyOptions bulkFamily;
 
   /**
    * Creates an engine with the options {@code memoryMebibytes} and {@code compression} of {@code
@@ -42,41 +49,75 @@ public final class RocksEngine implements StorageEngine {
     writeBufferManager = new WriteBufferManager(memoryBytes / 2, blockCache);
     filter = new BloomFilter(10);
     options =
-        new Options()
+        new DBOptions()
             .setCreateIfMissing(true)
-            .setTableFormatConfig(
-                new BlockBasedTableConfig()
-                    .setBlockCache(blockCache)
-                    .setBlockSize(16 << 10)
-                    .setFilterPolicy(filter)
-                    .setIndexType(IndexType.kTwoLevelIndexSearch)
-                    .setPartitionFilters(true)
-                    .setCacheIndexAndFilterBlocks(true))
+            .setCreateMissingColumnFamilies(true)
+            // With no write-ahead log, only this keeps the column families consistent in a crash.
+            .setAtomicFlush(true)
             .setWriteBufferManager(writeBufferManager)
-            .setWriteBufferSize(32 * MEBIBYTE)
-            .setMaxWriteBufferNumber(4)
             // With one writer, the memtable starts each insertion at the previous one's position.
             .setAllowConcurrentMemtableWrite(false)
-            .setCompressionType(compression)
             .setMaxBackgroundJobs(Math.max(2, Math.min(12, processorCount / 2)))
             .setBytesPerSync(MEBIBYTE)
             .setAllowFAllocate(false)
             .setAvoidUnnecessaryBlockingIO(true)
             .setMaxLogFileSize(4 * MEBIBYTE)
             .setKeepLogFileNum(2);
+    defaultFamily =
+        createFamilyOptions(
+                createTableConfig(8 << 10).setFilterPolicy(filter).setPartitionFilters(true))
+            .setCompressionType(compression)
+            // Scattered writes make each level-0 compaction rewrite the whole next level.
+            .setLevel0FileNumCompactionTrigger(10)
+            .setLevel0SlowdownWritesTrigger(32)
+            .setLevel0StopWritesTrigger(48);
+    // Blob garbage collection stays off, because it would rewrite live pages in every compaction. A
+    // blob file is deleted with its last page, at the latest by the next conversion.
+    bulkFamily =
+        createFamilyOptions(createTableConfig(1 << 10))
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setEnableBlobFiles(true)
+            .setMinBlobSize(1)
+            .setBlobCompressionType(compression)
+            .setLevel0FileNumCompactionTrigger(2)
+            .setMaxBytesForLevelBase(8 * MEBIBYTE)
+            .setTargetFileSizeBase(2 * MEBIBYTE);
   }
 
   @Override
   public KeyValueStorage openStorage(Disk disk, Path directory) {
-    return new RocksStorage(disk, directory, options);
+    return new RocksStorage(
+        disk,
+        directory,
+        options,
+        List.of(
+            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, defaultFamily),
+            new ColumnFamilyDescriptor("bulk".getBytes(UTF_8), bulkFamily)));
   }
 
   @Override
   public void close() {
     options.close();
+    defaultFamily.close();
+    bulkFamily.close();
     filter.close();
     writeBufferManager.close();
     blockCache.close();
+  }
+
+  private BlockBasedTableConfig createTableConfig(int blockBytes) {
+    return new BlockBasedTableConfig()
+        .setBlockCache(blockCache)
+        .setBlockSize(blockBytes)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setCacheIndexAndFilterBlocks(true);
+  }
+
+  private static ColumnFamilyOptions createFamilyOptions(BlockBasedTableConfig tableConfig) {
+    return new ColumnFamilyOptions()
+        .setTableFormatConfig(tableConfig)
+        .setWriteBufferSize(16 * MEBIBYTE)
+        .setMaxWriteBufferNumber(4);
   }
 
   private static int parseMemoryMebibytes(JsonNode option) {

@@ -7,24 +7,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.EnvOptions;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -40,12 +35,15 @@ final class RocksStorage implements KeyValueStorage {
    */
   private static final String CORRUPTION_MARKER = "CORRUPT";
 
-  private static final int NORMAL_LEVEL0_FILE_COUNT = 8;
+  private static final int BULK_FAMILY_INDEX = 1;
+  private static final int NORMAL_LEVEL0_FILE_COUNT = 16;
   private static final int LAG_MILLIS_PER_LEVEL0_FILE = 100;
 
   private final Disk disk;
   private final Path directory;
-  private final Options options;
+  private final DBOptions options;
+  private final List<ColumnFamilyDescriptor> familyDescriptors;
+  private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final Set<RocksCursor> openCursors = ConcurrentHashMap.newKeySet();
 
@@ -57,7 +55,13 @@ final class RocksStorage implements KeyValueStorage {
   private @Nullable RocksDB database;
   private volatile @Nullable RocksDBException corruption;
 
-  RocksStorage(Disk disk, Path directory, Options options) {
+  /** Opens a database with the default column family and that of the bulk keys, in this order. */
+  RocksStorage(
+      Disk disk,
+      Path directory,
+      DBOptions options,
+      List<ColumnFamilyDescriptor> familyDescriptors) {
+    this.familyDescriptors = familyDescriptors;
     this.disk = disk;
     this.directory = directory;
     this.options = options;
@@ -67,7 +71,8 @@ final class RocksStorage implements KeyValueStorage {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return callDatabase(handle -> Optional.ofNullable(handle.get(key))).orElse(null);
+    return callDatabase(handle -> Optional.ofNullable(handle.get(getFamily(key), key)))
+        .orElse(null);
   }
 
   @Override
@@ -75,7 +80,8 @@ final class RocksStorage implements KeyValueStorage {
     return callDatabase(
         handle -> {
           RocksCursor cursor =
-              new RocksCursor(handle, start, end, this::convertFailure, openCursors::remove);
+              new RocksCursor(
+                  handle, getFamily(start), start, end, this::convertFailure, openCursors::remove);
           openCursors.add(cursor);
           return cursor;
         });
@@ -85,26 +91,8 @@ final class RocksStorage implements KeyValueStorage {
   public void write(List<Mutation> mutations) {
     runOnDatabase(
         handle -> {
-          if (WRITE_PATH.equals("ingest") && mutations.size() > 500) {
-            ingestMutations(handle, mutations);
-            return;
-          }
-          if (!WRITE_PATH.equals("calls")) {
-            try (WriteBatch batch = WriteBatches.createBatch(mutations)) {
-              handle.write(writeOptions, batch);
-            }
-            return;
-          }
-          try (WriteBatch batch = new WriteBatch()) {
-            for (Mutation mutation : mutations) {
-              if (mutation instanceof Mutation.Put put) {
-                batch.put(put.key(), put.value());
-              } else if (mutation instanceof Mutation.Delete delete) {
-                batch.delete(delete.key());
-              } else if (mutation instanceof Mutation.DeleteRange range) {
-                batch.deleteRange(range.key(), range.end());
-              }
-            }
+          try (WriteBatch batch =
+              WriteBatches.createBatch(mutations, families.get(BULK_FAMILY_INDEX).getID())) {
             handle.write(writeOptions, batch);
           }
         });
@@ -112,7 +100,9 @@ final class RocksStorage implements KeyValueStorage {
 
   @Override
   public List<byte[]> findSplitKeys(byte[] start, byte[] end, int maxRangeCount) {
-    return callDatabase(handle -> RangeBisection.findSplitKeys(handle, start, end, maxRangeCount));
+    return callDatabase(
+        handle ->
+            RangeBisection.findSplitKeys(handle, getFamily(start), start, end, maxRangeCount));
   }
 
   @Override
@@ -127,7 +117,7 @@ final class RocksStorage implements KeyValueStorage {
     runOnDatabase(
         handle -> {
           try (FlushOptions flushOptions = new FlushOptions()) {
-            handle.flush(flushOptions.setWaitForFlush(true));
+            handle.flush(flushOptions.setWaitForFlush(true), families);
           }
         });
   }
@@ -170,35 +160,6 @@ final class RocksStorage implements KeyValueStorage {
     writeOptions.close();
   }
 
-  private static final String WRITE_PATH = System.getProperty("experiment.writePath", "serialized");
-
-  /** For measurement only: the deletions are not atomic with the ingestion. */
-  private void ingestMutations(RocksDB handle, List<Mutation> mutations) throws RocksDBException {
-    NavigableMap<byte[], byte[]> puts = new TreeMap<>(Arrays::compareUnsigned);
-    List<Mutation> others = new ArrayList<>();
-    for (Mutation mutation : mutations) {
-      if (mutation instanceof Mutation.Put put && put.key()[0] == 'R') {
-        puts.put(put.key(), put.value());
-      } else {
-        others.add(mutation);
-      }
-    }
-    String file = getSiblingDirectory("sst").toString();
-    try (EnvOptions envOptions = new EnvOptions();
-        SstFileWriter writer = new SstFileWriter(envOptions, options);
-        IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
-      writer.open(file);
-      for (Map.Entry<byte[], byte[]> put : puts.entrySet()) {
-        writer.put(put.getKey(), put.getValue());
-      }
-      writer.finish();
-      handle.ingestExternalFile(List.of(file), ingestOptions.setMoveFiles(true));
-    }
-    try (WriteBatch batch = WriteBatches.createBatch(others)) {
-      handle.write(writeOptions, batch);
-    }
-  }
-
   private RocksDB openDatabase() {
     if (disk.exists(directory.resolve(CORRUPTION_MARKER))) {
       Path corruptDirectory = getSiblingDirectory("corrupt");
@@ -212,7 +173,7 @@ final class RocksStorage implements KeyValueStorage {
     boolean existed = disk.exists(directory);
     disk.createDirectories(directory);
     try {
-      return RocksDB.open(options, directory.toString());
+      return RocksDB.open(options, directory.toString(), familyDescriptors, families);
     } catch (RocksDBException e) {
       if (!existed || !isCorruption(e)) {
         throw convertFailure(e);
@@ -228,11 +189,16 @@ final class RocksStorage implements KeyValueStorage {
       openCursors.forEach(RocksCursor::close);
       if (database != null) {
         database.close();
+        families.clear();
         database = null;
       }
     } finally {
       handleLock.unlockWrite(stamp);
     }
+  }
+
+  private ColumnFamilyHandle getFamily(byte[] key) {
+    return families.get(KeyValueStorage.isBulkKey(key) ? BULK_FAMILY_INDEX : 0);
   }
 
   private Path getSiblingDirectory(String extension) {

@@ -15,13 +15,16 @@ final class WriteBatches {
   /** A sequence number, which RocksDB assigns, and the mutation count. */
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
-  private static final byte TYPE_DELETION = 0x0;
-  private static final byte TYPE_VALUE = 0x1;
-  private static final byte TYPE_RANGE_DELETION = 0xF;
+  private static final int TYPE_AND_FAMILY_BYTES = 2;
+
+  // The record types that are followed by a column family ID.
+  private static final byte TYPE_DELETION = 0x4;
+  private static final byte TYPE_VALUE = 0x5;
+  private static final byte TYPE_RANGE_DELETION = 0xE;
 
   private WriteBatches() {}
 
-  static WriteBatch createBatch(List<Mutation> mutations) {
+  static WriteBatch createBatch(List<Mutation> mutations, int bulkFamilyId) {
     int byteCount = HEADER_BYTES;
     for (Mutation mutation : mutations) {
       byteCount += computeSize(mutation);
@@ -32,7 +35,8 @@ final class WriteBatches {
       output.writeFixed64NoTag(0);
       output.writeFixed32NoTag(mutations.size());
       for (Mutation mutation : mutations) {
-        writeMutation(output, mutation);
+        writeMutation(
+            output, mutation, KeyValueStorage.isBulkKey(mutation.key()) ? bulkFamilyId : 0);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -42,20 +46,22 @@ final class WriteBatches {
 
   private static int computeSize(Mutation mutation) {
     byte[] operand = findOperand(mutation);
-    return 1
+    return TYPE_AND_FAMILY_BYTES
         + CodedOutputStream.computeByteArraySizeNoTag(mutation.key())
         + (operand == null ? 0 : CodedOutputStream.computeByteArraySizeNoTag(operand));
   }
 
-  private static void writeMutation(CodedOutputStream output, Mutation mutation)
+  private static void writeMutation(CodedOutputStream output, Mutation mutation, int familyId)
       throws IOException {
     byte[] operand = findOperand(mutation);
-    if (operand == null) {
-      output.write(TYPE_DELETION);
-      output.writeByteArrayNoTag(mutation.key());
+    if (mutation instanceof Mutation.Put) {
+      output.write(TYPE_VALUE);
     } else {
-      output.write(mutation instanceof Mutation.Put ? TYPE_VALUE : TYPE_RANGE_DELETION);
-      output.writeByteArrayNoTag(mutation.key());
+      output.write(operand == null ? TYPE_DELETION : TYPE_RANGE_DELETION);
+    }
+    output.writeUInt32NoTag(familyId);
+    output.writeByteArrayNoTag(mutation.key());
+    if (operand != null) {
       output.writeByteArrayNoTag(operand);
     }
   }

@@ -1,0 +1,160 @@
+package io.phasegate.store.replicated;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.store.driver.Messages;
+import io.phasegate.store.replicated.protocol.RecordPage;
+import io.phasegate.store.replicated.storage.Cursor;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * A transaction's access to the pages of one version group. A page packs neighbouring records from
+ * a bulk write into one value, which compaction never rewrites.
+ *
+ * <p>A record is either in one page or under its own key. A page's key is the locator of its last
+ * record, and no other page's key lies between its first and last record. So only the first page at
+ * or after a locator can hold that locator.
+ */
+final class RecordPages {
+  /**
+   * Larger pages compress better; a point read decodes, and a first update unpacks, a whole page.
+   */
+  private static final int PAGE_BYTES = 8 << 10;
+
+  private record Page(ByteString key, List<ScannedRecord> records) {}
+
+  private final ShardTransaction transaction;
+  private final VersionGroup group;
+
+  // Cursors do not see the transaction's changes, so these fields track them.
+  private final Set<ByteString> unpackedKeys = new HashSet<>();
+  private boolean changed;
+
+  RecordPages(ShardTransaction transaction, VersionGroup group) {
+    this.transaction = transaction;
+    this.group = group;
+  }
+
+  static List<ScannedRecord> decodePage(byte[] value) {
+    return Messages.parseMessage(RecordPage.parser(), value).getRecordsList();
+  }
+
+  Optional<ScannedRecord> findRecord(ByteString locator) {
+    return findPage(locator)
+        .filter(page -> !unpackedKeys.contains(page.key()))
+        .flatMap(
+            page ->
+                page.records().stream()
+                    .filter(record -> record.getLocator().equals(locator))
+                    .findFirst());
+  }
+
+  /** Removes the page that holds {@code locator}, and returns its other records. */
+  List<ScannedRecord> unpackPage(ByteString locator) {
+    Page page = findPage(locator).orElseThrow();
+    unpackedKeys.add(page.key());
+    transaction.delete(group.getPageKeys().createKey(page.key()));
+    return selectRecords(page, other -> !other.equals(locator));
+  }
+
+  /**
+   * Stores ascending {@code records} as pages, unless they are too few or overlap existing pages.
+   */
+  boolean tryInsert(List<ScannedRecord> records) {
+    if (changed
+        || records.stream().mapToInt(ScannedRecord::getSerializedSize).sum() < PAGE_BYTES / 2) {
+      return false;
+    }
+    if (!tryReserveSpan(
+        new LocatorSpan(group.getFormat(), records.get(0).getLocator(), getLastLocator(records)))) {
+      return false;
+    }
+    int startIndex = 0;
+    int pageBytes = 0;
+    for (int endIndex = 1; endIndex <= records.size(); endIndex++) {
+      pageBytes += records.get(endIndex - 1).getSerializedSize();
+      if (pageBytes >= PAGE_BYTES || endIndex == records.size()) {
+        putPage(records.subList(startIndex, endIndex));
+        startIndex = endIndex;
+        pageBytes = 0;
+      }
+    }
+    changed = true;
+    return true;
+  }
+
+  /** Removes the records in {@code span}, and keeps the rest of the pages at its two ends. */
+  void removeSpan(LocatorSpan span) {
+    Optional<Page> firstPage = findPage(span.first());
+    if (firstPage.isEmpty()) {
+      return;
+    }
+    changed = true;
+    byte[] lastKey = group.getPageKeys().createKey(span.last());
+    transaction.deleteRange(group.getPageKeys().createKey(span.first()), lastKey);
+    // An empty page stops a lookup, which would otherwise cross the tombstones of all later spans.
+    transaction.put(lastKey, new byte[0]);
+    putPage(selectRecords(firstPage.get(), span::startsAfter));
+    findPage(span.last()).ifPresent(lastPage -> putPage(selectRecords(lastPage, span::endsBefore)));
+  }
+
+  /** Removes the empty pages that remain after the group's last record is gone. */
+  void removeAll() {
+    if (findPage(ByteString.EMPTY).isPresent()) {
+      transaction.deleteRange(
+          group.getPageKeys().createKey(ByteString.EMPTY),
+          group.getPageKeys().createEndKey(ByteString.EMPTY));
+    }
+  }
+
+  /** Deletes the empty pages in {@code span}, and returns whether no other page overlaps it. */
+  private boolean tryReserveSpan(LocatorSpan span) {
+    try (Cursor cursor =
+        group.getPageKeys().openCursor(transaction, span.first(), ByteString.EMPTY)) {
+      while (cursor.advance()) {
+        Page page = readPage(cursor);
+        if (!page.records().isEmpty()) {
+          return span.endsBefore(page.records().get(0).getLocator());
+        }
+        if (span.endsBefore(page.key())) {
+          break;
+        }
+        transaction.delete(cursor.getKey());
+      }
+    }
+    return true;
+  }
+
+  private Optional<Page> findPage(ByteString locator) {
+    try (Cursor cursor = group.getPageKeys().openCursor(transaction, locator, ByteString.EMPTY)) {
+      return cursor.advance() ? Optional.of(readPage(cursor)) : Optional.empty();
+    }
+  }
+
+  private Page readPage(Cursor cursor) {
+    return new Page(
+        group.getPageKeys().extractLocator(cursor.getKey()), decodePage(cursor.getValue()));
+  }
+
+  private void putPage(List<ScannedRecord> records) {
+    if (!records.isEmpty()) {
+      transaction.put(
+          group.getPageKeys().createKey(getLastLocator(records)),
+          RecordPage.newBuilder().addAllRecords(records).build().toByteArray());
+    }
+  }
+
+  private static List<ScannedRecord> selectRecords(Page page, Predicate<ByteString> locatorFilter) {
+    return page.records().stream()
+        .filter(record -> locatorFilter.test(record.getLocator()))
+        .toList();
+  }
+
+  private static ByteString getLastLocator(List<ScannedRecord> records) {
+    return records.get(records.size() - 1).getLocator();
+  }
+}

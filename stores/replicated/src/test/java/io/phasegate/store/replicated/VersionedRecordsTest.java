@@ -1,0 +1,231 @@
+package io.phasegate.store.replicated;
+
+import static io.phasegate.store.conformance.StoreFixtures.FORMAT;
+import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.protobuf.ByteString;
+import io.phasegate.consensus.SystemDisk;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.ConvertedRecord;
+import io.phasegate.protocol.CountVersionsRequest;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.LocatorRange;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.ScanRequest;
+import io.phasegate.protocol.ScanResponse;
+import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.protocol.VersionCounts;
+import io.phasegate.store.conformance.StoreFixtures;
+import io.phasegate.store.replicated.storage.KeyValueStorage;
+import io.phasegate.store.replicated.storage.MemoryStorage;
+import io.phasegate.store.replicated.storage.RocksEngine;
+import io.phasegate.store.replicated.storage.StorageEngine;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares random histories of writes, bulk loads and delayed conversions with a sorted map. */
+class VersionedRecordsTest {
+  private static final String FORMAT = "cart";
+  private static final int LOCATOR_COUNT = 300;
+  private static final List<Integer> VERSIONS = List.of(1, 2, 3);
+  private static final RequestHeader HEADER = RequestHeader.newBuilder().setEpoch(2).build();
+
+  private final NavigableMap<ByteString, ScannedRecord> expected = new TreeMap<>(LocatorSpan.ORDER);
+  private final List<ConvertRequest> delayedConversions = new ArrayList<>();
+  private SplittableRandom random;
+  private ShardState state;
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, 8);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesModel(long seed, @TempDir Path directory) {
+    random = new SplittableRandom(seed);
+    StoreConfig store =
+        new StoreConfig(
+            StoreConfig.BUILT_IN, 1, 1, List.of(), JsonNodeFactory.instance.objectNode());
+    try (StorageEngine engine = seed % 4 == 0 ? new RocksEngine(store, 2) : MemoryStorage::new;
+        KeyValueStorage storage =
+            engine.openStorage(new SystemDisk(), directory.resolve("shard"))) {
+      state = new ShardState(storage);
+      FleetState fence =
+          FleetState.newBuilder()
+              .setEpoch(1)
+              .putFormats(FORMAT, FormatState.newBuilder().addAllLiveVersions(VERSIONS).build())
+              .build();
+      runCommand(
+          transaction ->
+              ControlOperations.raiseFence(
+                  transaction, RaiseFenceRequest.newBuilder().setState(fence).build()));
+      for (int step = 1; step <= 1500; step++) {
+        runCommand(this::applyRandomOperation);
+        assertMatchesModel(new ShardTransaction(state, 0));
+        if (step % 200 == 0) {
+          storage.flush();
+          state = new ShardState(storage);
+        }
+      }
+    }
+  }
+
+  private void runCommand(Consumer<ShardTransaction> command) {
+    ShardTransaction transaction = new ShardTransaction(state, 0);
+    command.accept(transaction);
+    transaction.commit(transaction.getCommandSequence(), 1);
+  }
+
+  private void applyRandomOperation(ShardTransaction transaction) {
+    switch (random.nextInt(12)) {
+      case 0, 1 -> writeNeighbours(transaction, random.nextInt(1, 4), 0.6);
+      case 2 -> writeNeighbours(transaction, random.nextInt(40), 0);
+      case 3 -> loadAbsentRecords(transaction);
+      case 4, 5, 6 -> delayedConversions.add(prepareConversion(transaction));
+      default -> {
+        if (!delayedConversions.isEmpty()) {
+          convertRecords(
+              transaction, delayedConversions.remove(random.nextInt(delayedConversions.size())));
+        }
+      }
+    }
+  }
+
+  private void writeNeighbours(ShardTransaction transaction, int count, double putProbability) {
+    VersionedRecords records = transaction.getRecords();
+    int startIndex = random.nextInt(LOCATOR_COUNT);
+    for (int index = startIndex; index < startIndex + count; index++) {
+      ByteString locator = createLocator(index);
+      if (random.nextDouble() < putProbability) {
+        ScannedRecord next = createRecord(transaction, locator, random.nextInt(1, 4));
+        records
+            .find(FORMAT, locator)
+            .ifPresentOrElse(
+                current -> records.replace(FORMAT, current, next.getRevision(), next.getEnvelope()),
+                () -> records.insert(FORMAT, locator, next.getRevision(), next.getEnvelope()));
+        expected.put(locator, next);
+      } else {
+        records.deleteIfPresent(FORMAT, locator);
+        expected.remove(locator);
+      }
+      assertThat(records.find(FORMAT, locator).orElse(null)).isEqualTo(expected.get(locator));
+    }
+  }
+
+  private void loadAbsentRecords(ShardTransaction transaction) {
+    int startIndex = random.nextInt(LOCATOR_COUNT);
+    int version = random.nextInt(1, 4);
+    List<ScannedRecord> records =
+        IntStream.range(startIndex, startIndex + 60)
+            .mapToObj(VersionedRecordsTest::createLocator)
+            .filter(locator -> !expected.containsKey(locator))
+            .map(locator -> createRecord(transaction, locator, version))
+            .toList();
+    transaction.getRecords().insertAll(FORMAT, records);
+    records.forEach(record -> expected.put(record.getLocator(), record));
+  }
+
+  private ConvertRequest prepareConversion(ShardTransaction transaction) {
+    ScanRequest scan =
+        ScanRequest.newBuilder()
+            .setFormat(FORMAT)
+            .setRange(createRange())
+            .setTargetVersion(random.nextInt(1, 4))
+            .setMinResidualVersion(random.nextInt(3))
+            .setMaxBytes(random.nextInt(60_000))
+            .addAllReadableVersions(VERSIONS)
+            .build();
+    ScanResponse page = BackfillOperations.prepareScan(transaction, scan).get();
+    ConvertRequest.Builder request =
+        StoreFixtures.createConversion(
+                scan, page, envelope -> createRandomEnvelope(scan.getTargetVersion()))
+            .toBuilder()
+            .setHeader(HEADER);
+    if (page.getRecordsCount() > 0 && random.nextInt(10) == 0) {
+      request.removeRecords(random.nextInt(page.getRecordsCount()));
+    }
+    return request.build();
+  }
+
+  private void convertRecords(ShardTransaction transaction, ConvertRequest request) {
+    int expectedCount = 0;
+    for (ConvertedRecord record : request.getRecordsList()) {
+      ScannedRecord current = expected.get(record.getLocator());
+      if (current != null
+          && current.getRevision() == record.getExpectedRevision()
+          && current.getEnvelope().getVersion() == record.getExpectedVersion()) {
+        expected.put(
+            record.getLocator(), current.toBuilder().setEnvelope(record.getEnvelope()).build());
+        expectedCount++;
+      }
+    }
+    assertThat(BackfillOperations.convertRecords(transaction, request).getConvertedCount())
+        .isEqualTo(expectedCount);
+  }
+
+  private void assertMatchesModel(ShardTransaction transaction) {
+    LocatorRange range = createRange();
+    try (RecordCursor cursor = transaction.getRecords().openCursor(FORMAT, range)) {
+      assertThat(cursor.readBatch(Integer.MAX_VALUE))
+          .isEqualTo(List.copyOf(expected.subMap(range.getStart(), range.getEnd()).values()));
+    }
+    assertThat(transaction.getRecords().find(FORMAT, range.getStart()).orElse(null))
+        .isEqualTo(expected.get(range.getStart()));
+    VersionCounts counts =
+        BackfillOperations.countVersions(
+            transaction, CountVersionsRequest.newBuilder().setFormat(FORMAT).build());
+    assertThat(counts.getRecordCountsMap())
+        .isEqualTo(
+            expected.values().stream()
+                .collect(
+                    Collectors.groupingBy(
+                        record -> record.getEnvelope().getVersion(), Collectors.counting())));
+    assertThat(counts.getResidualCountsOrDefault(1, 0))
+        .isEqualTo(
+            expected.values().stream()
+                .mapToLong(record -> record.getEnvelope().getResidualsCount())
+                .sum());
+  }
+
+  private LocatorRange createRange() {
+    int startIndex = random.nextInt(LOCATOR_COUNT);
+    return LocatorRange.newBuilder()
+        .setStart(createLocator(startIndex))
+        .setEnd(createLocator(startIndex + random.nextInt(LOCATOR_COUNT)))
+        .build();
+  }
+
+  private ScannedRecord createRecord(
+      ShardTransaction transaction, ByteString locator, int version) {
+    return VersionedRecords.createRecord(
+        locator, transaction.getCommandSequence(), createRandomEnvelope(version));
+  }
+
+  private Envelope createRandomEnvelope(int version) {
+    String payload = Long.toString(random.nextLong()).repeat(random.nextInt(80));
+    return random.nextInt(20) == 0
+        ? createEnvelope(version, payload, 1)
+        : createEnvelope(version, payload);
+  }
+
+  private static ByteString createLocator(int index) {
+    return ByteString.copyFrom(Keys.encodeLong(index));
+  }
+}
