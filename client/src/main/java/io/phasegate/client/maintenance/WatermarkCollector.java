@@ -30,6 +30,7 @@ final class WatermarkCollector {
   private final Stores stores;
   private final List<ExclusiveJob> jobsByShard;
   private final Map<String, InboxWatermark> watermarksBySource = new ConcurrentHashMap<>();
+  private final Map<String, Long> previousBoundsBySource = new ConcurrentHashMap<>();
   private long lastRefreshNanos;
   private long intervalMillis;
 
@@ -77,12 +78,19 @@ final class WatermarkCollector {
 
   private void storeWatermark(PartitionStatus status) {
     String source = QueueRules.formatInboxSource(status.getPartition());
+    // Lagging by one round keeps the messages that are only in flight out of the exceptions.
+    Long previousBound = previousBoundsBySource.put(source, status.getSettledBelow());
+    long settledBelow =
+        previousBound == null ? 0 : Math.min(previousBound, status.getSettledBelow());
     watermarksBySource.put(
         source,
         InboxWatermark.newBuilder()
             .setSource(source)
-            .setSettledBelow(status.getSettledBelow())
-            .addAllUnsettledSequences(status.getUnsettledSequencesList())
+            .setSettledBelow(settledBelow)
+            .addAllUnsettledSequences(
+                status.getUnsettledSequencesList().stream()
+                    .filter(sequence -> sequence < settledBelow)
+                    .toList())
             .build());
   }
 }

@@ -27,8 +27,10 @@ final class Inbox {
   static GetMarkerResponse getMarker(
       ShardTransaction transaction, InboxMarkerId id, List<Integer> readableVersions) {
     GetMarkerResponse.Builder response = GetMarkerResponse.newBuilder();
-    if (InboxWatermarks.isSettled(
-        getWatermark(transaction, TableKeys.WATERMARK, id.getSource()), id.getSequence())) {
+    // Most messages are above the watermark, and need not parse its thousands of exceptions.
+    if (id.getSequence() < transaction.getLong(createBoundKey(id.getSource()))
+        && InboxWatermarks.isSettled(
+            getWatermark(transaction, TableKeys.WATERMARK, id.getSource()), id.getSequence())) {
       return response.setSettled(true).build();
     }
     byte[] key = TableKeys.createMarkerKey(id);
@@ -81,9 +83,12 @@ final class Inbox {
     int removedCount = 0;
     for (InboxWatermark reported : request.getWatermarksList()) {
       String source = reported.getSource();
-      InboxWatermark watermark =
-          InboxWatermarks.merge(getWatermark(transaction, TableKeys.WATERMARK, source), reported);
-      putWatermark(transaction, TableKeys.WATERMARK, watermark);
+      InboxWatermark watermark = getWatermark(transaction, TableKeys.WATERMARK, source);
+      if (!watermark.equals(reported)) {
+        watermark = InboxWatermarks.merge(watermark, reported);
+        putWatermark(transaction, TableKeys.WATERMARK, watermark);
+        transaction.putLong(createBoundKey(source), watermark.getSettledBelow());
+      }
       removedCount +=
           removeSettledMarkers(transaction, watermark, MAX_REMOVED_MARKER_COUNT - removedCount);
     }
@@ -105,6 +110,9 @@ final class Inbox {
       ShardTransaction transaction, InboxWatermark settled, int maxCount) {
     String source = settled.getSource();
     InboxWatermark removed = getWatermark(transaction, TableKeys.REMOVAL_WATERMARK, source);
+    if (maxCount == 0 || removed.equals(settled)) {
+      return 0;
+    }
     List<byte[]> keys = new ArrayList<>();
     for (long sequence : removed.getUnsettledSequencesList()) {
       if (InboxWatermarks.isSettled(settled, sequence)) {
@@ -121,17 +129,15 @@ final class Inbox {
             maxCount - keys.size()));
     keys.forEach(key -> removeMarker(transaction, key));
     getMarkerCounts(transaction).addToCount(source, -keys.size());
-    if (maxCount > 0) {
-      long removedBelow =
-          keys.size() < maxCount
-              ? settled.getSettledBelow()
-              : TableKeys.parseMarkerKey(keys.get(maxCount - 1)).getSequence();
-      putWatermark(
-          transaction,
-          TableKeys.REMOVAL_WATERMARK,
-          InboxWatermarks.merge(
-              removed, settled.toBuilder().setSettledBelow(removedBelow).build()));
-    }
+
+    long removedBelow =
+        keys.size() < maxCount
+            ? settled.getSettledBelow()
+            : TableKeys.parseMarkerKey(keys.get(maxCount - 1)).getSequence();
+    putWatermark(
+        transaction,
+        TableKeys.REMOVAL_WATERMARK,
+        InboxWatermarks.merge(removed, settled.toBuilder().setSettledBelow(removedBelow).build()));
     return keys.size();
   }
 
@@ -162,6 +168,10 @@ final class Inbox {
         .getRecords()
         .deleteIfPresent(stored.getMarker().getResultFormat(), ByteString.copyFrom(key));
     transaction.delete(key);
+  }
+
+  private static byte[] createBoundKey(String source) {
+    return Keys.createKey(TableKeys.WATERMARK_BOUND, Keys.encodeName(source));
   }
 
   private static InboxWatermark getWatermark(

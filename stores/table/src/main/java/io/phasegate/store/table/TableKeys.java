@@ -16,6 +16,7 @@ final class TableKeys {
   static final char OUTBOX = 'o';
   static final char OUTBOX_SEQUENCE = 's';
   static final char REMOVAL_WATERMARK = 'v';
+  static final char WATERMARK_BOUND = 'b';
   static final char WATERMARK = 'w';
   private static final char ROW = 'r';
 
