@@ -5,7 +5,7 @@ variables:
   writesPerSecond: 250000
 
 topology:
-  cache: {jvmOptions: [-Xmx10g]}
+  cache: {jvmOptions: [-Xmx5g]}
 
 data:
   records: {logins: 5000000}
@@ -15,7 +15,7 @@ fleet:
     processes: 4
     sessionsPerProcess: 10
     warmup: 8s
-    jvmOptions: [-Xmx3g]
+    jvmOptions: [-Xmx1500m]
     traffic:
       - {dataset: logins, operation: cache_write, ratePerSecond: $writesPerSecond}
       - {dataset: logins, operation: cache_read, ratePerSecond: 10000}
@@ -24,7 +24,7 @@ fleet:
     jvmOptions: [-Xmx2g, -XX:+UseParallelGC, -XX:ParallelGCThreads=2]
 
 timeline:
-  - load: {release: v1, threads: 8, jvmOptions: [-Xmx4g, -XX:+UseParallelGC]}
+  - load: {release: v1, threads: 8, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}
   - deploy: {release: v1}
   - sleep: 5s
   - stage: baseline
@@ -38,4 +38,4 @@ timeline:
   - sleep: 12s
   - stage: verification
   - stop: applications
-  - verify: {release: v2, threads: 8, jvmOptions: [-Xmx4g, -XX:+UseParallelGC]}
+  - verify: {release: v2, threads: 8, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}

@@ -2,7 +2,7 @@
 extends: [common/marketplace-cluster.yaml]
 
 topology:
-  table: {jvmOptions: [-Xmx6g]}
+  table: {jvmOptions: [-Xmx2g]}
 
 data:
   records: {listings: 30000000}
@@ -10,10 +10,10 @@ data:
 fleet:
   converter:
     backfillThreadsPerProcess: 16
-    jvmOptions: [-Xmx6g, -Xmn4g, -XX:+UseParallelGC, -XX:ParallelGCThreads=4]
+    jvmOptions: [-Xmx3g, -Xmn2g, -XX:+UseParallelGC, -XX:ParallelGCThreads=4]
 
 timeline:
-  - load: {release: v1, threads: 12, jvmOptions: [-Xmx4g, -XX:+UseParallelGC]}
+  - load: {release: v1, threads: 12, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}
   - deploy: {release: v1-v2}
   - stage: change
   - start: {formats: [listing], version: 2}
@@ -22,7 +22,7 @@ timeline:
   - waitForPhase: {formats: [listing], phase: stable}
   - stage: verification
   - stop: applications
-  - verify: {release: v2, threads: 12, jvmOptions: [-Xmx4g, -XX:+UseParallelGC]}
+  - verify: {release: v2, threads: 12, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}
 
 expectedMinimums:
   changes/0/convertedRecordCount: 30000000

@@ -4,11 +4,14 @@ extends: [common/marketplace-cluster.yaml]
 variables:
   bulkThreads: 12
   windowDuration: 12s
+  readsPerSecond: 50000
+  cacheWritesPerSecond: 25000
+  tableWritesPerSecond: 5000
+  messagesPerSecond: 700
 
 topology:
-  table: {jvmOptions: [-Xmx6g]}
-  queue: {jvmOptions: [-Xmx3g]}
-  cache: {jvmOptions: [-Xmx10g]}
+  table: {jvmOptions: [-Xmx2g]}
+  cache: {jvmOptions: [-Xmx5g]}
 
 data:
   records: {listings: 30000000, logins: 5000000, orders: 5000000}
@@ -19,27 +22,26 @@ fleet:
     sessionsPerProcess: 200
     sendingSessionsPerProcess: 50
     warmup: 8s
-    jvmOptions: [-Xmx3g]
+    jvmOptions: [-Xmx1500m]
     traffic:
-      - {dataset: listings, operation: cached_read, ratePerSecond: 50000}
-      - {dataset: logins, operation: cache_read, ratePerSecond: 50000}
-      - {dataset: logins, operation: cache_write, ratePerSecond: 25000}
-      - {dataset: listings, operation: table_write, ratePerSecond: 5000}
-      - {dataset: orders, operation: enqueue, ratePerSecond: 700}
+      - {dataset: listings, operation: cached_read, ratePerSecond: $readsPerSecond}
+      - {dataset: logins, operation: cache_read, ratePerSecond: $readsPerSecond}
+      - {dataset: logins, operation: cache_write, ratePerSecond: $cacheWritesPerSecond}
+      - {dataset: listings, operation: table_write, ratePerSecond: $tableWritesPerSecond}
+      - {dataset: orders, operation: enqueue, ratePerSecond: $messagesPerSecond}
   worker:
     processes: 2
     sessionsPerProcess: 750
     sendingSessionsPerProcess: 30
     warmup: 3s
-    jvmOptions: [-Xmx2g]
     traffic:
-      - {dataset: orders, operation: consume, ratePerSecond: 700}
+      - {dataset: orders, operation: consume, ratePerSecond: $messagesPerSecond}
   converter:
     backfillThreadsPerProcess: 12
-    jvmOptions: [-Xmx4g, -Xmn2g, -XX:+UseParallelGC, -XX:ParallelGCThreads=4]
+    jvmOptions: [-Xmx3g, -Xmn2g, -XX:+UseParallelGC, -XX:ParallelGCThreads=4]
 
 timeline:
-  - load: {release: v1, threads: $bulkThreads, jvmOptions: [-Xmx4g, -XX:+UseParallelGC]}
+  - load: {release: v1, threads: $bulkThreads, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}
   - deploy: {release: v1}
   - sleep: 5s
   - stage: baseline
@@ -53,8 +55,8 @@ timeline:
   - sleep: $windowDuration
   - stage: verification
   - stop: applications
-  - drain: {release: v2, concurrency: 4096, jvmOptions: [-Xmx4g, -XX:+UseParallelGC]}
-  - verify: {release: v2, threads: $bulkThreads, jvmOptions: [-Xmx4g, -XX:+UseParallelGC]}
+  - drain: {release: v2, concurrency: 4096, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}
+  - verify: {release: v2, threads: $bulkThreads, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}
 
 expectedMinimums:
   sessionCount: 2100

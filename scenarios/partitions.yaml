@@ -1,29 +1,17 @@
-# Each kind of partition begins before expand, switch and contract of its own change, and must
-# block the step. Packets are dropped in network namespaces, and mutual TLS is on.
+# Each kind of partition begins before expand, before switch and before contract, and must block the
+# step. A rollback then resets the change for the next kind. Mutual TLS is on.
 extends: [common/light-fleet.yaml]
 
 variables:
   # Longer than the session timeout, so that silence alone would have evicted the other side.
   partitionDuration: 7s
   partitions:
-    - changed: [listing]
-      version: 2
-      partition: {from: [leader, table-1, queue-1, cache-1, web-1], to: all}
-    - changed: [login]
-      version: 2
-      partition: {from: [web-1, table-2], to: coordinator, oneWay: true}
-    - changed: [order]
-      version: 2
-      partition: {from: applications, to: coordinator}
-    - changed: [listing]
-      version: 3
-      partition: {from: applications, to: stores}
-    - changed: [login]
-      version: 3
-      partition: {from: [table-1, queue-2], to: [table, queue]}
-    - changed: [order]
-      version: 3
-      partition: {from: web-2, to: all, reject: true}
+    - partition: {from: [leader, table-1, queue-1, cache-1, web-1], to: all}
+    - partition: {from: [web-1, table-2], to: coordinator, oneWay: true}
+    - partition: {from: applications, to: coordinator}
+    - partition: {from: applications, to: stores}
+    - partition: {from: [table-1, queue-2], to: [table, queue]}
+    - partition: {from: web-2, to: all, reject: true}
 
 topology:
   network: namespaces
@@ -31,30 +19,38 @@ topology:
 
 timeline:
   - load: {release: v1, threads: $bulkThreads}
-  - deploy: {release: v1-v2-v3}
+  - deploy: {release: v1-v2}
   - stage: change
   - repeat:
       values: $partitions
       actions:
         - partition: $partition
-        - start: {formats: $changed, version: $version, holds: [before_switch]}
-        - expectPhase: {formats: $changed, phase: pending, after: $partitionDuration}
+        - start: {formats: $formats, version: 2, holds: [before_switch]}
+        - expectPhase: {formats: $formats, phase: pending, after: $partitionDuration}
         - heal: {}
-        - waitForPhase: {formats: $changed, phase: expanded}
+        - waitForPhase: {formats: $formats, phase: expanded}
         - partition: $partition
-        - promote: {formats: $changed}
-        - expectPhase: {formats: $changed, phase: expanded, after: $partitionDuration}
+        - promote: {formats: $formats}
+        - expectPhase: {formats: $formats, phase: expanded, after: $partitionDuration}
         - heal: {}
-        - waitForPhase: {formats: $changed, phase: migrated}
+        - waitForPhase: {formats: $formats, phase: migrated}
         - partition: $partition
-        - contract: {formats: $changed}
-        - expectPhase: {formats: $changed, phase: migrated, after: $partitionDuration}
+        - contract: {formats: $formats}
+        - expectPhase: {formats: $formats, phase: migrated, after: $partitionDuration}
+        - rollback: {formats: $formats}
         - heal: {}
-        - waitForPhase: {formats: $changed, phase: stable}
+        - waitForPhase: {formats: $formats, phase: rolled_back}
+  - start: {formats: $formats, version: 2}
+  - waitForPhase: {formats: $formats, phase: migrated}
+  - partition: {from: worker-1, to: all}
+  - contract: {formats: $formats}
+  - expectPhase: {formats: $formats, phase: migrated, after: $partitionDuration}
+  - heal: {}
+  - waitForPhase: {formats: $formats, phase: stable}
   - stage: verification
   - stop: applications
-  - drain: {release: v3}
-  - verify: {release: v3, threads: $bulkThreads}
+  - drain: {release: v2}
+  - verify: {release: v2, threads: $bulkThreads}
 
 expectedMinimums:
-  faultCount: 18
+  faultCount: 19

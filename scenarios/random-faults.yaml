@@ -2,6 +2,7 @@
 extends: [common/light-fleet.yaml]
 
 variables:
+  formats: [listing, order]
   rollbackCount: 3
   faults:
     - choose:

@@ -7,6 +7,6 @@ variables:
 
 topology:
   coordinator: {nodes: 3}
-  table: {nodes: 3, shards: 12, jvmOptions: [-Xmx2g]}
-  queue: {nodes: 3, shards: 6, jvmOptions: [-Xmx2g]}
-  cache: {nodes: 3, jvmOptions: [-Xmx2g]}
+  table: {nodes: 3, shards: 12}
+  queue: {nodes: 3, shards: 6}
+  cache: {nodes: 3}

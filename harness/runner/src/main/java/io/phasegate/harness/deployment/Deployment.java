@@ -132,6 +132,7 @@ public final class Deployment implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    faultInjector.recordAbort();
     operator.close();
   }
 }

@@ -51,6 +51,13 @@ public final class FaultInjector {
     instances.forEach(instance -> faults.recordInjection(instance.faultId));
   }
 
+  /** Records that the end of a failed run kills the applications, with operations in progress. */
+  void recordAbort() {
+    fleet
+        .findInstances(instance -> !instance.isNode() && instance.state == Instance.State.RUNNING)
+        .forEach(instance -> faults.recordStart(Event.FaultKind.KILL, instance));
+  }
+
   /** Sends SIGSTOP. */
   public void pauseInstances(List<String> names) throws IOException, InterruptedException {
     log.printProgress("Pausing " + names);
