@@ -77,14 +77,14 @@ final class StatusText {
     List<String> lines = new ArrayList<>();
     for (Blocker blocker : blockers.subList(0, Math.min(blockers.size(), MAX_BLOCKER_COUNT))) {
       lines.add("waiting: " + blocker.getReason());
-      if (!blocker.getHost().isEmpty()) {
+      if (!blocker.getService().isEmpty()) {
         lines.add(
-            "  members: %d of service %s, build %s, on host %s"
+            "  service %s, build %s, %d running%s"
                 .formatted(
-                    blocker.getMemberCount(),
                     blocker.getService(),
                     blocker.getBuild(),
-                    blocker.getHost()));
+                    blocker.getMemberCount(),
+                    blocker.getHost().isEmpty() ? "" : " on host " + blocker.getHost()));
       }
       if (!blocker.getNextAction().isEmpty()) {
         lines.add("  next: " + blocker.getNextAction());

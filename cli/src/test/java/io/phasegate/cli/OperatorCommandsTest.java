@@ -110,7 +110,8 @@ class OperatorCommandsTest {
       Execution wait = run("wait invoice --until expanded --timeout 1s");
 
       assertThat(wait.exitCode()).isEqualTo(ExitCode.TIMEOUT);
-      assertThat(wait.errors()).contains("phasegate retire monthly-job");
+      assertThat(wait.errors())
+          .contains("service monthly-job, build invoice[1]", "phasegate retire monthly-job");
       runTwice("retire monthly-job");
       runSuccessfully("wait invoice --until expanded");
     }

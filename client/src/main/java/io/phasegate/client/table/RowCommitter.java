@@ -19,6 +19,7 @@ import java.util.function.BiConsumer;
 /** The one path by which tables and message handlers write rows. Thread-safe. */
 public final class RowCommitter {
   private static final int MAX_CONFLICT_COUNT = 1000;
+  private static final int MIN_BACKOFF_CONFLICT_COUNT = 32;
   private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final OperationRunner runner;
@@ -57,11 +58,18 @@ public final class RowCommitter {
 
   /**
    * Runs {@code retry} after a random backoff. A key admits one winner per exchange, so the backoff
-   * is measured in exchanges. It grows linearly, because exponential growth lets new writers starve
-   * those that have waited longest.
+   * is measured in exchanges. After one immediate retry it shrinks, so that the writer that has
+   * waited longest is the most likely to win. Later it grows, which bounds the load of very many
+   * writers (journal/client-hot-keys.md).
    */
   public void scheduleConflictRetry(long exchangeNanos, int conflictCount, Runnable retry) {
-    long boundNanos = Math.min(MAX_BACKOFF_NANOS, exchangeNanos * conflictCount);
+    int exchangeCount =
+        conflictCount == 0
+            ? 0
+            : Math.max(
+                MIN_BACKOFF_CONFLICT_COUNT / conflictCount,
+                conflictCount - MIN_BACKOFF_CONFLICT_COUNT);
+    long boundNanos = Math.min(MAX_BACKOFF_NANOS, exchangeNanos * exchangeCount);
     environment.schedule(
         Duration.ofNanos(Math.floorMod(environment.nextRandomLong(), boundNanos + 1)), retry);
   }
@@ -165,7 +173,6 @@ public final class RowCommitter {
     }
 
     private void retryExchange(long exchangeNanos) {
-
       if (++conflictCount < MAX_CONFLICT_COUNT) {
         scheduleConflictRetry(exchangeNanos, conflictCount - 1, this::runExchange);
       } else {
