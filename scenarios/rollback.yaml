@@ -8,6 +8,7 @@ variables:
   writesPerSecond: 2000
   messagesPerSecond: 700
   phaseDuration: 5s
+  rolloutBatchSize: 2
   # Low enough that the backfill is incomplete after phaseDuration.
   throttledRecordsPerSecond: 10000
 
@@ -42,7 +43,7 @@ timeline:
         - {phase: migrating, holds: [], rate: $throttledRecordsPerSecond, duration: $phaseDuration}
         - {phase: migrated, holds: [], rate: 0, duration: $phaseDuration}
       actions:
-        - deploy: {targets: [web, worker], release: v2-v3, batchSize: 2}
+        - deploy: {targets: [web, worker], release: v2-v3, batchSize: $rolloutBatchSize}
         - start: {formats: $formats, version: 3, holds: $holds}
         - throttle: {formats: $formats, recordsPerSecond: $rate}
         - waitForPhase: {formats: $formats, phase: $phase}
@@ -50,7 +51,7 @@ timeline:
         - rollback: {formats: $formats}
         - waitForPhase: {formats: $formats, phase: rolled_back}
         - join: old
-        - deploy: {targets: [web, worker], release: v2, batchSize: 2}
+        - deploy: {targets: [web, worker], release: v2, batchSize: $rolloutBatchSize}
         - verify: {release: v2, threads: $bulkThreads, datasets: [listings]}
 
   - start: {formats: $formats, version: 3}

@@ -2,6 +2,7 @@ extends: [../rollback.yaml, ../common/two-cores.yaml]
 
 variables:
   phaseDuration: 1s
+  rolloutBatchSize: 3
   throttledRecordsPerSecond: 500
 
 fleet:

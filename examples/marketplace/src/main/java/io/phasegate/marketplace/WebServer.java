@@ -90,14 +90,14 @@ final class WebServer implements AutoCloseable {
     if (result instanceof ReadResult.Value<?> found) {
       return new Response(200, found.value());
     }
-    return new Response(result instanceof ReadResult.Miss ? 404 : 503, result);
+    return new Response(result instanceof ReadResult.Miss ? 404 : 503, result.toString());
   }
 
   private static Response createResponse(WriteResult result) {
     if (result instanceof WriteResult.Acknowledged) {
-      return new Response(200, result);
+      return new Response(200, result.toString());
     }
-    return new Response(result instanceof WriteResult.Refused ? 503 : 504, result);
+    return new Response(result instanceof WriteResult.Refused ? 503 : 504, result.toString());
   }
 
   private static void sendResponse(HttpExchange exchange, Response response) throws IOException {

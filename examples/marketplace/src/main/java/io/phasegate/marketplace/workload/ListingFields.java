@@ -20,7 +20,7 @@ record ListingFields(
   static final int PROMOTION_GROUP = 2;
 
   static final List<String> CURRENCIES = List.of("EUR", "GBP", "USD");
-  private static final int OTHER_FIELD_BYTES = 134;
+  private static final int OTHER_FIELD_BYTES = 135;
 
   static ListingFields generateFields(RecordSeed seed) {
     return new ListingFields(

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** The injected faults, and which processes they make unhealthy. */
 final class FaultLog {
@@ -79,6 +80,24 @@ final class FaultLog {
                     || (fault.start.targets().contains(process)
                         && fault.start.kind() != FaultKind.CLOCK_JUMP))
         .toList();
+  }
+
+  /**
+   * Returns the start of a fault because of which {@code process} may be evicted at {@code micros}:
+   * an eviction, or a pause of at least {@code minimumPauseMicros}, with no chance to register
+   * again.
+   */
+  OptionalLong findEvictionMicros(String process, long micros, long minimumPauseMicros) {
+    if (!mayAffect(getImpairments(process), micros, micros)) {
+      return OptionalLong.empty();
+    }
+    return getFaults(process, FaultKind.PAUSE, FaultKind.EVICTION).stream()
+        .filter(
+            fault ->
+                Math.min(fault.endMicros, micros) - fault.start.timeMicros()
+                    >= (fault.start.kind() == FaultKind.PAUSE ? minimumPauseMicros : 0))
+        .mapToLong(fault -> fault.start.timeMicros())
+        .max();
   }
 
   static boolean mayAffect(List<Fault> faults, long fromMicros, long toMicros) {

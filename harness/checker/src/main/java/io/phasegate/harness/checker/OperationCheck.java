@@ -1,7 +1,6 @@
 package io.phasegate.harness.checker;
 
 import io.phasegate.harness.history.Event;
-import io.phasegate.harness.history.Event.FaultKind;
 import io.phasegate.harness.history.HistoryEntry;
 import io.phasegate.harness.history.Operation;
 import io.phasegate.harness.history.Outcome;
@@ -41,14 +40,14 @@ final class OperationCheck {
       completionMicrosByEpoch.putIfAbsent(phase.completedEpoch(), phase.timeMicros());
     }
     excludedFromMicros =
-        faults.getFaults(process.getName(), FaultKind.PAUSE, FaultKind.EVICTION).stream()
-            .mapToLong(fault -> fault.start().timeMicros())
-            .filter(
-                start ->
-                    states.stream()
-                        .anyMatch(
-                            state ->
-                                state.timeMicros() > start && !process.isCapable(state.formats())))
+        states.stream()
+            .filter(state -> !process.isCapable(state.formats()))
+            .flatMapToLong(
+                state ->
+                    faults
+                        .findEvictionMicros(
+                            process.getName(), state.timeMicros(), /* minimumPauseMicros= */ 0)
+                        .stream())
             .min()
             .orElse(Long.MAX_VALUE);
   }

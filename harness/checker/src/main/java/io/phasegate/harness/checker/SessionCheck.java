@@ -3,7 +3,6 @@ package io.phasegate.harness.checker;
 import io.phasegate.harness.checker.HostReport.Admission;
 import io.phasegate.harness.checker.HostReport.EpochSummary;
 import io.phasegate.harness.history.Event;
-import io.phasegate.harness.history.Event.FaultKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** Checks P7 against the sessions of one host, and summarizes how they adopted each epoch. */
@@ -109,16 +109,13 @@ final class SessionCheck {
       if (session.endMicros <= state.timeMicros()) {
         return session.endMicros;
       }
-      for (FaultLog.Fault fault :
-          faults.getFaults(session.process.getName(), FaultKind.PAUSE, FaultKind.EVICTION)) {
-        long silenceMicros =
-            Math.min(fault.endMicros(), state.timeMicros()) - fault.start().timeMicros();
-        if (silenceMicros >= (fault.start().kind() == FaultKind.PAUSE ? minimumSilenceMicros : 0)
-            && fault.mayAffect(state.timeMicros(), state.timeMicros())) {
-          // The session cannot register again, so it is not live in later epochs either.
-          session.endMicros = fault.start().timeMicros();
-          return session.endMicros;
-        }
+      OptionalLong evictionMicros =
+          faults.findEvictionMicros(
+              session.process.getName(), state.timeMicros(), minimumSilenceMicros);
+      if (evictionMicros.isPresent()) {
+        // The session cannot register again, so it is not live in later epochs either.
+        session.endMicros = evictionMicros.getAsLong();
+        return session.endMicros;
       }
     }
     findings.addViolation(

@@ -79,6 +79,14 @@ class OperationCheckTest extends CheckerTestBase {
   }
 
   @Test
+  void reportsErrorOfOldBuildThatRecoveredBeforeExpand() throws IOException {
+    run.logFault(FaultKind.PAUSE, "old", 10, 30_000);
+    oldProcess.recordTimeout(TABLE_WRITE, 100, 40_000);
+    run.logState(50_000, 2, 1, List.of(1, 2));
+    run.assertViolations(Promise.P8);
+  }
+
+  @Test
   void reportsRefusedAdmissionOfCapableBuild() throws IOException {
     run.logState(10, 2, 1, List.of(1, 2));
     newProcess.recordRefusal(SESSION_OPEN, 0, 20, ErrorCode.NOT_ADMITTED);

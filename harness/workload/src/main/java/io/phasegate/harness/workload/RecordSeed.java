@@ -1,5 +1,6 @@
 package io.phasegate.harness.workload;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -8,11 +9,9 @@ import java.util.SplittableRandom;
  * the write ID of group 0 determine, so all versions of a type must call them in the same order.
  */
 public final class RecordSeed {
-  private static final List<String> WORDS =
-      List.of(
-          "amber", "brass", "cedar", "denim", "ebony", "flax", "glass", "hemp", "iron", "jade",
-          "kapok", "linen", "maple", "nylon", "oak", "pine");
-  private static final int TEXT_OFFSET_COUNT = 4096;
+  // Enough words and text that values are not unrealistically compressible.
+  private static final List<String> WORDS = createWords(4096);
+  private static final int TEXT_OFFSET_COUNT = 1 << 19;
   private static final String TEXT = createText((1 << 16) + TEXT_OFFSET_COUNT);
 
   // A size is 90% of the median plus a log-logistic part. With this shape, a median of 200 bytes
@@ -67,6 +66,20 @@ public final class RecordSeed {
     int length = Math.max(0, (int) Math.min(valueBytes, maxValueBytes) - otherFieldBytes);
     int offset = random.nextInt(TEXT_OFFSET_COUNT);
     return TEXT.repeat(1 + (offset + length) / TEXT.length()).substring(offset, offset + length);
+  }
+
+  private static List<String> createWords(int wordCount) {
+    SplittableRandom random = new SplittableRandom(0);
+    List<String> words = new ArrayList<>();
+    while (words.size() < wordCount) {
+      StringBuilder word = new StringBuilder();
+      for (int remaining = random.nextInt(2, 8); remaining > 0; remaining--) {
+        String letters = remaining % 2 == 0 ? "aeiou" : "bcdfghklmnprstvw";
+        word.append(letters.charAt(random.nextInt(letters.length())));
+      }
+      words.add(word.toString());
+    }
+    return words;
   }
 
   private static String createText(int minimumLength) {
