@@ -2,9 +2,6 @@ package io.phasegate.store.replicated;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.core.store.FenceRules;
-import io.phasegate.protocol.ConvertRequest;
-import io.phasegate.protocol.ConvertResponse;
-import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.LocatorRange;
@@ -18,18 +15,14 @@ import io.phasegate.store.replicated.storage.KeyValueStorage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Counts, splits, scans and converts the versioned records of a shard. */
+/** Counts, splits and scans the versioned records of a shard. */
 final class BackfillOperations {
   private static final int MAX_RANGE_COUNT = 256;
-
-  /** Below this size, lookups and point deletions cost less than a range tombstone. */
-  private static final int MIN_SPAN_BYTES = 4096;
 
   private BackfillOperations() {}
 
@@ -96,63 +89,6 @@ final class BackfillOperations {
             .build();
       }
     };
-  }
-
-  static ConvertResponse convertRecords(ShardTransaction transaction, ConvertRequest request) {
-    VersionedRecords records = transaction.getRecords();
-    for (ConvertedRecord record : request.getRecordsList()) {
-      records.checkWrite(request.getHeader(), request.getFormat(), record.getEnvelope());
-    }
-    Optional<LocatorSpan> unchangedSpan = findUnchangedSpan(transaction, request);
-    int convertedCount = 0;
-    if (unchangedSpan.isPresent()) {
-      records.replaceSpan(unchangedSpan.get(), request.getRecordsList());
-      convertedCount = request.getRecordsCount();
-    } else {
-      for (ConvertedRecord record : request.getRecordsList()) {
-        convertedCount += convertIfUnchanged(records, request.getFormat(), record) ? 1 : 0;
-      }
-    }
-    return ConvertResponse.newBuilder()
-        .setConvertedCount(convertedCount)
-        .setLagMillis(transaction.getState().getStorage().getLagMillis())
-        .build();
-  }
-
-  /** Returns the span of the request's records, if they are a whole scan that is still current. */
-  private static Optional<LocatorSpan> findUnchangedSpan(
-      ShardTransaction transaction, ConvertRequest request) {
-    if (request.getRecordsCount() == 0 || request.getSerializedSize() < MIN_SPAN_BYTES) {
-      return Optional.empty();
-    }
-    LocatorSpan span =
-        new LocatorSpan(
-            request.getFormat(),
-            request.getRecords(0).getLocator(),
-            request.getRecords(request.getRecordsCount() - 1).getLocator());
-    OptionalLong scanSequence = ScanToken.findScanSequence(request);
-    boolean unchanged =
-        scanSequence.isPresent()
-            && scanSequence.getAsLong() < transaction.getCommandSequence()
-            && transaction
-                .getState()
-                .getRecentChanges()
-                .isUnchangedSince(scanSequence.getAsLong(), span);
-    return unchanged ? Optional.of(span) : Optional.empty();
-  }
-
-  private static boolean convertIfUnchanged(
-      VersionedRecords records, String format, ConvertedRecord converted) {
-    Optional<ScannedRecord> current =
-        records
-            .find(format, converted.getLocator())
-            .filter(
-                record ->
-                    record.getRevision() == converted.getExpectedRevision()
-                        && record.getEnvelope().getVersion() == converted.getExpectedVersion());
-    current.ifPresent(
-        record -> records.replace(format, record, record.getRevision(), converted.getEnvelope()));
-    return current.isPresent();
   }
 
   private static boolean isSelected(VersionGroup group, ScanRequest request) {

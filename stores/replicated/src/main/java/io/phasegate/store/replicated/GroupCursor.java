@@ -43,7 +43,7 @@ final class GroupCursor implements AutoCloseable {
     return new GroupCursor(
         group.getPageKeys().openCursor(transaction, range.getStart(), ByteString.EMPTY),
         range,
-        cursor -> RecordPages.decodePage(cursor.getValue()));
+        cursor -> PageCodec.decodePage(cursor.getValue()));
   }
 
   /** Moves to the first or next record, and returns whether there is one. */

@@ -2,8 +2,8 @@ package io.phasegate.store.replicated;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.store.replicated.protocol.PackedRecords;
 import io.phasegate.store.replicated.storage.Mutation;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -40,12 +40,11 @@ final class GroupRecords {
     countDelta++;
   }
 
-  /** Inserts {@code records}, whose locators ascend. */
-  void insertAll(List<ScannedRecord> records) {
-    if (!pages.tryInsert(records)) {
-      records.forEach(this::putRecord);
+  void insertAll(PackedRecords packed) {
+    if (!pages.tryInsert(packed)) {
+      PageCodec.decodeRecords(packed).forEach(this::putRecord);
     }
-    countDelta += records.size();
+    countDelta += packed.getRecordCount();
   }
 
   /** Replaces the existing record that has the locator of {@code record}. */

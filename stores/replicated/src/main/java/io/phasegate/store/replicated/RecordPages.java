@@ -2,8 +2,8 @@ package io.phasegate.store.replicated;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.protocol.ScannedRecord;
-import io.phasegate.store.driver.Messages;
-import io.phasegate.store.replicated.protocol.RecordPage;
+import io.phasegate.store.replicated.protocol.PackedPage;
+import io.phasegate.store.replicated.protocol.PackedRecords;
 import io.phasegate.store.replicated.storage.Cursor;
 import java.util.HashSet;
 import java.util.List;
@@ -20,10 +20,6 @@ import java.util.function.Predicate;
  * or after a locator can hold that locator.
  */
 final class RecordPages {
-  /**
-   * Larger pages compress better; a point read decodes, and a first update unpacks, a whole page.
-   */
-  private static final int PAGE_BYTES = 8 << 10;
 
   private record Page(ByteString key, List<ScannedRecord> records) {}
 
@@ -37,10 +33,6 @@ final class RecordPages {
   RecordPages(ShardTransaction transaction, VersionGroup group) {
     this.transaction = transaction;
     this.group = group;
-  }
-
-  static List<ScannedRecord> decodePage(byte[] value) {
-    return Messages.parseMessage(RecordPage.parser(), value).getRecordsList();
   }
 
   Optional<ScannedRecord> findRecord(ByteString locator) {
@@ -61,28 +53,15 @@ final class RecordPages {
     return selectRecords(page, other -> !other.equals(locator));
   }
 
-  /**
-   * Stores ascending {@code records} as pages, unless they are too few or overlap existing pages.
-   */
-  boolean tryInsert(List<ScannedRecord> records) {
+  /** Stores the pages, unless they hold too little or overlap existing pages. */
+  boolean tryInsert(PackedRecords packed) {
+    ByteString last = packed.getPages(packed.getPagesCount() - 1).getLastLocator();
     if (changed
-        || records.stream().mapToInt(ScannedRecord::getSerializedSize).sum() < PAGE_BYTES / 2) {
+        || packed.getRecordBytes() < PageCodec.PAGE_BYTES / 2
+        || !tryReserveSpan(new LocatorSpan(group.getFormat(), packed.getFirstLocator(), last))) {
       return false;
     }
-    if (!tryReserveSpan(
-        new LocatorSpan(group.getFormat(), records.get(0).getLocator(), getLastLocator(records)))) {
-      return false;
-    }
-    int startIndex = 0;
-    int pageBytes = 0;
-    for (int endIndex = 1; endIndex <= records.size(); endIndex++) {
-      pageBytes += records.get(endIndex - 1).getSerializedSize();
-      if (pageBytes >= PAGE_BYTES || endIndex == records.size()) {
-        putPage(records.subList(startIndex, endIndex));
-        startIndex = endIndex;
-        pageBytes = 0;
-      }
-    }
+    packed.getPagesList().forEach(this::putPage);
     changed = true;
     return true;
   }
@@ -137,24 +116,24 @@ final class RecordPages {
 
   private Page readPage(Cursor cursor) {
     return new Page(
-        group.getPageKeys().extractLocator(cursor.getKey()), decodePage(cursor.getValue()));
+        group.getPageKeys().extractLocator(cursor.getKey()),
+        PageCodec.decodePage(cursor.getValue()));
   }
 
   private void putPage(List<ScannedRecord> records) {
     if (!records.isEmpty()) {
-      transaction.put(
-          group.getPageKeys().createKey(getLastLocator(records)),
-          RecordPage.newBuilder().addAllRecords(records).build().toByteArray());
+      putPage(PageCodec.encodePage(records));
     }
+  }
+
+  private void putPage(PackedPage page) {
+    transaction.put(
+        group.getPageKeys().createKey(page.getLastLocator()), page.getValue().toByteArray());
   }
 
   private static List<ScannedRecord> selectRecords(Page page, Predicate<ByteString> locatorFilter) {
     return page.records().stream()
         .filter(record -> locatorFilter.test(record.getLocator()))
         .toList();
-  }
-
-  private static ByteString getLastLocator(List<ScannedRecord> records) {
-    return records.get(records.size() - 1).getLocator();
   }
 }

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
+import io.phasegate.core.Limits;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.AdmitProcessRequest;
 import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.RaiseFenceRequest;
@@ -25,6 +27,7 @@ import io.phasegate.store.driver.StoreMethods;
 import io.phasegate.store.driver.protocol.DeduplicatedRequest;
 import io.phasegate.store.driver.protocol.DeduplicatedResponse;
 import io.phasegate.store.driver.protocol.HistoryPositionRequest;
+import io.phasegate.store.replicated.protocol.PackedConversion;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -173,8 +176,7 @@ public final class ShardOperations {
         StoreMethods.SPLIT_RANGE, SplitRangeRequest::getShard, BackfillOperations::prepareSplit);
     addBackgroundRead(
         StoreMethods.SCAN_RECORDS, ScanRequest::getShard, BackfillOperations::prepareScan);
-    addWrite(
-        StoreMethods.CONVERT_RECORDS, ConvertRequest::getShard, BackfillOperations::convertRecords);
+    addConversion();
     addRead(StoreMethods.INSPECT_RECORD, InspectRecordRequest::getShard, repairs::inspectRecord);
     addWrite(StoreMethods.REPAIR_RECORD, RepairRecordRequest::getShard, repairs::repairRecord);
     addRead(
@@ -196,10 +198,14 @@ public final class ShardOperations {
   }
 
   @SuppressWarnings("unchecked") // The command handler of a method returns its response type.
-  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> runWrite(
-      RpcMethod<Q, R> method, Q request, int shard, @Nullable RequestHeader header) {
+  private <R extends MessageLite> CompletableFuture<R> runCommand(
+      RpcMethod<?, R> method,
+      MessageLite request,
+      int shard,
+      @Nullable RequestHeader header,
+      Supplier<MessageLite> command) {
     ShardReplica replica = replicas.apply(shard);
-
+    Limits.checkSize("requestBytes", request.getSerializedSize(), Limits.MAX_BATCH_BYTES);
     observer.recordRequest(header);
     if (header != null && replica.isStale(header)) {
       observer.recordStaleWrite(header);
@@ -207,14 +213,39 @@ public final class ShardOperations {
       // stale process cannot occupy the disks.
       ShardStateMachine.CommandHandler handler = requireNonNull(commandHandlers.get(method.id()));
       return replica.read(
-          transaction -> (R) handler.applyRequest(transaction, request.toByteString()));
+          transaction -> (R) handler.applyRequest(transaction, command.get().toByteString()));
     }
     // Encoding a large batch would delay the foreground requests of this I/O thread.
     Executor executor =
         method.priority() == Priority.BACKGROUND ? backgroundExecutor : Runnable::run;
     return (CompletableFuture<R>)
-        CompletableFuture.completedFuture(request)
-            .thenComposeAsync(message -> replica.write(method, message), executor);
+        CompletableFuture.supplyAsync(() -> replica.write(method, command.get()), executor)
+            .thenCompose(response -> response);
+  }
+
+  private <R extends MessageLite> CompletableFuture<R> runWrite(
+      RpcMethod<?, R> method, MessageLite request, int shard, @Nullable RequestHeader header) {
+    return runCommand(method, request, shard, header, () -> request);
+  }
+
+  private void addConversion() {
+    RpcMethod<ConvertRequest, ConvertResponse> method = StoreMethods.CONVERT_RECORDS;
+    commandHandlers.put(
+        method.id(),
+        (transaction, bytes) ->
+            runFenced(
+                transaction,
+                Messages.parseMessage(PackedConversion.parser(), bytes),
+                Conversions::applyConversion));
+    handlers.register(
+        method,
+        (peer, request) ->
+            runCommand(
+                method,
+                request,
+                request.getShard(),
+                request.getHeader(),
+                () -> Conversions.packRequest(request)));
   }
 
   private static <Q extends Message, T> T runFenced(

@@ -3,20 +3,17 @@ package io.phasegate.store.replicated;
 import com.google.protobuf.ByteString;
 import io.phasegate.core.Limits;
 import io.phasegate.core.store.FenceRules;
-import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.store.replicated.protocol.PackedRecords;
 import io.phasegate.store.replicated.storage.Mutation;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
  * A transaction's access to the records that carry an envelope, addressed by format and locator.
@@ -38,6 +35,10 @@ public final class VersionedRecords {
   /** Throws unless {@code envelope} is within the limits and the fence permits storing it. */
   public void checkWrite(RequestHeader header, String format, Envelope envelope) {
     FenceRules.checkWrite(transaction.getFence(), header, format, envelope.getVersion());
+    checkLimits(envelope);
+  }
+
+  static void checkLimits(Envelope envelope) {
     Limits.checkEnvelope(envelope);
     Limits.checkSize("residualCount", envelope.getResidualsCount(), MAX_RESIDUAL_COUNT);
   }
@@ -66,13 +67,7 @@ public final class VersionedRecords {
    * The transaction must not access them afterwards.
    */
   public void insertAll(String format, List<ScannedRecord> records) {
-    Map<GroupRecords, List<ScannedRecord>> recordsByGroup = new LinkedHashMap<>();
-    for (ScannedRecord record : records) {
-      recordsByGroup
-          .computeIfAbsent(openGroup(format, record.getEnvelope()), group -> new ArrayList<>())
-          .add(record);
-    }
-    recordsByGroup.forEach(GroupRecords::insertAll);
+    PageCodec.packRecords(records).forEach(packed -> openGroup(format, packed).insertAll(packed));
     if (!records.isEmpty()) {
       changedSpans.add(
           new LocatorSpan(
@@ -114,31 +109,15 @@ public final class VersionedRecords {
   }
 
   /**
-   * Replaces {@code records} with no lookup, as the transaction's only access to records. They must
-   * be all the records that their version groups have in {@code span}.
+   * Replaces records with no lookup, as the transaction's only access to records. {@code sources}
+   * must count all the records that their version groups have in {@code span}.
    */
-  void replaceSpan(LocatorSpan span, List<ConvertedRecord> records) {
-    Map<GroupRecords, Long> sourceCounts =
-        records.stream()
-            .collect(
-                Collectors.groupingBy(
-                    record ->
-                        openGroup(
-                            span.format(),
-                            record.getExpectedVersion(),
-                            record.getExpectedResidualVersionsList()),
-                    LinkedHashMap::new,
-                    Collectors.counting()));
+  void replaceSpan(LocatorSpan span, List<PackedRecords> sources, List<PackedRecords> targets) {
     // A group can be both a source and a target, so every deletion precedes every insertion.
-    sourceCounts.forEach((source, recordCount) -> source.deleteSpan(span, recordCount));
-    insertAll(
-        span.format(),
-        records.stream()
-            .map(
-                record ->
-                    createRecord(
-                        record.getLocator(), record.getExpectedRevision(), record.getEnvelope()))
-            .toList());
+    sources.forEach(
+        source -> openGroup(span.format(), source).deleteSpan(span, source.getRecordCount()));
+    targets.forEach(target -> openGroup(span.format(), target).insertAll(target));
+    changedSpans.add(span);
   }
 
   /** Publishes the changes to the shard's cached state, and emits the mutations of the counts. */
@@ -157,6 +136,10 @@ public final class VersionedRecords {
       }
     }
     return Optional.empty();
+  }
+
+  private GroupRecords openGroup(String format, PackedRecords packed) {
+    return openGroup(format, packed.getVersion(), packed.getResidualVersionsList());
   }
 
   private GroupRecords openGroup(String format, Envelope envelope) {

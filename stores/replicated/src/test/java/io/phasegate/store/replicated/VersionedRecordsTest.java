@@ -176,7 +176,9 @@ class VersionedRecordsTest {
         expectedCount++;
       }
     }
-    assertThat(BackfillOperations.convertRecords(transaction, request).getConvertedCount())
+    assertThat(
+            Conversions.applyConversion(transaction, Conversions.packRequest(request))
+                .getConvertedCount())
         .isEqualTo(expectedCount);
   }
 

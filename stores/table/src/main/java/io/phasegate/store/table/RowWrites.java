@@ -31,6 +31,9 @@ import java.util.TreeMap;
 
 /** Applies commits and bulk loads. */
 final class RowWrites {
+  /** Bounds the time for which one commit occupies the shard's loop. */
+  private static final int MAX_COMMIT_RECORD_COUNT = 10_000;
+
   private final int shardCount;
 
   RowWrites(int shardCount) {
@@ -159,6 +162,10 @@ final class RowWrites {
   }
 
   private void checkCommit(VersionedRecords records, CommitRequest request) {
+    Limits.checkSize(
+        "commitRecordCount",
+        request.getWritesCount() + request.getOutboxMessagesCount(),
+        MAX_COMMIT_RECORD_COUNT);
     Set<List<String>> writtenRows = new HashSet<>();
     for (RowWrite write : request.getWritesList()) {
       checkKey(write.getKey(), request.getShard());

@@ -3,10 +3,14 @@ package io.phasegate.store.replicated.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.phasegate.consensus.SystemDisk;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Disk;
 import io.phasegate.protocol.ErrorCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
@@ -17,6 +21,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteBufferManager;
 
@@ -29,6 +34,10 @@ public final class RocksEngine implements StorageEngine {
   private static final int DEFAULT_MEMORY_MEBIBYTES = 512;
   private static final int MIN_MEMORY_MEBIBYTES = 32;
 
+  static {
+    loadNativeLibrary();
+  }
+
   private final LRUCache blockCache;
   private final WriteBufferManager writeBufferManager;
   private final BloomFilter filter;
@@ -36,15 +45,10 @@ public final class RocksEngine implements StorageEngine {
   private final ColumnFamilyOptions defaultFamily;
   private final ColumnFamilyOptions bulkFamily;
 
-  /**
-   * Creates an engine with the options {@code memoryMebibytes} and {@code compression} of {@code
-   * store}.
-   */
+  /** Creates an engine with the option {@code memoryMebibytes} of {@code store}. */
   public RocksEngine(StoreConfig store, int processorCount) {
     long memoryBytes = parseMemoryMebibytes(store.options().path("memoryMebibytes")) * MEBIBYTE;
-    CompressionType compression =
-        parseCompression(store.options().path("compression").asText("lz4"));
-    RocksDB.loadLibrary();
+
     blockCache = new LRUCache(memoryBytes, 4);
     writeBufferManager = new WriteBufferManager(memoryBytes / 2, blockCache);
     filter = new BloomFilter(10);
@@ -66,7 +70,7 @@ public final class RocksEngine implements StorageEngine {
     defaultFamily =
         createFamilyOptions(
                 createTableConfig(8 << 10).setFilterPolicy(filter).setPartitionFilters(true))
-            .setCompressionType(compression)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
             // Scattered writes make each level-0 compaction rewrite the whole next level.
             .setLevel0FileNumCompactionTrigger(10)
             .setLevel0SlowdownWritesTrigger(32)
@@ -78,7 +82,6 @@ public final class RocksEngine implements StorageEngine {
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setEnableBlobFiles(true)
             .setMinBlobSize(1)
-            .setBlobCompressionType(compression)
             .setLevel0FileNumCompactionTrigger(2)
             .setMaxBytesForLevelBase(8 * MEBIBYTE)
             .setTargetFileSizeBase(2 * MEBIBYTE);
@@ -103,6 +106,20 @@ public final class RocksEngine implements StorageEngine {
     filter.close();
     writeBufferManager.close();
     blockCache.close();
+  }
+
+  /**
+   * Deletes the extracted library at once, because RocksDB's own deletion at exit misses a SIGKILL.
+   */
+  private static void loadNativeLibrary() {
+    try {
+      Path directory = Files.createTempDirectory("phasegate-rocksdb");
+      NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+      RocksDB.loadLibrary();
+      new SystemDisk().deleteRecursively(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot extract the RocksDB library: " + e, e);
+    }
   }
 
   private BlockBasedTableConfig createTableConfig(int blockBytes) {
@@ -130,16 +147,5 @@ public final class RocksEngine implements StorageEngine {
           "memoryMebibytes=" + option + " must be an integer of at least " + MIN_MEMORY_MEBIBYTES);
     }
     return option.intValue();
-  }
-
-  private static CompressionType parseCompression(String name) {
-    return switch (name) {
-      case "lz4" -> CompressionType.LZ4_COMPRESSION;
-      case "zstd" -> CompressionType.ZSTD_COMPRESSION;
-      case "none" -> CompressionType.NO_COMPRESSION;
-      default ->
-          throw new PhasegateException(
-              ErrorCode.INVALID_ARGUMENT, "compression=" + name + " must be lz4, zstd or none");
-    };
   }
 }

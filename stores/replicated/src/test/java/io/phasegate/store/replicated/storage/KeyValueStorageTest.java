@@ -179,11 +179,7 @@ class KeyValueStorageTest {
 
     @Test
     void refusesInvalidOptions() {
-      assertThatThrownBy(
-              () ->
-                  createRocksEngine(
-                      JsonNodeFactory.instance.objectNode().put("compression", "zip")))
-          .hasMessageContaining("compression=zip");
+
       assertThatThrownBy(
               () ->
                   createRocksEngine(

@@ -1,6 +1,6 @@
 package io.phasegate.store.table.benchmark;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.phasegate.consensus.RaftHost;
 import io.phasegate.consensus.SystemDisk;
@@ -33,11 +33,17 @@ final class BenchmarkCluster implements AutoCloseable {
   private final Path directory;
   private final List<Process> processes = new ArrayList<>();
 
-  BenchmarkCluster(int shardCount, ObjectNode options, List<String> jvmOptions) throws IOException {
+  BenchmarkCluster(int shardCount, List<String> jvmOptions) throws IOException {
     directory = Files.createTempDirectory("table-benchmark");
     List<NodeConfig> nodes =
         List.of(createNode("table-0"), createNode("table-1"), createNode("table-2"));
-    store = new StoreConfig(StoreConfig.BUILT_IN, shardCount, nodes.size(), nodes, options);
+    store =
+        new StoreConfig(
+            StoreConfig.BUILT_IN,
+            shardCount,
+            nodes.size(),
+            nodes,
+            JsonNodeFactory.instance.objectNode());
     CoordinatorConfig coordinator =
         new CoordinatorConfig(
             List.of(createNode("coordinator-0")), CoordinatorConfig.DEFAULT_SESSION_TIMEOUT);

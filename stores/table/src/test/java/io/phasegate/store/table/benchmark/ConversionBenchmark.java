@@ -9,8 +9,6 @@ import static io.phasegate.store.conformance.TableFixtures.createGet;
 import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.protocol.CommitResponse;
@@ -45,7 +43,7 @@ final class ConversionBenchmark extends FencedStoreFixture {
   private static final int ROW_COUNT = Integer.getInteger("rowCount", 10_000_000);
   private static final int SHARD_COUNT = Integer.getInteger("shardCount", 12);
   private static final int RANGES_PER_SHARD = Integer.getInteger("rangesPerShard", 2);
-  private static final int BATCH_BYTES = Integer.getInteger("batchBytes", 256 << 10);
+  private static final int BATCH_BYTES = Integer.getInteger("batchBytes", 512 << 10);
   private static final int ROLLBACK_ROW_COUNT = Integer.getInteger("rollbackRowCount", 0);
   private static final int WRITES_PER_SECOND = Integer.getInteger("writesPerSecond", 0);
   private static final int MAX_ROWS_PER_SECOND =
@@ -69,13 +67,10 @@ final class ConversionBenchmark extends FencedStoreFixture {
   }
 
   public static void main(String[] arguments) throws Exception {
-    ObjectNode options =
-        JsonNodeFactory.instance
-            .objectNode()
-            .put("compression", System.getProperty("compression", "lz4"));
+
     List<String> jvmOptions =
         List.of(System.getProperty("nodeJvmOptions", "-Xmx1g -XX:+UseZGC").split(" "));
-    try (BenchmarkCluster cluster = new BenchmarkCluster(SHARD_COUNT, options, jvmOptions);
+    try (BenchmarkCluster cluster = new BenchmarkCluster(SHARD_COUNT, jvmOptions);
         SystemEnvironment environment = new SystemEnvironment();
         Transport transport = new NettyTransport(3);
         Transport foregroundTransport = new NettyTransport(1)) {

@@ -1,0 +1,127 @@
+package io.phasegate.store.replicated;
+
+import io.phasegate.core.Limits;
+import io.phasegate.core.store.FenceRules;
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.ConvertResponse;
+import io.phasegate.protocol.ConvertedRecord;
+import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.store.replicated.protocol.PackedConversion;
+import io.phasegate.store.replicated.protocol.PackedRecords;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Stores converted records. The leader packs a request into pages, off the shard's loop. If no
+ * command changed the request's span since its scan, each replica then swaps the span's pages with
+ * no work per record. Otherwise it checks each record's condition.
+ */
+final class Conversions {
+  /** Below this size, lookups and point deletions cost less than a range tombstone. */
+  private static final int MIN_SPAN_BYTES = 4096;
+
+  private Conversions() {}
+
+  static PackedConversion packRequest(ConvertRequest request) {
+    PackedConversion.Builder packed =
+        PackedConversion.newBuilder().setHeader(request.getHeader()).setFormat(request.getFormat());
+    if (request.getRecordsCount() == 0) {
+      return packed.build();
+    }
+    ScanToken.findScanSequence(request).ifPresent(packed::setScanSequence);
+    List<ConvertedRecord> sorted = new ArrayList<>(request.getRecordsList());
+    sorted.sort(Comparator.comparing(ConvertedRecord::getLocator, LocatorSpan.ORDER));
+    List<PackedRecords.Builder> sources = new ArrayList<>();
+    List<ScannedRecord> records = new ArrayList<>(sorted.size());
+    for (ConvertedRecord record : sorted) {
+      VersionedRecords.checkLimits(record.getEnvelope());
+      countSource(sources, record);
+      packed.addExpectedVersions(record.getExpectedVersion());
+      records.add(
+          VersionedRecords.createRecord(
+              record.getLocator(), record.getExpectedRevision(), record.getEnvelope()));
+    }
+    sources.forEach(packed::addSources);
+    return packed
+        .setFirstLocator(records.get(0).getLocator())
+        .setLastLocator(records.get(records.size() - 1).getLocator())
+        .addAllTargets(PageCodec.packRecords(records))
+        .build();
+  }
+
+  static ConvertResponse applyConversion(
+      ShardTransaction transaction, PackedConversion conversion) {
+    for (PackedRecords target : conversion.getTargetsList()) {
+      FenceRules.checkWrite(
+          transaction.getFence(),
+          conversion.getHeader(),
+          conversion.getFormat(),
+          target.getVersion());
+    }
+    ConvertResponse.Builder response =
+        ConvertResponse.newBuilder()
+            .setLagMillis(transaction.getState().getStorage().getLagMillis());
+    LocatorSpan span =
+        new LocatorSpan(
+            conversion.getFormat(), conversion.getFirstLocator(), conversion.getLastLocator());
+    if (canReplaceSpan(transaction, conversion, span)) {
+      transaction
+          .getRecords()
+          .replaceSpan(span, conversion.getSourcesList(), conversion.getTargetsList());
+      return response.setConvertedCount(conversion.getExpectedVersionsCount()).build();
+    }
+    return response
+        .setConvertedCount(convertEachRecord(transaction.getRecords(), conversion))
+        .build();
+  }
+
+  private static boolean canReplaceSpan(
+      ShardTransaction transaction, PackedConversion conversion, LocatorSpan span) {
+    return conversion.hasScanSequence()
+        && conversion.getScanSequence() < transaction.getCommandSequence()
+        && conversion.getTargetsList().stream().mapToInt(PackedRecords::getRecordBytes).sum()
+            >= MIN_SPAN_BYTES
+        && transaction
+            .getState()
+            .getRecentChanges()
+            .isUnchangedSince(conversion.getScanSequence(), span);
+  }
+
+  private static int convertEachRecord(VersionedRecords records, PackedConversion conversion) {
+    String format = conversion.getFormat();
+    List<ScannedRecord> replacements =
+        conversion.getTargetsList().stream()
+            .flatMap(PageCodec::decodeRecords)
+            .sorted(Comparator.comparing(ScannedRecord::getLocator, LocatorSpan.ORDER))
+            .toList();
+    int convertedCount = 0;
+    for (int index = 0; index < replacements.size(); index++) {
+      ScannedRecord replacement = replacements.get(index);
+      ScannedRecord current = records.find(format, replacement.getLocator()).orElse(null);
+      if (current != null
+          && current.getRevision() == replacement.getRevision()
+          && current.getEnvelope().getVersion() == conversion.getExpectedVersions(index)) {
+        records.replace(format, current, current.getRevision(), replacement.getEnvelope());
+        convertedCount++;
+      }
+    }
+    return convertedCount;
+  }
+
+  private static void countSource(List<PackedRecords.Builder> sources, ConvertedRecord record) {
+    for (PackedRecords.Builder source : sources) {
+      if (source.getVersion() == record.getExpectedVersion()
+          && source.getResidualVersionsList().equals(record.getExpectedResidualVersionsList())) {
+        source.setRecordCount(source.getRecordCount() + 1);
+        return;
+      }
+    }
+    Limits.checkSize("versionGroupCount", sources.size() + 1, PageCodec.MAX_GROUP_COUNT);
+    sources.add(
+        PackedRecords.newBuilder()
+            .setVersion(record.getExpectedVersion())
+            .addAllResidualVersions(record.getExpectedResidualVersionsList())
+            .setRecordCount(1));
+  }
+}
