@@ -1,11 +1,11 @@
 package io.phasegate.coordinator;
 
 import io.phasegate.consensus.RaftHost;
+import io.phasegate.consensus.RaftOptions;
 import io.phasegate.consensus.SystemDisk;
 import io.phasegate.coordinator.hook.OrchestratorHook;
 import io.phasegate.coordinator.liveness.NodeRoster;
 import io.phasegate.coordinator.term.LeaderTerm;
-import io.phasegate.core.runtime.Cancellable;
 import io.phasegate.core.runtime.Disk;
 import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.core.store.Stores;
@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** A running coordinator replica. */
 public final class CoordinatorNode implements NodeService {
@@ -29,6 +28,7 @@ public final class CoordinatorNode implements NodeService {
       NodeContext context,
       Stores stores,
       Disk disk,
+      RaftOptions raftOptions,
       Function<Executor, OrchestratorHook> hookFactory,
       Consumer<LeaderTerm> termListener) {
     this.stores = stores;
@@ -37,7 +37,7 @@ public final class CoordinatorNode implements NodeService {
             .environment()
             .createWorkerPool("orchestrator-hook", OrchestratorHook.MAX_CONCURRENT_CALLS);
     OrchestratorHook hook = hookFactory.apply(hookPool);
-    host = RaftHost.open(context, disk);
+    host = RaftHost.open(context, disk, raftOptions);
     Replica replica =
         new Replica(
             context,
@@ -60,27 +60,30 @@ public final class CoordinatorNode implements NodeService {
 
   /** Starts a replica on {@code disk}, with the orchestrator hook of the cluster file. */
   public static NodeService start(NodeContext context, Stores stores, Disk disk) {
-    return startWithLeaderTask(context, stores, disk, () -> () -> {});
+    return start(context, stores, disk, RaftOptions.DEFAULT, term -> {});
   }
 
-  /**
-   * Starts a replica that calls {@code taskStarter} when it becomes the leader, and cancels the
-   * task when it no longer is.
-   */
-  public static NodeService startWithLeaderTask(
-      NodeContext context, Stores stores, Disk disk, Supplier<Cancellable> taskStarter) {
+  /** Starts a replica that calls {@code termListener} each time it becomes the leader. */
+  public static NodeService start(
+      NodeContext context,
+      Stores stores,
+      Disk disk,
+      RaftOptions raftOptions,
+      Consumer<LeaderTerm> termListener) {
     return new CoordinatorNode(
         context,
         stores,
         disk,
+        raftOptions,
         executor -> OrchestratorHook.create(context.cluster().coordinator(), executor),
-        term -> term.addEndListener(taskStarter.get()::cancel));
+        termListener);
   }
 
   /** Starts a replica with its own implementation of the orchestrator hook. */
   public static NodeService start(
       NodeContext context, Stores stores, Disk disk, OrchestratorHook hook) {
-    return new CoordinatorNode(context, stores, disk, executor -> hook, term -> {});
+    return new CoordinatorNode(
+        context, stores, disk, RaftOptions.DEFAULT, executor -> hook, term -> {});
   }
 
   @Override

@@ -2,11 +2,14 @@ package io.phasegate.simulator;
 
 import io.phasegate.core.config.Address;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The links between hosts and their faults. Traffic within a host is never faulty. */
@@ -18,6 +21,7 @@ public final class SimulatedNetwork {
   private final Set<Link> droppingLinks = new HashSet<>();
   private final Set<Link> rejectingLinks = new HashSet<>();
   private final Map<Address, SimulatedListener> listeners = new HashMap<>();
+  private final List<Consumer<DeliveredCall>> callObservers = new ArrayList<>();
   private int nextEphemeralPort = 32768;
   private double lossRate;
   private double duplicateRate;
@@ -47,6 +51,13 @@ public final class SimulatedNetwork {
     }
   }
 
+  /** Undoes {@link #dropTraffic} and {@link #rejectTraffic} for one direction of one link. */
+  public void restoreTraffic(String sourceHost, String destinationHost) {
+    Link link = new Link(sourceHost, destinationHost);
+    droppingLinks.remove(link);
+    rejectingLinks.remove(link);
+  }
+
   /** Ends every partition. The rates of {@link #setFaultRates} stay. */
   public void healPartitions() {
     droppingLinks.clear();
@@ -58,6 +69,15 @@ public final class SimulatedNetwork {
     this.lossRate = lossRate;
     this.duplicateRate = duplicateRate;
     this.reorderRate = reorderRate;
+  }
+
+  /** Shows {@code observer} every call and one-way message that reaches a handler. */
+  public void addCallObserver(Consumer<DeliveredCall> observer) {
+    callObservers.add(observer);
+  }
+
+  void reportDelivery(DeliveredCall call) {
+    callObservers.forEach(observer -> observer.accept(call));
   }
 
   boolean isRejected(String sourceHost, String destinationHost) {

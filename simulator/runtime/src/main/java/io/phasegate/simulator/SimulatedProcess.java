@@ -19,6 +19,7 @@ public final class SimulatedProcess implements Environment {
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private final List<Runnable> killListeners = new ArrayList<>();
   private long wallClockOffsetMillis = INITIAL_WALL_CLOCK_MILLIS;
+  private int slowdownFactor = 1;
   private boolean paused;
   private boolean killed;
 
@@ -73,6 +74,11 @@ public final class SimulatedProcess implements Environment {
     deferredTasks.clear();
     killListeners.forEach(Runnable::run);
     killListeners.clear();
+  }
+
+  /** Multiplies the delay of every task of an event loop or worker pool, log writes included. */
+  public void setSlowdownFactor(int slowdownFactor) {
+    this.slowdownFactor = slowdownFactor;
   }
 
   public void shiftWallClock(Duration offset) {
@@ -138,7 +144,8 @@ public final class SimulatedProcess implements Environment {
       lastDispatchNanos =
           Math.max(
               lastDispatchNanos,
-              nowNanos + simulation.getRandom().nextLong(MAX_DISPATCH_DELAY_NANOS));
+              nowNanos
+                  + simulation.getRandom().nextLong(MAX_DISPATCH_DELAY_NANOS * slowdownFactor));
       schedule(Duration.ofNanos(lastDispatchNanos - nowNanos), task);
     }
 

@@ -13,6 +13,7 @@ import io.phasegate.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -97,9 +98,14 @@ final class SimulatedSocket implements Peer {
   private CompletableFuture<? extends MessageLite> invokeHandler(
       RpcMethod<?, ?> method, MessageLite request) {
     try {
-      return handlers
-          .getAuthorizedBinding(method.id(), this)
-          .invokeHandler(this, request.toByteString().newCodedInput());
+      CompletableFuture<? extends MessageLite> response =
+          handlers
+              .getAuthorizedBinding(method.id(), this)
+              .invokeHandler(this, request.toByteString().newCodedInput());
+      network.reportDelivery(
+          new DeliveredCall(
+              Objects.requireNonNull(remoteSocket).process, process, method, request, response));
+      return response;
     } catch (PhasegateException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -2,6 +2,7 @@ package io.phasegate.simulator.cluster;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.phasegate.client.Phasegate;
+import io.phasegate.consensus.RaftOptions;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
@@ -45,11 +46,11 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Three coordinator nodes and three nodes of each requested store, on hosts named {@code
- * coordinator-1}, {@code table-1} and so on, with an operator on host {@code operator}.
+ * The nodes of the coordinator and of each requested store, on hosts named {@code coordinator-1},
+ * {@code table-1} and so on, with an operator on host {@code operator}.
  */
 public final class SimulatedCluster {
-  private static final int NODE_COUNT = 3;
+
   private static final int SHARD_COUNT = 2;
   private static final int PORT = 7000;
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -63,14 +64,27 @@ public final class SimulatedCluster {
 
   /** Starts the nodes, and runs {@code simulation} until all are ready. */
   public SimulatedCluster(Simulation simulation, StoreKind... storeKinds) {
+    this(simulation, ClusterOptions.DEFAULT, storeKinds);
+  }
+
+  public SimulatedCluster(Simulation simulation, ClusterOptions options, StoreKind... storeKinds) {
     this.simulation = simulation;
-    this.config = createConfig(storeKinds);
-    startNodes(config.coordinator().nodes(), CoordinatorService::start);
+    this.config = createConfig(options, storeKinds);
+    startNodes(
+        config.coordinator().nodes(),
+        (context, disk) ->
+            CoordinatorService.start(
+                context,
+                disk,
+                options.raftOptions(),
+                term -> options.termListener().accept(context.node().id(), term)));
     config
         .stores()
         .forEach(
             (kind, store) ->
-                startNodes(store.nodes(), (context, disk) -> startStore(kind, context, disk)));
+                startNodes(
+                    store.nodes(),
+                    (context, disk) -> startStore(kind, context, disk, options.raftOptions())));
     SimulatedProcess operator = simulation.startProcess("operator");
     Transport transport = operator.createTransport();
     this.admin = new AdminClient(operator, new ChannelPool(transport), config, "operator", TIMEOUT);
@@ -182,35 +196,37 @@ public final class SimulatedCluster {
         node -> nodes.put(node.id(), new SimulatedNode(simulation, config, node, serviceFactory)));
   }
 
-  private static NodeService startStore(StoreKind kind, NodeContext context, Disk disk) {
+  private static NodeService startStore(
+      StoreKind kind, NodeContext context, Disk disk, RaftOptions raftOptions) {
     return switch (kind) {
-      case TABLE -> TableNode.start(context, disk, MemoryStorage::new);
-      case QUEUE -> QueueNode.start(context, disk, MemoryStorage::new);
+      case TABLE -> TableNode.start(context, disk, MemoryStorage::new, raftOptions);
+      case QUEUE -> QueueNode.start(context, disk, MemoryStorage::new, raftOptions);
       case CACHE -> CacheNode.start(context);
       default -> throw new IllegalArgumentException("kind=" + kind + " is not a store");
     };
   }
 
-  private static ClusterConfig createConfig(StoreKind... storeKinds) {
+  private static ClusterConfig createConfig(ClusterOptions options, StoreKind... storeKinds) {
     Map<StoreKind, StoreConfig> stores = new TreeMap<>();
     for (StoreKind kind : storeKinds) {
+      int nodeCount = options.nodeCounts().applyAsInt(kind);
       stores.put(
           kind,
           new StoreConfig(
               StoreConfig.BUILT_IN,
               SHARD_COUNT,
-              NODE_COUNT,
-              createNodes(kind.name().toLowerCase(Locale.ROOT)),
+              nodeCount,
+              createNodes(kind.name().toLowerCase(Locale.ROOT), nodeCount),
               JsonNodeFactory.instance.objectNode()));
     }
     CoordinatorConfig coordinator =
         new CoordinatorConfig(
-            createNodes("coordinator"), CoordinatorConfig.DEFAULT_SESSION_TIMEOUT);
+            createNodes("coordinator", options.coordinatorNodeCount()), options.sessionTimeout());
     return new ClusterConfig("simulation", Path.of("/data"), null, coordinator, stores);
   }
 
-  private static List<NodeConfig> createNodes(String idPrefix) {
-    return IntStream.rangeClosed(1, NODE_COUNT)
+  private static List<NodeConfig> createNodes(String idPrefix, int nodeCount) {
+    return IntStream.rangeClosed(1, nodeCount)
         .mapToObj(number -> idPrefix + "-" + number)
         .map(id -> new NodeConfig(id, new Address(id, PORT), 0))
         .toList();

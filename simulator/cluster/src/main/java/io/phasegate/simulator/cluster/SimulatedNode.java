@@ -11,6 +11,7 @@ import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
+import java.util.Optional;
 import java.util.function.BiFunction;
 
 /** One machine with one node. Its host name is the node ID, and its disk outlives its processes. */
@@ -51,7 +52,11 @@ public final class SimulatedNode {
   }
 
   public boolean isReady() {
-    return !process.isKilled() && service.findUnreadyReason().isEmpty();
+    return findUnreadyReason().isEmpty();
+  }
+
+  public Optional<String> findUnreadyReason() {
+    return process.isKilled() ? Optional.of("killed") : service.findUnreadyReason();
   }
 
   /** Kills the process, if it runs, and starts another on the same disk. */

@@ -3,6 +3,7 @@ package io.phasegate.store.replicated;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.phasegate.consensus.RaftHost;
+import io.phasegate.consensus.RaftOptions;
 import io.phasegate.consensus.SystemDisk;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.NodeConfig;
@@ -36,11 +37,11 @@ public final class StoreNode implements NodeService {
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   private final List<KeyValueStorage> storages = new ArrayList<>();
 
-  private StoreNode(NodeContext context, Disk disk, StorageEngine engine) {
+  private StoreNode(NodeContext context, Disk disk, StorageEngine engine, RaftOptions raftOptions) {
     Environment environment = context.environment();
     this.context = context;
     this.engine = engine;
-    this.raftHost = RaftHost.open(context, disk);
+    this.raftHost = RaftHost.open(context, disk, raftOptions);
     this.member = NodeMember.start(context);
     this.scanPool =
         environment.createWorkerPool(
@@ -58,7 +59,17 @@ public final class StoreNode implements NodeService {
   /** Starts a node on {@code disk} and {@code engine}, which it closes when it stops. */
   public static NodeService start(
       NodeContext context, StoreKind kind, ShardLogic logic, Disk disk, StorageEngine engine) {
-    StoreNode node = new StoreNode(context, disk, engine);
+    return start(context, kind, logic, disk, engine, RaftOptions.DEFAULT);
+  }
+
+  public static NodeService start(
+      NodeContext context,
+      StoreKind kind,
+      ShardLogic logic,
+      Disk disk,
+      StorageEngine engine,
+      RaftOptions raftOptions) {
+    StoreNode node = new StoreNode(context, disk, engine, raftOptions);
     try {
       node.startReplicas(kind, logic, disk);
       return node;

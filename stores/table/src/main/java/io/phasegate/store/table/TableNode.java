@@ -1,5 +1,6 @@
 package io.phasegate.store.table;
 
+import io.phasegate.consensus.RaftOptions;
 import io.phasegate.core.runtime.Disk;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.NodeContext;
@@ -17,7 +18,13 @@ public final class TableNode {
 
   /** Starts a node on {@code disk} and {@code engine}, such as those of a simulation. */
   public static NodeService start(NodeContext context, Disk disk, StorageEngine engine) {
-    return StoreNode.start(context, StoreKind.TABLE, createLogic(context), disk, engine);
+    return start(context, disk, engine, RaftOptions.DEFAULT);
+  }
+
+  public static NodeService start(
+      NodeContext context, Disk disk, StorageEngine engine, RaftOptions raftOptions) {
+    return StoreNode.start(
+        context, StoreKind.TABLE, createLogic(context), disk, engine, raftOptions);
   }
 
   private static TableLogic createLogic(NodeContext context) {

@@ -1,0 +1,30 @@
+package io.phasegate.simulator.cluster;
+
+import io.phasegate.consensus.RaftOptions;
+import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.protocol.StoreKind;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import java.util.function.ToIntFunction;
+
+/**
+ * The settings of a {@link SimulatedCluster}.
+ *
+ * @param nodeCounts the number of nodes of each store, each of which holds every shard
+ * @param termListener receives the node ID and the term of each new leader of the coordinator
+ */
+public record ClusterOptions(
+    int coordinatorNodeCount,
+    ToIntFunction<StoreKind> nodeCounts,
+    Duration sessionTimeout,
+    RaftOptions raftOptions,
+    BiConsumer<String, LeaderTerm> termListener) {
+  public static final ClusterOptions DEFAULT =
+      new ClusterOptions(
+          3,
+          kind -> 3,
+          CoordinatorConfig.DEFAULT_SESSION_TIMEOUT,
+          RaftOptions.DEFAULT,
+          (nodeId, term) -> {});
+}
