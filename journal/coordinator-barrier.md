@@ -29,3 +29,36 @@ never the write version.
 **A service is remembered by the last build to leave, and only while it has no process.** Remembering the last build to
 register was rejected: after a cancelled canary it names the canary, and after an old process restarts late in a rollout
 it would hold a change that nothing blocks.
+
+## First measurements
+
+One run each, on 32 cores that other builds and benchmarks were using, so these are upper bounds and no comparison. All
+Phasegate runs have 50 joins and exits a second and 2,000 in-memory shards. The switch is timed until its step is
+complete, which is later than the last writer's adoption.
+
+| System | Sessions | Load average | Samples | Confirm round, median | Completed switch, median | Completed switch, max |
+|---|---|---|---|---|---|---|
+| Phasegate | 2,100 | 21 | 50 | 34 ms | 192 ms | 658 ms |
+| etcd 3.4.23 | 2,100 | about 21 | 20 | 112 ms | | |
+| Phasegate, profiled | 2,100 | 42 | 100 | 58 ms | 311 ms | 678 ms |
+| Phasegate | 19,000 | 45 | 10 | 313 ms | 1,501 ms | 2,335 ms |
+
+The machine's hard limit of 20,000 descriptors a process prevented a run with 20,000 sessions. In each run the first
+change, with cold JVMs, was the slowest or within 3% of it. The leader's profile has no dominant method; its collector
+paused for 7 to 28 ms, and those of the session processes for up to 87 ms.
+
+Not yet tried: more than 4 I/O threads on the leader, each of which writes to and reads from a quarter of the
+connections in every round, and a low-pause collector.
+
+    mvn -q -pl coordinator -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+    java -cp coordinator/target/test-classes:coordinator/target/classes:$(cat coordinator/target/classpath) \
+      io.phasegate.coordinator.BarrierBenchmark $(mktemp -d) 2100 100
+
+    # With three etcd members listening on ENDPOINTS (host:port, comma-separated):
+    cd coordinator/src/test/etcd
+    mvn -q -f dependencies.xml dependency:build-classpath -Dmdep.outputFile=target/classpath
+    java -cp $(cat target/classpath) EtcdRoundBenchmark.java 2100 100 ENDPOINTS
+
+One run of `scenarios/barrier-latency.yaml`, at a load average between about 50 and 130, had a switch delay with a minimum
+of 124 ms, a median of 227 ms and a p99 of 677 ms over 100 changes, against the target of 250 ms. It had 0 violations and
+0 application errors.
