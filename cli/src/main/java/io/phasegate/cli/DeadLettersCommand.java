@@ -1,13 +1,12 @@
 package io.phasegate.cli;
 
-import com.google.protobuf.Value;
-import com.google.protobuf.util.Structs;
-import com.google.protobuf.util.Values;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.phasegate.client.queue.DeadLetter;
 import io.phasegate.client.queue.DeadLetters;
 import io.phasegate.membership.AdminClient;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -53,21 +52,18 @@ final class DeadLettersCommand {
     @Override
     int runCommand(AdminClient admin) throws IOException {
       TextTable table = new TextTable("MESSAGE_ID", "ATTEMPTS", "FAILURE");
-      List<Value> entries = new ArrayList<>();
+      ObjectNode result = JsonNodeFactory.instance.objectNode();
+      ArrayNode entries = result.putArray("deadLetters");
       for (DeadLetter message : callDeadLetters(deadLetters -> deadLetters.list(limit))) {
         table.addRow(
             message.messageId(), message.attemptCount(), message.reason().replace('\n', ' '));
-        entries.add(
-            Values.of(
-                Structs.of(
-                    "messageId",
-                    Values.of(message.messageId()),
-                    "attemptCount",
-                    Values.of(message.attemptCount()),
-                    "reason",
-                    Values.of(message.reason()))));
+        entries
+            .addObject()
+            .put("messageId", message.messageId())
+            .put("attemptCount", message.attemptCount())
+            .put("reason", message.reason());
       }
-      printResult(Structs.of("deadLetters", Values.of(entries)), table.formatLines());
+      printResult(result, table.formatLines());
       return ExitCode.SUCCESS;
     }
   }
@@ -100,7 +96,7 @@ final class DeadLettersCommand {
                       message ->
                           selection.all || selection.messageIds.contains(message.messageId())));
       printResult(
-          Structs.of("replayedCount", Values.of((double) replayedCount)),
+          JsonNodeFactory.instance.objectNode().put("replayedCount", replayedCount),
           List.of("replayed messageCount=" + replayedCount));
       return ExitCode.SUCCESS;
     }

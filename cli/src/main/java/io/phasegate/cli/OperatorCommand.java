@@ -1,5 +1,6 @@
 package io.phasegate.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.util.JsonFormat;
 import io.phasegate.core.PhasegateException;
@@ -68,6 +69,12 @@ abstract class OperatorCommand implements Callable<Integer> {
     } else {
       lines.forEach(output::println);
     }
+    output.flush();
+  }
+
+  final void printResult(JsonNode result, List<String> lines) {
+    PrintWriter output = spec.commandLine().getOut();
+    (options.isJson() ? List.of(result.toString()) : lines).forEach(output::println);
     output.flush();
   }
 
