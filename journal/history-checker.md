@@ -43,3 +43,34 @@ synchronized clocks. With slices each host checks alone, on its monotonic clock,
 histograms and one summary per epoch. The cost: processes on different hosts never contend for a
 key, and the fleet has 1,000 warm keys instead of one very hot key. The one-machine scenarios cover
 that contention.
+
+## Measurements
+
+Single runs on 32 shared cores with a load average above 20.
+
+| | |
+|---|---|
+| Recording one operation, including the Zipf sample | 188 ns |
+| Checking 50 million operations, half of them writes, Zipf 1.1 over 5 million keys, 8 threads, 8 GiB heap | 41 s; about 210 CPU seconds |
+
+## Mistakes in the harness
+
+- Text came from 16 words and a 4 KiB window, which would have flattered any compression. It now
+  comes from 4,096 words and 512 KiB.
+- A miss of a derived cache entry reports the version of the source row. The checker compared it
+  with the entry's format and reported 241 false P1 violations. Such a read now records no version.
+- A process that was ever paused, and whose build was later retired, was excused from P8 from the
+  pause on. It is now excused only if the fleet moved on during its fault.
+
+## What it found
+
+A miss is always safe in the cache's design, so a first draft accepted every miss. The stricter
+rule, that a cache-only entry may miss only after concurrent writes or a cache fault, found a defect
+in two of the first three runs: an acknowledged `set` could end on two of three replicas, and a
+reader with one slow reply then returned a miss (see `cache-set-protocol.md`). After the first fix,
+one such miss remained in 4.1 million operations, at a load average of 140.
+
+`chained-changes` first had 2 million rows and about 37,000 operations a second. At a load average
+of 240 the backfill budget followed a foreground p99 of hundreds of milliseconds down to 3,500
+rows/s, and the run timed out. It and `rollback` now use 200,000 rows and about 5 cores; the larger
+size has not been run on an idle machine.

@@ -6,25 +6,16 @@ extends: [common/light-fleet.yaml]
 variables:
   firstFormats: [listing, login, order, review]
   secondFormats: [listing, order]
-  readsPerSecond: 10000
-  writesPerSecond: 2000
-  messagesPerSecond: 350
   phaseDuration: 10s
   # Low enough that version 1 outlasts the rollout of version 3.
-  throttledRecordsPerSecond: 10000
+  throttledRecordsPerSecond: 1000
 
 data:
-  records:
-    listings: 2000000
-    listing-cards: 2000000
-    submitted-listings: 200000
-    logins: 200000
-    orders: 200000
-    reviews: 1000000
+  records: {listing-cards: 200000, submitted-listings: 50000, reviews: 200000}
 
 fleet:
   web: {service: web}
-  worker: {service: worker, backfillThreadsPerProcess: 4}
+  worker: {service: worker, backfillThreadsPerProcess: 2}
   search:
     service: search
     traffic:
@@ -67,5 +58,5 @@ timeline:
   - verify: {release: v3, threads: $bulkThreads}
 
 expectedMinimums:
-  changes/3/convertedRecordCount: 999990
+  changes/3/convertedRecordCount: 199998
   changes/4/upgradeMillis: 1

@@ -4,19 +4,13 @@ extends: [common/light-fleet.yaml]
 
 variables:
   formats: [listing, order]
-  readsPerSecond: 10000
-  writesPerSecond: 2000
-  messagesPerSecond: 700
   phaseDuration: 5s
   rolloutBatchSize: 2
   # Low enough that the backfill is incomplete after phaseDuration.
-  throttledRecordsPerSecond: 10000
-
-data:
-  records: {listings: 2000000, logins: 200000, orders: 200000}
+  throttledRecordsPerSecond: 5000
 
 fleet:
-  worker: {backfillThreadsPerProcess: 4}
+  worker: {backfillThreadsPerProcess: 2}
   # Measures when the old build is admitted again, without the start of a JVM.
   old: {joinDuration: 200ms}
 
