@@ -47,3 +47,10 @@ showed misses of acknowledged logins (2 of 3 runs), and so did the test that pau
 Sending the third copy after the acknowledgement is unsafe: it could follow a `delete` there, and form
 a majority with a replica that the `delete` has not reached. Now a refused round waits up to 10 ms
 for every token, and a reader whose two replies disagree twice in the same way waits for the third.
+
+## Counting replicas across rounds
+
+Requiring a majority within one round made writers of a hot key overtake each other. Replicas that
+applied the write in any round now count. Simulated, with 1,000 sets a second on one key and message
+delays of up to 30 ms (p50, p99, maximum): 96, 198 and 307 ms before; 83, 161 and 213 ms after. The
+same change stops waiting for a unanimous round after round 2 instead of round 3.

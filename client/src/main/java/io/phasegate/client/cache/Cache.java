@@ -112,9 +112,9 @@ public final class Cache<T> {
         .readEntry(attempt, format, key)
         .thenCompose(
             next ->
-                next.hasSameRevisions(read)
-                    ? next.awaitAllReplies()
-                    : resolveDisagreement(attempt, key, next, readCount + 1));
+                next.findHit() != null || next.hasNewRevision(read)
+                    ? resolveDisagreement(attempt, key, next, readCount + 1)
+                    : next.awaitAllReplies());
   }
 
   private CompletableFuture<WriteResult> writeEntry(String key, T value, long ttlMillis) {

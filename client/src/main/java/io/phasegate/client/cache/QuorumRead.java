@@ -10,9 +10,7 @@ import io.phasegate.protocol.ReadEntryRequest;
 import io.phasegate.protocol.ReadEntryResponse;
 import io.phasegate.protocol.RequestHeader;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What a majority of replicas hold for one key, and the tokens that they issued. */
@@ -72,16 +70,12 @@ final class QuorumRead {
     return countRevision(replies, 0) >= group.store.getQuorumSize();
   }
 
-  /** Returns whether the same replicas replied to {@code other} with the same revisions. */
-  boolean hasSameRevisions(QuorumRead other) {
-    return getRevisions().equals(other.getRevisions());
-  }
-
-  private Map<Integer, Long> getRevisions() {
+  /** Returns whether a reply has a revision that no reply of {@code earlier} had. */
+  boolean hasNewRevision(QuorumRead earlier) {
     return replies.stream()
-        .collect(
-            Collectors.toMap(
-                Reply::replicaIndex, reply -> reply.response().getEntry().getRevision()));
+        .anyMatch(
+            reply ->
+                countRevision(earlier.replies, reply.response().getEntry().getRevision()) == 0);
   }
 
   boolean isUnanimous() {

@@ -7,6 +7,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FillToken;
 import io.phasegate.protocol.WriteEntryRequest;
 import io.phasegate.protocol.WriteEntryResponse;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -28,13 +29,17 @@ final class QuorumWrite {
   private static final int MAX_ROUND_COUNT = 32;
 
   /** From this round on, a majority suffices although another replica has refused the token. */
-  private static final int MAX_UNANIMITY_ROUND_COUNT = 3;
+  private static final int MAX_UNANIMITY_ROUND_COUNT = 2;
 
   private final ReplicaGroup group;
   private final AtomicReferenceArray<FillToken> latestTokens;
   private final LongSupplier revisionGenerator;
   private final Function<@Nullable Envelope, Envelope> encoder;
   private final AtomicReferenceArray<FillToken> firstTokens;
+
+  /** The replicas that applied the write in any round. A later write does not undo that. */
+  private final BitSet appliedReplicas = new BitSet();
+
   private WriteEntryRequest template;
 
   /**
@@ -118,11 +123,15 @@ final class QuorumWrite {
 
   private CompletableFuture<Long> handleReplies(
       int roundNumber, List<Reply<WriteEntryResponse>> replies) {
+    for (Reply<WriteEntryResponse> reply : replies) {
+      if (reply.response().getApplied()) {
+        appliedReplicas.set(reply.replicaIndex());
+      }
+    }
     // No copy may be sent after the acknowledgement: it could undo a later delete.
     if (isAppliedByAll(replies)
         || (roundNumber >= MAX_UNANIMITY_ROUND_COUNT
-            && countReplies(replies, WriteEntryResponse::getApplied)
-                >= group.store.getQuorumSize())) {
+            && appliedReplicas.cardinality() >= group.store.getQuorumSize())) {
       return CompletableFuture.completedFuture(template.getEntry().getRevision());
     }
     int unmergedCount = countReplies(replies, WriteEntryResponse::hasUnmergedEnvelope);
@@ -139,6 +148,7 @@ final class QuorumWrite {
                   .getUnmergedEnvelope();
       template =
           template.toBuilder().setEntry(encodeEntry(previous)).clearMergeBelowVersion().build();
+      appliedReplicas.clear();
     }
     if (roundNumber == MAX_ROUND_COUNT) {
       throw PhasegateException.createUnknownOutcome(

@@ -150,6 +150,27 @@ class CacheClientTest extends AccountFixture {
     assertThat(getEntry(caches.get(0)).map(AccountV1::balance)).contains(99L);
   }
 
+  @Test
+  void completesEverySetOfContinuouslyWrittenKeyInFewRounds() {
+    List<Cache<AccountV1>> caches =
+        IntStream.range(0, 20).mapToObj(index -> startCache("web-" + index, OLD_BUILD)).toList();
+    // Every message takes up to 30 ms, so a round takes up to 60 ms and overlaps 60 other writes.
+    simulation.getNetwork().setFaultRates(0, 0, 1);
+    List<CompletableFuture<Duration>> latencies = new ArrayList<>();
+    for (int index = 0; index < 3000; index++) {
+      long startNanos = simulation.getNowNanos();
+      latencies.add(
+          caches
+              .get(index % caches.size())
+              .setAsync("key", new AccountV1(index, ""))
+              .thenApply(WriteResult::getOrThrow)
+              .thenApply(revision -> Duration.ofNanos(simulation.getNowNanos() - startNanos)));
+      simulation.runFor(Duration.ofMillis(1));
+    }
+    List<Duration> sorted = latencies.stream().map(simulation::awaitResult).sorted().toList();
+    assertThat(sorted.get(sorted.size() - 1)).isLessThan(Duration.ofMillis(6 * 60));
+  }
+
   private void replaceThirdReplica() {
     ClusterConfig config = cluster.getConfig();
     StoreConfig cache = config.getStore(StoreKind.CACHE);
