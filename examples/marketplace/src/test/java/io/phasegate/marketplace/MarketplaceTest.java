@@ -119,7 +119,7 @@ class MarketplaceTest {
 
     List<HostReport> hosts = new ArrayList<>();
     for (KeySlice slice : slices) {
-      runProcess(slice, new Task.Verify(2));
+      runProcess(slice, new Task.Verify(2, 1));
       hosts.add(
           Checker.checkHost(
               getHistoryDirectory(slice), slice, CoordinatorConfig.DEFAULT_SESSION_TIMEOUT));

@@ -14,16 +14,18 @@ final class FaultLog {
   static final long RECOVERY_MICROS = 2_000_000;
 
   /**
-   * One fault. It may be in effect from its start, and is certainly in effect from {@code
-   * injectedMicros} until {@code endMicros}. A time that was never logged is the maximum value.
+   * One fault. It may be in effect from its start until {@code latestEndMicros}, and is certainly
+   * in effect from {@code injectedMicros} until {@code endMicros}. A time that was never logged is
+   * the maximum value.
    */
-  record Fault(Event.FaultStarted start, long injectedMicros, long endMicros) {
+  record Fault(
+      Event.FaultStarted start, long injectedMicros, long endMicros, long latestEndMicros) {
     boolean isInEffect(long fromMicros, long toMicros) {
       return injectedMicros < fromMicros && toMicros < endMicros;
     }
 
     boolean mayAffect(long fromMicros, long toMicros) {
-      return start.timeMicros() <= toMicros && fromMicros - RECOVERY_MICROS <= endMicros;
+      return start.timeMicros() <= toMicros && fromMicros - RECOVERY_MICROS <= latestEndMicros;
     }
   }
 
@@ -40,9 +42,11 @@ final class FaultLog {
     timeline
         .getEvents(Event.FaultInjected.class)
         .forEach(event -> injections.put(event.faultId(), event.timeMicros()));
-    timeline
-        .getEvents(Event.FaultEnded.class)
-        .forEach(event -> ends.putIfAbsent(event.faultId(), event.timeMicros()));
+    Map<Integer, Long> latestEnds = new HashMap<>();
+    for (Event.FaultEnded event : timeline.getEvents(Event.FaultEnded.class)) {
+      ends.putIfAbsent(event.faultId(), event.timeMicros());
+      latestEnds.put(event.faultId(), event.timeMicros());
+    }
     faults =
         starts.values().stream()
             .map(
@@ -50,7 +54,8 @@ final class FaultLog {
                     new Fault(
                         start,
                         injections.getOrDefault(start.faultId(), Long.MAX_VALUE),
-                        ends.getOrDefault(start.faultId(), Long.MAX_VALUE)))
+                        ends.getOrDefault(start.faultId(), Long.MAX_VALUE),
+                        latestEnds.getOrDefault(start.faultId(), Long.MAX_VALUE)))
             .toList();
   }
 

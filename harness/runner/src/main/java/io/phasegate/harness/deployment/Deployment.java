@@ -2,6 +2,7 @@ package io.phasegate.harness.deployment;
 
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.harness.history.Event;
+import io.phasegate.harness.process.Machines;
 import io.phasegate.harness.process.Network;
 import io.phasegate.harness.process.Supervisor;
 import io.phasegate.harness.setup.Setup;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /** The cluster and fleet of one run, with the threads that observe them. */
@@ -27,6 +29,7 @@ public final class Deployment implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final ResourceMonitor resources = new ResourceMonitor();
   private final RunLog log;
+  private final Machines machines;
   private final Path clusterFile;
   private final Fleet fleet;
   private final Operator operator;
@@ -44,22 +47,23 @@ public final class Deployment implements AutoCloseable {
   public Deployment(Setup setup, long seed, Supervisor supervisor, Network network, RunLog log)
       throws IOException {
     this.log = log;
+    machines = network.getMachines();
     clusterFile = supervisor.getDirectory().resolve("cluster.yaml");
     ClusterFile.save(
         clusterFile,
-        ClusterLayout.createCluster(setup, network, clusterFile.resolveSibling("data")));
+        ClusterLayout.createCluster(setup, network, machines.getDataDirectory(supervisor)));
     ClusterConfig cluster = ClusterFile.load(clusterFile);
     ClusterInitializer.initializeNodes(
         cluster,
         ClusterNode.listNodes(cluster).stream()
-            .filter(node -> network.isLocal(node.getId()))
+            .filter(node -> machines.bootstrapsNodes() && network.isLocal(node.getId()))
             .toList());
     fleet =
         new Fleet(
             setup,
             new ProcessLauncher(setup, seed, supervisor, network, log, resources, clusterFile),
             log);
-    operator = new Operator(cluster, log, /* issuesCommands= */ network.getSlice().index() == 0);
+    operator = new Operator(cluster, log, machines);
     faultInjector = new FaultInjector(cluster, fleet, network, operator, log);
   }
 
@@ -68,13 +72,13 @@ public final class Deployment implements AutoCloseable {
     List<Instance> nodes = fleet.findInstances(Instance::isNode);
     log.printProgress("Starting the " + nodes.size() + " nodes of " + clusterFile);
     repeatTask(
-        CPU_INTERVAL,
+        machines.adjustSamplingInterval(CPU_INTERVAL),
         () ->
             log.appendEvent(micros -> new Event.CpuSampled(micros, resources.sampleCpuSeconds())));
     repeatTask(MEMORY_INTERVAL, resources::checkMemoryLimits);
     repeatTask(PROGRESS_INTERVAL, this::printProgress);
     fleet.startInstances(nodes);
-    repeatTask(STATUS_INTERVAL, operator::pollStatus);
+    repeatTask(machines.adjustSamplingInterval(STATUS_INTERVAL), operator::pollStatus);
   }
 
   private void printProgress() {
@@ -94,8 +98,8 @@ public final class Deployment implements AutoCloseable {
   }
 
   /** Runs {@code task} on its own thread. An exception fails the run. */
-  public void startTask(BlockingTask task) {
-    threads.execute(
+  public Future<?> startTask(BlockingTask task) {
+    return threads.submit(
         () -> {
           try {
             task.run();
@@ -118,6 +122,10 @@ public final class Deployment implements AutoCloseable {
 
   public FaultInjector getFaultInjector() {
     return faultInjector;
+  }
+
+  public Machines getMachines() {
+    return machines;
   }
 
   public RunLog getLog() {

@@ -58,6 +58,27 @@ public final class FaultInjector {
         .forEach(instance -> faults.recordStart(Event.FaultKind.KILL, instance));
   }
 
+  /** Waits until the machines of the nodes are lost, with every instance on them. */
+  public void waitForMachineLoss(List<String> nodeIds) throws InterruptedException {
+    List<String> names = network.getMachines().listColocatedInstances(nodeIds);
+    log.printProgress("Waiting for the loss of the machines of " + RunLog.abbreviateNames(names));
+    List<Instance> instances = startFaults(names, Event.FaultKind.KILL, Instance.State.KILLED);
+    network.getMachines().waitForLoss(names);
+    instances.forEach(instance -> faults.recordInjection(instance.faultId));
+  }
+
+  /** Waits until the nodes of lost machines are ready again. */
+  public void waitForMachineRecovery(List<String> nodeIds) throws InterruptedException {
+    List<String> names = network.getMachines().listColocatedInstances(nodeIds);
+    log.printProgress("Waiting for the recovery of " + RunLog.abbreviateNames(names));
+    List<Instance> instances = fleet.getInstancesInState(names, Instance.State.KILLED);
+    network.getMachines().waitForRecovery(names);
+    for (Instance node : instances.stream().filter(Instance::isNode).toList()) {
+      node.state = Instance.State.RUNNING;
+      faults.recordEnd(node.faultId);
+    }
+  }
+
   /** Sends SIGSTOP. */
   public void pauseInstances(List<String> names) throws IOException, InterruptedException {
     log.printProgress("Pausing " + names);
@@ -158,9 +179,11 @@ public final class FaultInjector {
     log.printProgress("Evicting " + names);
     for (Instance instance : fleet.getInstances(names)) {
       int faultId = faults.recordStart(Event.FaultKind.EVICTION, instance);
-      operator.executeCommand(
-          AdminCommand.newBuilder()
-              .setEvict(EvictMembers.newBuilder().setInstance(instance.processName)));
+      if (network.getMachines().isOperator()) {
+        operator.executeCommand(
+            AdminCommand.newBuilder()
+                .setEvict(EvictMembers.newBuilder().setInstance(instance.processName)));
+      }
       completeFault(faultId);
     }
   }
@@ -180,7 +203,10 @@ public final class FaultInjector {
   /** Ends every partition. */
   public void healPartitions() throws IOException, InterruptedException {
     log.printProgress("Healing the network");
-    faults.recordEndOfPartitions();
+    List<Integer> faultIds = faults.getPartitionIds();
+    // The partitions end at some time between the two records.
+    faultIds.forEach(faults::recordEnd);
     network.setFilters(List.of());
+    faultIds.forEach(faults::recordEnd);
   }
 }

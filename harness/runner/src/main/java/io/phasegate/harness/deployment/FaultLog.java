@@ -42,11 +42,15 @@ final class FaultLog {
     int faultId = ++faultCount;
     filtersByFaultId.put(faultId, filters);
     Reachability reachability = getReachability();
+    // Each host checks only its own processes, so it need not judge those of the others.
     appendStart(
         faultId,
         Event.FaultKind.PARTITION,
         fleet.findInstances(
-            instance -> !instance.isNode() && !reachability.reachesAllQuorums(instance.name)),
+            instance ->
+                instance.process != null
+                    && !instance.isNode()
+                    && !reachability.reachesAllQuorums(instance.name)),
         filters.stream()
             .flatMap(
                 filter ->
@@ -86,7 +90,7 @@ final class FaultLog {
     log.appendEvent(micros -> new Event.FaultEnded(micros, faultId));
   }
 
-  synchronized void recordEndOfPartitions() {
-    List.copyOf(filtersByFaultId.keySet()).forEach(this::recordEnd);
+  synchronized List<Integer> getPartitionIds() {
+    return List.copyOf(filtersByFaultId.keySet());
   }
 }

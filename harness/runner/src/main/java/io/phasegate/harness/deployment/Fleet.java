@@ -75,7 +75,11 @@ public final class Fleet {
             names, Instance.State.STOPPED, Instance.State.RUNNING, Instance.State.KILLED);
     for (int index = 0; index < selected.size(); index += batchSize) {
       List<Instance> batch = selected.subList(index, Math.min(selected.size(), index + batchSize));
-      log.printProgress("Deploying release " + release + " to " + Instance.getNames(batch));
+      log.printProgress(
+          "Deploying release "
+              + release
+              + " to "
+              + RunLog.abbreviateNames(Instance.getNames(batch)));
       List<ManagedProcess> replaced = getRunningProcesses(batch);
       batch.forEach(instance -> instance.release = release);
       startInstances(batch);
@@ -91,6 +95,11 @@ public final class Fleet {
     List<ManagedProcess> processes = getRunningProcesses(selected);
     selected.forEach(instance -> instance.state = Instance.State.STOPPED);
     stopProcesses(processes);
+  }
+
+  /** Stops the application processes that are not paused. */
+  public void stopRunningApplications() throws InterruptedException {
+    stopProcesses(getRunningProcesses(findInstances(instance -> !instance.isNode())));
   }
 
   private static List<ManagedProcess> getRunningProcesses(List<Instance> selected) {

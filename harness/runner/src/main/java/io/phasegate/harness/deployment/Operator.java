@@ -3,6 +3,7 @@ package io.phasegate.harness.deployment;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.harness.history.Event;
+import io.phasegate.harness.process.Machines;
 import io.phasegate.harness.process.RunFailure;
 import io.phasegate.membership.AdminClient;
 import io.phasegate.protocol.AdminCommand;
@@ -31,7 +32,7 @@ public final class Operator implements AutoCloseable {
   private final Transport transport;
   private final AdminClient admin;
   private final RunLog log;
-  private final boolean issuesCommands;
+  private final Machines machines;
   private final Map<Long, Phase> phasesByChangeId = new HashMap<>();
   private final Map<String, Observation> observationsByFormat = new HashMap<>();
   private FleetStatus status = FleetStatus.getDefaultInstance();
@@ -39,28 +40,23 @@ public final class Operator implements AutoCloseable {
 
   private record Observation(long changeId, Phase phase, long completedEpoch) {}
 
-  /** Of the runners of one scenario, only one has {@code issuesCommands}; the others observe. */
-  Operator(ClusterConfig cluster, RunLog log, boolean issuesCommands) {
+  Operator(ClusterConfig cluster, RunLog log, Machines machines) {
     this.transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
     this.admin =
         new AdminClient(
             environment, new ChannelPool(transport), cluster, "scenario", COMMAND_TIMEOUT);
     this.log = log;
-    this.issuesCommands = issuesCommands;
+    this.machines = machines;
   }
 
   /** Records for the checker that a command is about to move the change to {@code version}. */
   public void recordCommand(Event.CommandKind kind, String format, int version) {
-    if (issuesCommands) {
-      log.appendEvent(micros -> new Event.CommandIssued(micros, kind, format, version));
-    }
+    log.appendEvent(micros -> new Event.CommandIssued(micros, kind, format, version));
   }
 
   public void executeCommand(AdminCommand.Builder command) throws InterruptedException {
     try {
-      if (issuesCommands) {
-        admin.executeCommand(command).get();
-      }
+      admin.executeCommand(command).get();
     } catch (ExecutionException e) {
       throw new RunFailure(
           "command="
@@ -74,7 +70,7 @@ public final class Operator implements AutoCloseable {
   void pollStatus() throws InterruptedException {
     long requestNanos = System.nanoTime();
     try {
-      updateStatus(admin.getStatus("").get(), requestNanos);
+      updateStatus(machines.getStatus(() -> admin.getStatus("")).get(), requestNanos);
     } catch (ExecutionException e) {
       PhasegateException failure = PhasegateException.from(e);
       if (!failure.isRetryable()) {

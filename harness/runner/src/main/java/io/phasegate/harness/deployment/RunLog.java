@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,8 @@ import java.util.function.LongFunction;
  * The events of a run for the checker, its progress lines for the user, and its end. Thread-safe.
  */
 public final class RunLog implements AutoCloseable {
+  private static final int MAX_PRINTED_NAMES = 8;
+
   private final HarnessClock clock = HarnessClock.create();
   private final long startMicros = clock.getMicros();
   private final Path historyDirectory;
@@ -64,6 +67,14 @@ public final class RunLog implements AutoCloseable {
     output
         .printf(Locale.ROOT, "%6.1fs  %s%n", getElapsedTime().toMillis() / 1000.0, message)
         .flush();
+  }
+
+  /** Lists {@code names} for a progress line. */
+  public static String abbreviateNames(Collection<String> names) {
+    return names.stream().limit(MAX_PRINTED_NAMES).toList()
+        + (names.size() > MAX_PRINTED_NAMES
+            ? " and " + (names.size() - MAX_PRINTED_NAMES) + " more"
+            : "");
   }
 
   /** Ends the run from any thread. */

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * host's network. The namespaces have no names: the kernel removes them with their processes.
  */
 public final class NamespaceNetwork implements Network {
-  private static final String ROUTER_ADDRESS = "10.77.255.254";
+  private static final String ROUTER_ADDRESS = "10.200.255.254";
 
   private final Supervisor supervisor;
   private final Map<String, Namespace> namespaces = new HashMap<>();
@@ -79,7 +79,7 @@ public final class NamespaceNetwork implements Network {
     if (holder.getInputStream().read() < 0) {
       throw new IOException("cannot create the network namespace of instance=" + instance);
     }
-    String address = "10.77.%d.%d".formatted(index / 250, index % 250 + 1);
+    String address = "10.200.%d.%d".formatted(index / 250, index % 250 + 1);
     namespaces.put(instance, new Namespace(address, holder.pid()));
     SystemCommand.runCommand(
         List.of("ip", "-batch", "-"),

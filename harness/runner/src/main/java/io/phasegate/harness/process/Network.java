@@ -14,7 +14,7 @@ public interface Network {
   /** Returns whether this runner starts the processes of {@code instance}. */
   boolean isLocal(String instance);
 
-  /** Returns this runner's index among the runners of the scenario, and their number. */
+  /** Returns the keys that this runner's application processes use. */
   KeySlice getSlice();
 
   /** Returns the directory of the certificates, or empty if the network needs no TLS. */
@@ -25,4 +25,8 @@ public interface Network {
 
   /** Replaces all packet filters atomically. */
   void setFilters(List<PacketFilter> filters) throws IOException, InterruptedException;
+
+  default Machines getMachines() {
+    return Machines.SINGLE;
+  }
 }

@@ -49,13 +49,8 @@ public final class ScenarioRunner {
     Topology topology = scenario.getSetup().topology();
     try (Supervisor supervisor = new Supervisor(workDirectory)) {
       Path history =
-          Files.createDirectories(
-              requireNonNullElse(historyDirectory, supervisor.getDirectory().resolve("history"))
-                  .toAbsolutePath());
-      if (!FileUtils.isEmptyDirectory(history.toFile())) {
-        throw new PhasegateException(
-            ErrorCode.INVALID_ARGUMENT, "historyDirectory=" + history + " is not empty");
-      }
+          createHistoryDirectory(
+              requireNonNullElse(historyDirectory, supervisor.getDirectory().resolve("history")));
       TimelineRun run =
           new TimelineRun(
               scenarioFile, requireNonNullElse(seed, scenario.getSeed()), workDirectory, history);
@@ -80,7 +75,16 @@ public final class ScenarioRunner {
     }
   }
 
-  private static List<String> findUnmetMinimums(Map<String, Long> expectedMinimums, Report report) {
+  static Path createHistoryDirectory(Path directory) throws IOException {
+    Path history = Files.createDirectories(directory.toAbsolutePath());
+    if (!FileUtils.isEmptyDirectory(history.toFile())) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT, "historyDirectory=" + history + " is not empty");
+    }
+    return history;
+  }
+
+  static List<String> findUnmetMinimums(Map<String, Long> expectedMinimums, Report report) {
     JsonNode fields = new ObjectMapper().valueToTree(report);
     List<String> failures = new ArrayList<>();
     expectedMinimums.forEach(

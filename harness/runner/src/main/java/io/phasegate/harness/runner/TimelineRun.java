@@ -92,6 +92,10 @@ record TimelineRun(Path scenarioFile, long seed, Path workDirectory, Path histor
   private static Network createNetwork(Setup setup, Supervisor supervisor)
       throws IOException, InterruptedException {
     return switch (setup.topology().network()) {
+      case HOSTS ->
+          throw new PhasegateException(
+              ErrorCode.INVALID_ARGUMENT,
+              "topology.network=hosts requires `phasegate scenario host`");
       case LOOPBACK -> new LoopbackNetwork();
       case NAMESPACES -> new NamespaceNetwork(supervisor, setup.resolveName("all"));
     };

@@ -17,10 +17,12 @@ public record Topology(
     @Nullable NodeGroup table,
     @Nullable NodeGroup queue,
     @Nullable NodeGroup cache) {
-  /** How the processes of one machine are connected. */
+  /** How the processes are connected. */
   public enum NetworkMode {
     LOOPBACK,
-    NAMESPACES
+    NAMESPACES,
+    /** The network of several machines. */
+    HOSTS
   }
 
   public Topology {
@@ -37,5 +39,9 @@ public record Topology(
           case QUEUE -> queue;
           case CACHE -> cache;
         });
+  }
+
+  public boolean isMultiHost() {
+    return network == NetworkMode.HOSTS;
   }
 }

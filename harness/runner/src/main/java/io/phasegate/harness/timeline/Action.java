@@ -4,12 +4,14 @@ import static io.phasegate.rpc.config.YamlFiles.requireSetting;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.phasegate.harness.process.Machines;
 import io.phasegate.harness.setup.Release;
 import io.phasegate.harness.setup.Setup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One item of a timeline, written as {@code - name: settings}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
@@ -39,6 +41,10 @@ import java.util.List;
   @JsonSubTypes.Type(name = "evict", value = FaultActions.Evict.class),
   @JsonSubTypes.Type(name = "partition", value = FaultActions.Partition.class),
   @JsonSubTypes.Type(name = "heal", value = FaultActions.Heal.class),
+  @JsonSubTypes.Type(name = "waitForMachineLoss", value = FaultActions.WaitForMachineLoss.class),
+  @JsonSubTypes.Type(
+      name = "waitForMachineRecovery",
+      value = FaultActions.WaitForMachineRecovery.class),
   @JsonSubTypes.Type(name = "stage", value = ControlActions.StartStage.class),
   @JsonSubTypes.Type(name = "sleep", value = ControlActions.Sleep.class),
   @JsonSubTypes.Type(name = "sleepAtMost", value = ControlActions.SleepAtMost.class),
@@ -53,6 +59,20 @@ interface Action {
    */
   default void validate(Setup setup) {}
 
+  /** Returns whether this runner has a part in the action. */
+  default boolean runsOn(Machines machines) {
+    return true;
+  }
+
+  /** Returns the name of the action in a scenario file. */
+  static String getName(Action action) {
+    return Stream.of(Action.class.getAnnotation(JsonSubTypes.class).value())
+        .filter(type -> type.value().isInstance(action))
+        .findFirst()
+        .orElseThrow()
+        .name();
+  }
+
   /** Blocks until the action is complete. */
   void run(Branch branch) throws IOException, InterruptedException;
 
@@ -63,6 +83,25 @@ interface Action {
         requireSetting("a value", actions.get(index)).validate(setup);
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(name + "[" + index + "]: " + e.getMessage(), e);
+      }
+    }
+  }
+
+  /** A command or a condition, which one runner handles for all. */
+  interface OfOperator extends Action {
+    @Override
+    default boolean runsOn(Machines machines) {
+      return machines.isOperator();
+    }
+  }
+
+  /** An action on the machines of some nodes. */
+  interface WithMachines extends WithTargets {
+    @Override
+    default void validate(Setup setup) {
+      requireSetting("targets", targets()).validateNodes(setup);
+      if (!setup.topology().isMultiHost()) {
+        throw new IllegalArgumentException("a machine fault requires topology.network=hosts");
       }
     }
   }
@@ -91,6 +130,11 @@ interface Action {
 
     default List<String> datasets() {
       return List.of();
+    }
+
+    @Override
+    default boolean runsOn(Machines machines) {
+      return machines.hasApplications();
     }
 
     @Override

@@ -27,7 +27,10 @@ final class Branch {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
-      action.run(this);
+      deployment.getMachines().beginAction(Action.getName(action));
+      if (action.runsOn(deployment.getMachines())) {
+        action.run(this);
+      }
     }
   }
 

@@ -28,7 +28,7 @@ final class ChangeActions {
 
   private ChangeActions() {}
 
-  record Start(List<String> formats, int version, List<Hold> holds) implements Action {
+  record Start(List<String> formats, int version, List<Hold> holds) implements Action.OfOperator {
     Start {
       requireSetting("formats", formats);
       checkRange("version", version, 1, Integer.MAX_VALUE);
@@ -52,7 +52,7 @@ final class ChangeActions {
     }
   }
 
-  record Promote(List<String> formats) implements Action {
+  record Promote(List<String> formats) implements Action.OfOperator {
     Promote {
       requireSetting("formats", formats);
     }
@@ -69,7 +69,7 @@ final class ChangeActions {
     }
   }
 
-  record Contract(List<String> formats, int version) implements Action {
+  record Contract(List<String> formats, int version) implements Action.OfOperator {
     Contract {
       requireSetting("formats", formats);
     }
@@ -88,7 +88,7 @@ final class ChangeActions {
     }
   }
 
-  record Rollback(List<String> formats) implements Action {
+  record Rollback(List<String> formats) implements Action.OfOperator {
     Rollback {
       requireSetting("formats", formats);
     }
@@ -124,7 +124,8 @@ final class ChangeActions {
     }
   }
 
-  record Throttle(List<String> formats, long recordsPerSecond) implements Action {
+  record Throttle(List<String> formats, long recordsPerSecond, boolean unthrottled)
+      implements Action.OfOperator {
     Throttle {
       requireSetting("formats", formats);
       checkRange("recordsPerSecond", recordsPerSecond, 0, Long.MAX_VALUE);
@@ -140,14 +141,15 @@ final class ChangeActions {
                     .setThrottle(
                         ThrottleChange.newBuilder()
                             .setFormat(format)
-                            .setMaxRecordsPerSecond(recordsPerSecond)));
+                            .setMaxRecordsPerSecond(recordsPerSecond)
+                            .setUnthrottled(unthrottled)));
       }
     }
   }
 
   /** Also ends if a change has already passed {@code phase}, which polling can miss. */
   record WaitForPhase(List<String> formats, int version, Phase phase, Duration timeout)
-      implements Action {
+      implements Action.OfOperator {
     WaitForPhase {
       requireSetting("formats", formats);
       requireSetting("phase", phase);
@@ -173,7 +175,7 @@ final class ChangeActions {
 
   /** A change never returns to a phase, so one check at the end covers all of {@code after}. */
   record ExpectPhase(List<String> formats, int version, Phase phase, Duration after)
-      implements Action {
+      implements Action.OfOperator {
     ExpectPhase {
       requireSetting("formats", formats);
       requireSetting("phase", phase);

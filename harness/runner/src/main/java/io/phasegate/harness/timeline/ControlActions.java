@@ -68,6 +68,10 @@ final class ControlActions {
     public void validate(Setup setup) {
       Action.validateAll("actions", actions, setup);
       Action.validateAll("loop", loop, setup);
+      if (setup.topology().isMultiHost()) {
+        throw new IllegalArgumentException(
+            "during is not available with topology.network=hosts, whose runners would repeat the loop different numbers of times");
+      }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.phasegate.harness.timeline;
 
+import static io.phasegate.harness.spec.Ranges.checkRange;
 import static java.util.Objects.requireNonNullElse;
 
 import io.phasegate.harness.deployment.Program;
@@ -69,9 +70,16 @@ final class DataActions {
     }
   }
 
-  record Verify(Release release, Integer threads, List<String> datasets, List<String> jvmOptions)
+  record Verify(
+      Release release,
+      Integer threads,
+      Integer sampleInterval,
+      List<String> datasets,
+      List<String> jvmOptions)
       implements Action.WithRelease {
     Verify {
+      sampleInterval = requireNonNullElse(sampleInterval, 1);
+      checkRange("sampleInterval", sampleInterval, 1, Integer.MAX_VALUE);
       threads = requireNonNullElse(threads, DEFAULT_THREAD_COUNT);
       datasets = requireNonNullElse(datasets, List.of());
       jvmOptions = requireNonNullElse(jvmOptions, List.of());
@@ -83,7 +91,8 @@ final class DataActions {
       branch
           .getFleet()
           .startProgram(
-              "verify", new Program(release, new Task.Verify(threads), datasets, jvmOptions))
+              "verify",
+              new Program(release, new Task.Verify(threads, sampleInterval), datasets, jvmOptions))
           .waitForExit(0);
     }
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.phasegate.harness.deployment.FaultInjector;
+import io.phasegate.harness.deployment.RunLog;
 import io.phasegate.harness.process.PacketFilter;
 import io.phasegate.harness.process.RunFailure;
 import io.phasegate.harness.setup.Setup;
@@ -93,8 +94,9 @@ final class FaultActions {
     public void validate(Setup setup) {
       requireSetting("from", from).validate(setup);
       requireSetting("to", to).validate(setup);
-      if (setup.topology().network() != Topology.NetworkMode.NAMESPACES) {
-        throw new IllegalArgumentException("partition requires topology.network=namespaces");
+      if (setup.topology().network() == Topology.NetworkMode.LOOPBACK) {
+        throw new IllegalArgumentException(
+            "partition requires topology.network=namespaces or hosts");
       }
     }
 
@@ -110,7 +112,7 @@ final class FaultActions {
       branch.printProgress(
           "Partitioning %s from %s%s%s"
               .formatted(
-                  sources,
+                  RunLog.abbreviateNames(sources),
                   to.selectors(),
                   oneWay ? ", one way" : "",
                   reject ? ", with resets" : ""));
@@ -125,6 +127,20 @@ final class FaultActions {
     @Override
     public void run(Branch branch) throws IOException, InterruptedException {
       branch.getFaultInjector().healPartitions();
+    }
+  }
+
+  record WaitForMachineLoss(@JsonValue Targets targets) implements Action.WithMachines {
+    @Override
+    public void run(Branch branch) throws InterruptedException {
+      branch.getFaultInjector().waitForMachineLoss(targets.selectInstances(branch));
+    }
+  }
+
+  record WaitForMachineRecovery(@JsonValue Targets targets) implements Action.WithMachines {
+    @Override
+    public void run(Branch branch) throws InterruptedException {
+      branch.getFaultInjector().waitForMachineRecovery(targets.selectInstances(branch));
     }
   }
 }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.phasegate.harness.deployment.Program;
+import io.phasegate.harness.deployment.RunLog;
+import io.phasegate.harness.process.Machines;
 import io.phasegate.harness.process.ManagedProcess;
 import io.phasegate.harness.process.RunFailure;
 import io.phasegate.harness.setup.ProcessGroup;
@@ -26,6 +28,12 @@ final class FleetActions {
       checkRange("batchSize", batchSize, 1, ProcessGroup.MAX_INSTANCE_COUNT);
     }
 
+    /** Every runner tracks the state of every instance. */
+    @Override
+    public boolean runsOn(Machines machines) {
+      return true;
+    }
+
     @Override
     public void validate(Setup setup) {
       Action.WithRelease.super.validate(setup);
@@ -42,7 +50,7 @@ final class FleetActions {
     @Override
     public void run(Branch branch) throws InterruptedException {
       List<String> instances = targets.selectInstances(branch);
-      branch.printProgress("Stopping " + instances);
+      branch.printProgress("Stopping " + RunLog.abbreviateNames(instances));
       branch.getFleet().stopInstances(instances);
     }
   }

@@ -10,12 +10,13 @@ import java.util.function.Predicate;
 
 /**
  * Selects instances. Each selector is a name that {@link Setup#resolveName} accepts, {@code
- * any:NAME} for one of those at random, {@code leader} for the coordinator's leader, or {@code
- * previous} for the preceding selection.
+ * any:NAME} for one of those at random, {@code zone:NAME} for a zone of the host list, {@code
+ * leader} for the coordinator's leader, or {@code previous} for the preceding selection.
  */
 record Targets(List<String> selectors) {
   static final Targets APPLICATIONS = new Targets(List.of("applications"));
   private static final String ANY_PREFIX = "any:";
+  private static final String ZONE_PREFIX = "zone:";
   private static final String LEADER = "leader";
   private static final String PREVIOUS = "previous";
 
@@ -36,6 +37,11 @@ record Targets(List<String> selectors) {
 
   private void validate(Setup setup, Predicate<String> isAllowed, String expectedKind) {
     for (String selector : selectors) {
+      if (selector.startsWith(ZONE_PREFIX) && setup.topology().isMultiHost()) {
+        // The host list decides what a zone holds, so it must be valid to select any instance.
+        new Targets(List.of("all")).validate(setup, isAllowed, expectedKind);
+        continue;
+      }
       String name = selector.equals(LEADER) ? "coordinator" : removePrefix(selector);
       if (!selector.equals(PREVIOUS) && !setup.resolveName(name).stream().allMatch(isAllowed)) {
         throw new IllegalArgumentException("target=" + selector + " is not " + expectedKind);
@@ -60,6 +66,12 @@ record Targets(List<String> selectors) {
     for (String selector : selectors) {
       if (selector.equals(PREVIOUS)) {
         instances.addAll(branch.previousSelection);
+      } else if (selector.startsWith(ZONE_PREFIX)) {
+        instances.addAll(
+            branch
+                .deployment
+                .getMachines()
+                .listInstancesInZone(selector.substring(ZONE_PREFIX.length())));
       } else if (selector.equals(LEADER)) {
         instances.add(branch.getOperator().getCurrentStatus().getLeaderNodeId());
       } else {

@@ -8,19 +8,23 @@ import java.util.stream.LongStream;
 /** The keys that a verification must read: the bulk-loaded ones, followed by additional ones. */
 final class ExpectedKeys {
   private final RecordedDataset<?> dataset;
+  private final int sampleInterval;
+  private final int sampleSize;
   private final long[] additionalKeys;
   private final BitSet listedIndexes = new BitSet();
 
-  ExpectedKeys(RecordedDataset<?> dataset, long[] additionalKeys) {
+  ExpectedKeys(RecordedDataset<?> dataset, int sampleInterval, long[] additionalKeys) {
     this.dataset = dataset;
+    this.sampleInterval = sampleInterval;
+    this.sampleSize = (int) ((dataset.sliceSize + sampleInterval - 1L) / sampleInterval);
     this.additionalKeys = LongStream.of(additionalKeys).sorted().toArray();
   }
 
   int getCount() {
-    return Math.addExact(dataset.sliceSize, additionalKeys.length);
+    return Math.addExact(sampleSize, additionalKeys.length);
   }
 
-  /** Marks keys as read. Requires a single slice, in which a key equals its ordinal. */
+  /** Marks keys as read. Requires a single slice and no sampling, so that a key is its index. */
   synchronized void markListed(long[] keys) {
     for (long key : keys) {
       if (key < dataset.sliceSize) {
@@ -40,8 +44,8 @@ final class ExpectedKeys {
         .filter(index -> !listedIndexes.get(index))
         .mapToLong(
             index ->
-                index < dataset.sliceSize
-                    ? dataset.getKey(index)
-                    : additionalKeys[index - dataset.sliceSize]);
+                index < sampleSize
+                    ? dataset.getKey((long) index * sampleInterval)
+                    : additionalKeys[index - sampleSize]);
   }
 }

@@ -20,6 +20,7 @@ import io.phasegate.protocol.Row;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -45,11 +46,13 @@ final class VerifyTask {
   private final Application application;
   private final Session session;
   private final int threadCount;
+  private final int sampleInterval;
 
   VerifyTask(Application application, Session session, Task.Verify task) {
     this.application = application;
     this.session = session;
     threadCount = task.threadCount();
+    sampleInterval = task.sampleInterval();
   }
 
   void verifyDatasets() throws IOException, InterruptedException {
@@ -69,16 +72,17 @@ final class VerifyTask {
     }
   }
 
-  private <T> void verifyCacheEntries(RecordedDataset<T> dataset) throws InterruptedException {
+  private <T> void verifyCacheEntries(RecordedDataset<T> dataset)
+      throws IOException, InterruptedException {
     Cache<T> cache = session.client().getCache(dataset.definition.format());
     readRemainingKeys(
-        new ExpectedKeys(dataset, new long[0]),
+        selectKeys(dataset, Operation.CACHE_WRITE, Operation.CACHE_DELETE),
         createRead(dataset, Operation.CACHE_READ, cache::getAsync));
   }
 
-  private <T> void verifyRows(RecordedDataset<T> dataset) throws InterruptedException {
+  private <T> void verifyRows(RecordedDataset<T> dataset) throws IOException, InterruptedException {
     Format<T> format = dataset.definition.format();
-    ExpectedKeys keys = new ExpectedKeys(dataset, new long[0]);
+    ExpectedKeys keys = selectKeys(dataset, Operation.TABLE_WRITE, Operation.TABLE_DELETE);
     listRows(
         format,
         keys,
@@ -96,7 +100,11 @@ final class VerifyTask {
 
   private <E> void verifyEffects(RecordedDataset<?> dataset, Dataset.Effect<E> effect)
       throws IOException, InterruptedException {
-    ExpectedKeys keys = new ExpectedKeys(dataset, listSentMessages(dataset.definition.name()));
+    ExpectedKeys keys =
+        new ExpectedKeys(
+            dataset,
+            sampleInterval,
+            listWrittenKeys(dataset.definition.name(), List.of(Operation.ENQUEUE)));
     listRows(
         effect.format(),
         keys,
@@ -154,7 +162,7 @@ final class VerifyTask {
 
   private void listRows(Format<?> format, ExpectedKeys keys, RowRecorder recorder)
       throws InterruptedException {
-    if (application.spec.data().slice().count() > 1) {
+    if (application.spec.data().slice().count() > 1 || sampleInterval > 1) {
       return;
     }
     TableStore table = application.stores.getTable();
@@ -199,7 +207,18 @@ final class VerifyTask {
                 .forEach(CompletableFuture::join));
   }
 
-  private long[] listSentMessages(String dataset) throws IOException {
+  /** Selects every key, or a sample together with the keys of the {@code writes}. */
+  private ExpectedKeys selectKeys(RecordedDataset<?> dataset, Operation... writes)
+      throws IOException {
+    return new ExpectedKeys(
+        dataset,
+        sampleInterval,
+        sampleInterval == 1
+            ? new long[0]
+            : listWrittenKeys(dataset.definition.name(), List.of(writes)));
+  }
+
+  private long[] listWrittenKeys(String dataset, List<Operation> writes) throws IOException {
     Path directory = application.spec.historyDirectory();
     Map<String, Integer> datasetIndexes = new HashMap<>();
     for (Event event : EventLog.readEvents(directory)) {
@@ -216,12 +235,12 @@ final class VerifyTask {
       if (datasetIndex != null) {
         file.forEachEntry(
             entry -> {
-              if (entry.getOperation() == Operation.ENQUEUE && entry.getDataset() == datasetIndex) {
+              if (writes.contains(entry.getOperation()) && entry.getDataset() == datasetIndex) {
                 keys.add(entry.getKey());
               }
             });
       }
     }
-    return keys.build().toArray();
+    return keys.build().distinct().toArray();
   }
 }

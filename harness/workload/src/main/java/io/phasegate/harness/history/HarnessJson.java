@@ -4,7 +4,12 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 
 /** Reads and writes launch specifications, events and reports. */
 public final class HarnessJson {
@@ -22,5 +27,17 @@ public final class HarnessJson {
 
   public static <T> T readFile(Path file, Class<T> type) throws IOException {
     return MAPPER.readValue(file.toFile(), type);
+  }
+
+  public static void writeCompressedFile(Path file, Object value) throws IOException {
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      MAPPER.writeValue(output, value);
+    }
+  }
+
+  public static <T> T readCompressedFile(Path file, Class<T> type) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return MAPPER.readValue(new GZIPInputStream(input), type);
+    }
   }
 }

@@ -78,6 +78,8 @@ public sealed interface Task {
   /**
    * Reads every row and cache-only entry of the slice, and the effect of every message that the
    * history directory shows as sent. Start it after the traffic has stopped.
+   *
+   * @param sampleInterval of the keys that no traffic wrote, one in this many is read
    */
-  record Verify(int threadCount) implements Task {}
+  record Verify(int threadCount, int sampleInterval) implements Task {}
 }

@@ -1,0 +1,136 @@
+package io.phasegate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs three hosts, each on its own loopback address, with mutual TLS. */
+@EnabledOnOs(OS.LINUX)
+class ScenarioHostCommandTest {
+  @TempDir private Path directory;
+
+  @BeforeEach
+  void writeHostListAndCertificates() throws IOException {
+    long pid = ProcessHandle.current().pid();
+    Files.writeString(
+        directory.resolve("hosts.txt"),
+        """
+        127.200.%1$s a coordinator table
+        127.201.%1$s b queue web
+        127.202.%1$s c cache web
+        """
+            .formatted(((pid >> 8) & 255) + "." + (pid & 255)));
+    CommandResult.runCommand("scenario", "certificates", directory.resolve("tls"))
+        .expectExitCode(ExitCode.SUCCESS);
+  }
+
+  @Test
+  void upgradeOnThreeHostsKeepsEveryPromise() throws IOException {
+    runHosts(
+        """
+        - load: {release: v1, threads: 1}
+        - deploy: {release: v1-v2}
+        - stage: change
+        - start: {formats: [listing, order], version: 2}
+        - waitForPhase: {formats: [listing, order], phase: migrated}
+        - contract: {formats: [listing, order]}
+        - waitForPhase: {formats: [listing, order], phase: stable}
+        - stop: applications
+        - drain: {release: v2}
+        - verify: {release: v2, threads: 1, sampleInterval: 10}
+        """,
+        ExitCode.SUCCESS);
+
+    JsonNode report = mergeResults(ExitCode.SUCCESS, 0, 1, 2);
+
+    assertThat(report.get("machineCount").asInt()).isEqualTo(3);
+    assertThat(report.get("violationCounts")).hasSize(8).allMatch(count -> count.asLong() == 0);
+    assertThat(report.get("changes").findValuesAsText("outcome"))
+        .containsExactly("CONTRACTED", "CONTRACTED");
+    assertThat(report.at("/counters/TABLE_READ").asInt()).isBetween(201, 1999);
+    assertThat(report.at("/counters/unverifiedKeyCount").asInt()).isZero();
+    assertThat(mergeResults(ExitCode.FAILURE, 0, 1).get("failures").toString())
+        .contains("firstHostIndex=2: the histories were not checked");
+  }
+
+  @Test
+  void failureOnHostZeroEndsEveryTimeline() throws IOException {
+    runHosts("- expectPhase: {formats: [listing], phase: stable}\n- sleep: 1h", ExitCode.FAILURE);
+
+    assertThat(mergeResults(ExitCode.FAILURE, 0, 1, 2).get("failures").toString())
+        .contains("expected STABLE", "hostCount=2, firstHostIndex=1: host 0 ended the timeline");
+  }
+
+  private void runHosts(String timeline, int expectedExitCode) throws IOException {
+    Files.writeString(
+        directory.resolve("scenario.yaml"),
+        """
+        releaseDirectory: %s
+        jvmOptions: [-XX:+UseSerialGC, -XX:TieredStopAtLevel=1, -XX:ActiveProcessorCount=2]
+        topology:
+          {network: hosts, coordinator: {nodes: 1}, table: {nodes: 1}, queue: {nodes: 1}, cache: {nodes: 1}}
+        data: {records: {listings: 2000, orders: 200}}
+        fleet:
+          web:
+            processes: 2
+            backfillThreadsPerProcess: 1
+            warmup: 1s
+            traffic: [{dataset: listings, operation: table_write, ratePerSecond: 40}]
+        timeline:
+        %s
+        """
+            .formatted(
+                Path.of("../examples/marketplace/target/releases").toAbsolutePath(), timeline));
+    IntStream.range(0, 3)
+        .mapToObj(
+            index ->
+                CompletableFuture.supplyAsync(
+                    () -> runHost(index), task -> new Thread(task).start()))
+        .toList()
+        .forEach(result -> result.join().expectExitCode(expectedExitCode));
+    assertThat(directory.resolve("work")).isEmptyDirectory();
+    assertThat(ProcessHandle.current().descendants()).isEmpty();
+  }
+
+  private CommandResult runHost(int index) {
+    return CommandResult.runCommand(
+        "scenario",
+        "host",
+        directory.resolve("scenario.yaml"),
+        "--hosts=" + directory.resolve("hosts.txt"),
+        "--index=" + index,
+        "--tls-directory=" + directory.resolve("tls"),
+        "--history=" + directory.resolve("history-" + index),
+        "--work-directory=" + directory.resolve("work"),
+        "--result=" + directory.resolve(index + ".json.gz"));
+  }
+
+  private JsonNode mergeResults(int expectedExitCode, int... hostIndexes) throws IOException {
+    Path reportFile = directory.resolve("report.json");
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of(
+                "scenario",
+                "merge",
+                directory.resolve("scenario.yaml"),
+                "--hosts=" + directory.resolve("hosts.txt"),
+                "--report=" + reportFile));
+    IntStream.of(hostIndexes)
+        .forEach(index -> arguments.add(directory.resolve(index + ".json.gz")));
+    CommandResult.runCommand(arguments.toArray()).expectExitCode(expectedExitCode);
+    return new ObjectMapper().readTree(reportFile.toFile());
+  }
+}

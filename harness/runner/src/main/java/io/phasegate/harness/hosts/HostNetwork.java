@@ -1,0 +1,215 @@
+package io.phasegate.harness.hosts;
+
+import io.phasegate.core.config.Address;
+import io.phasegate.harness.deployment.RunLog;
+import io.phasegate.harness.hosts.Placement.Host;
+import io.phasegate.harness.process.Machines;
+import io.phasegate.harness.process.Network;
+import io.phasegate.harness.process.PacketFilter;
+import io.phasegate.harness.process.RunFailure;
+import io.phasegate.harness.process.Supervisor;
+import io.phasegate.harness.spec.KeySlice;
+import io.phasegate.protocol.FleetStatus;
+import io.phasegate.rpc.ProbeResult;
+import io.phasegate.rpc.Role;
+import io.phasegate.rpc.Transport;
+import io.phasegate.rpc.netty.NettyTransport;
+import io.phasegate.rpc.tls.TlsCredentials;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The machines of a host list, as one of them sees the others. The harness never changes a real
+ * network or stops a machine: it waits until it observes such a fault.
+ */
+public final class HostNetwork implements Network, Machines, AutoCloseable {
+  private static final int PROGRESS_PORT = 11_998;
+  private static final int PROBE_PORT = 11_999;
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final long PROBE_INTERVAL_MILLIS = 200;
+
+  /** Keeps a host's report small, and the status polls cheap for a coordinator of thousands. */
+  private static final int SAMPLING_INTERVAL_FACTOR = 10;
+
+  private final Placement placement;
+  private final HostOptions options;
+  private final Host localHost;
+  private final Transport transport;
+  private final ProgressExchange exchange;
+  private final UsageRecorder usage = new UsageRecorder();
+  private volatile List<PacketFilter> currentFilters = List.of();
+
+  public HostNetwork(Placement placement, HostOptions options, RunLog log) {
+    this.placement = placement;
+    this.options = options;
+    List<Host> hosts = placement.getHosts();
+    localHost = hosts.get(options.index());
+    transport = new NettyTransport(1, TlsCredentials.load(options.tlsDirectory(), Role.NODE));
+    transport.listenForProbes(new Address(localHost.address(), PROBE_PORT), localHost.index());
+    Address serverAddress = new Address(hosts.get(0).address(), PROGRESS_PORT);
+    exchange =
+        options.index() == 0
+            ? new ProgressServer(transport, serverAddress, hosts.size(), log)
+            : new ProgressClient(transport, serverAddress, options.index());
+  }
+
+  @Override
+  public Machines getMachines() {
+    return this;
+  }
+
+  @Override
+  public String getHost(String instance) {
+    return placement.getHost(instance).address();
+  }
+
+  @Override
+  public boolean isLocal(String instance) {
+    return placement.getHost(instance).equals(localHost);
+  }
+
+  @Override
+  public KeySlice getSlice() {
+    return placement.findSlice(localHost).orElseThrow();
+  }
+
+  @Override
+  public Optional<Path> getTlsDirectory() {
+    return Optional.of(options.tlsDirectory().toAbsolutePath());
+  }
+
+  @Override
+  public List<String> wrapCommand(String instance, List<String> command) {
+    return command;
+  }
+
+  /** Waits until a host on the other side stops answering or, for no filters, answers again. */
+  @Override
+  public void setFilters(List<PacketFilter> filters) throws InterruptedException {
+    boolean healing = filters.isEmpty();
+    Optional<Host> witness = findSeparatedHost(healing ? currentFilters : filters);
+    if (!healing && isOperator() && witness.isEmpty()) {
+      throw new RunFailure("host 0 must have an instance on one side of the partition");
+    }
+    while (witness.isPresent() && isReachable(witness.get()) != healing) {
+      Thread.sleep(PROBE_INTERVAL_MILLIS);
+    }
+    currentFilters = filters;
+    if (healing) {
+      exchange.waitForReconnectedHosts();
+    }
+  }
+
+  private Optional<Host> findSeparatedHost(List<PacketFilter> filters) {
+    List<String> localInstances = placement.listInstances(localHost::equals);
+    List<Host> separated =
+        listHosts(
+            placement.listInstances(host -> true).stream()
+                .filter(other -> isSeparated(other, localInstances, filters))
+                .toList());
+    if (separated.contains(localHost)) {
+      throw new RunFailure("the partition divides host=" + localHost.address());
+    }
+    return separated.isEmpty()
+        ? Optional.empty()
+        : Optional.of(separated.get(localHost.index() % separated.size()));
+  }
+
+  private static boolean isSeparated(
+      String instance, List<String> others, List<PacketFilter> filters) {
+    return filters.stream()
+        .anyMatch(filter -> others.stream().anyMatch(other -> filter.separates(instance, other)));
+  }
+
+  private boolean isReachable(Host host) {
+    return transport.probe(new Address(host.address(), PROBE_PORT), PROBE_TIMEOUT).join()
+        instanceof ProbeResult.Answered;
+  }
+
+  @Override
+  public boolean isOperator() {
+    return localHost.index() == 0;
+  }
+
+  @Override
+  public boolean hasApplications() {
+    return placement.findSlice(localHost).isPresent();
+  }
+
+  @Override
+  public boolean bootstrapsNodes() {
+    return !options.recovering();
+  }
+
+  @Override
+  public Path getDataDirectory(Supervisor supervisor) {
+    return options.getDataDirectory();
+  }
+
+  @Override
+  public Duration adjustSamplingInterval(Duration interval) {
+    return interval.multipliedBy(SAMPLING_INTERVAL_FACTOR);
+  }
+
+  /** Under a partition, the hosts cannot wait for each other and proceed at their own pace. */
+  @Override
+  public void beginAction(String actionName) throws InterruptedException {
+    if (currentFilters.isEmpty()) {
+      exchange.waitForHosts();
+    }
+    usage.beginAction(actionName);
+  }
+
+  @Override
+  public CompletableFuture<FleetStatus> getStatus(
+      Supplier<CompletableFuture<FleetStatus>> request) {
+    return exchange.getStatus(request);
+  }
+
+  @Override
+  public List<String> listInstancesInZone(String zone) {
+    List<String> instances = placement.listInstances(host -> host.zone().equals(zone));
+    if (instances.isEmpty()) {
+      throw new RunFailure("zone=" + zone + " has no instance");
+    }
+    return instances;
+  }
+
+  @Override
+  public List<String> listColocatedInstances(List<String> instances) {
+    return placement.listInstances(listHosts(instances)::contains);
+  }
+
+  @Override
+  public void waitForLoss(List<String> instances) throws InterruptedException {
+    exchange.waitForLostHosts(listHosts(instances).stream().map(Host::index).toList());
+  }
+
+  @Override
+  public void waitForRecovery(List<String> instances) throws InterruptedException {
+    exchange.waitForRecoveredHosts(listHosts(instances).stream().map(Host::index).toList());
+  }
+
+  private List<Host> listHosts(List<String> instances) {
+    return instances.stream().map(placement::getHost).distinct().toList();
+  }
+
+  /** Returns when no host needs this one's nodes. On host 0, it ends the others' timelines. */
+  public void leaveTimeline(boolean recovered) throws InterruptedException {
+    exchange.leaveTimeline(recovered);
+  }
+
+  public List<UsageRecorder.Usage> getUsages() {
+    return usage.getUsages();
+  }
+
+  @Override
+  public void close() {
+    exchange.close();
+    transport.close();
+  }
+}
