@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * complete on an I/O thread, so their callbacks must not block.
  */
 public final class Cache<T> {
-  private static final int MAX_READ_COUNT = 3;
+  private static final int MAX_READ_COUNT = 4;
   private static final Duration MAX_TTL = Duration.ofDays(3650);
 
   private final OperationRunner runner;
@@ -113,8 +113,9 @@ public final class Cache<T> {
         .thenCompose(
             next ->
                 next.findHit() != null || next.hasNewRevision(read)
-                    ? resolveDisagreement(attempt, key, next, readCount + 1)
-                    : next.awaitAllReplies());
+                    ? CompletableFuture.completedFuture(next)
+                    : next.awaitAllReplies())
+        .thenCompose(next -> resolveDisagreement(attempt, key, next, readCount + 1));
   }
 
   private CompletableFuture<WriteResult> writeEntry(String key, T value, long ttlMillis) {

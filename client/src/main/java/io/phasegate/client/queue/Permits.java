@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 final class Permits {
   private final int totalCount;
   private final int maxGrantCount;
+
+  /** Without a minimum, a busy consumer would spend one log entry on each freed permit. */
+  private final int minGrantCount;
+
   private final Deque<CompletableFuture<Integer>> waiters = new ArrayDeque<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private int freeCount;
@@ -17,6 +21,7 @@ final class Permits {
   Permits(int totalCount, int maxGrantCount) {
     this.totalCount = totalCount;
     this.maxGrantCount = maxGrantCount;
+    this.minGrantCount = Math.max(1, maxGrantCount / 4);
     this.freeCount = totalCount;
   }
 
@@ -63,7 +68,7 @@ final class Permits {
     if (closed) {
       return freeCount == totalCount && !drained.isDone() ? () -> drained.complete(null) : null;
     }
-    if (freeCount == 0 || waiters.isEmpty()) {
+    if (freeCount < minGrantCount || waiters.isEmpty()) {
       return null;
     }
     int grantCount = Math.min(freeCount, maxGrantCount);
