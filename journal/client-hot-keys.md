@@ -12,7 +12,12 @@ Even an old build cannot write blindly, because a newer build can add a residual
 revisions would make all puts of a key conflict. A put is instead conditional on `replaceable_versions`: the
 stored version and all residuals must be ones that the writer's type covers. Only a row that fails this test
 is merged and written on its revision. 50 sessions put to one key at 5,000 a second with p99 9 ms. In a lossy
-change, a row with a residual of another version still takes the revision path, and those puts are not combined.
+change, a row with a residual of another version still takes the revision path.
+
+Those puts were at first not combined, and `random-faults` showed that this was wrong. After a fault, the backlog
+of puts to the hottest key (about 65 a second) competed with itself, every exchange got slower, and puts waited up
+to 198 s. Puts now use the combiner below. A write that a later one replaces within the same commit gets a
+revision that no row has, so that it cannot pass a later revision check.
 
 ## update
 

@@ -5,7 +5,7 @@ variables:
   writesPerSecond: 250000
 
 topology:
-  cache: {jvmOptions: [-Xmx5g]}
+  cache: {jvmOptions: [-Xmx6g], options: {maxMebibytes: 4096}}
 
 data:
   records: {logins: 5000000}

@@ -11,7 +11,7 @@ variables:
 
 topology:
   table: {jvmOptions: [-Xmx2g]}
-  cache: {jvmOptions: [-Xmx5g]}
+  cache: {jvmOptions: [-Xmx6g], options: {maxMebibytes: 4096}}
 
 data:
   records: {listings: 30000000, logins: 5000000, orders: 5000000}

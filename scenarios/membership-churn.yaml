@@ -2,6 +2,8 @@
 # builds try to join at the instant of each step.
 extends: [common/light-fleet.yaml]
 
+jvmOptions: [-XX:+UseG1GC, -XX:ActiveProcessorCount=4, -Xms128m]
+
 fleet:
   churning: {processes: 4, sessionsPerProcess: 525, churnPerSecond: 50}
   crashing:

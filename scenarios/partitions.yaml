@@ -2,6 +2,8 @@
 # step. A rollback then resets the change for the next kind. Mutual TLS is on.
 extends: [common/light-fleet.yaml]
 
+jvmOptions: [-XX:+UseG1GC, -XX:ActiveProcessorCount=4, -Xms128m]
+
 variables:
   # Longer than the session timeout, so that silence alone would have evicted the other side.
   partitionDuration: 7s

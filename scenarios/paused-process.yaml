@@ -2,6 +2,8 @@
 # for hot keys straight to the stores, past the client library's own check.
 extends: [common/light-fleet.yaml]
 
+jvmOptions: [-XX:+UseG1GC, -XX:ActiveProcessorCount=4, -Xms128m]
+
 variables:
   pauseAfterContract: 0s
   staleWriteDuration: 12s

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
  * concurrent puts of a hot key do not conflict.
  */
 record RowEncoder(TableStore table, ClientMetrics metrics, Attempt attempt, RowMutation mutation) {
-  private static final long UNASSIGNED_REVISION = Long.MAX_VALUE;
+  static final long UNASSIGNED_REVISION = Long.MAX_VALUE;
 
   static CompletableFuture<GetRowResponse> readRow(
       TableStore table, Attempt attempt, Format<?> format, String key) {

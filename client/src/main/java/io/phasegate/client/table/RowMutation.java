@@ -48,10 +48,8 @@ public final class RowMutation {
 
   /** Stores {@code value}, and keeps the stored fields that its type cannot represent. */
   public static <T> RowMutation put(Format<T> format, String key, T value) {
-    Objects.requireNonNull(value, "value is null");
-    Encoder encoder =
-        (state, previous, metrics) -> metrics.encodeRecord(format, value, state, previous);
-    return new RowMutation(format, key, new Write(encoder, /* readsValue= */ false));
+    return new RowMutation(
+        format, key, new Write(createPutEncoder(format, value), /* readsValue= */ false));
   }
 
   /**
@@ -87,6 +85,11 @@ public final class RowMutation {
 
   public String getKey() {
     return key;
+  }
+
+  static <T> Encoder createPutEncoder(Format<T> format, T value) {
+    Objects.requireNonNull(value, "value is null");
+    return (state, previous, metrics) -> metrics.encodeRecord(format, value, state, previous);
   }
 
   static <T> Encoder createUpdateEncoder(Format<T> format, Function<Optional<T>, T> function) {

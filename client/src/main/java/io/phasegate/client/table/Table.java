@@ -28,6 +28,7 @@ public final class Table<T> {
   private final RowCommitter committer;
   private final Format<T> format;
   private final UpdateCombiner updates;
+  private final UpdateCombiner puts;
 
   /** Applications get an instance from {@code Phasegate.getTable}. */
   public Table(OperationRunner runner, TableStore store, RowCommitter committer, Format<T> format) {
@@ -35,7 +36,8 @@ public final class Table<T> {
     this.store = store;
     this.committer = committer;
     this.format = format;
-    this.updates = new UpdateCombiner(committer, format);
+    this.updates = new UpdateCombiner(committer, format, /* readsValue= */ true);
+    this.puts = new UpdateCombiner(committer, format, /* readsValue= */ false);
   }
 
   public Format<T> getFormat() {
@@ -69,7 +71,7 @@ public final class Table<T> {
   }
 
   public CompletableFuture<WriteResult> putAsync(String key, T value) {
-    return writeRow(RowMutation.put(format, key, value));
+    return submitWrite(puts, key, RowMutation.createPutEncoder(format, value));
   }
 
   /**
@@ -89,17 +91,21 @@ public final class Table<T> {
    * Atomically stores {@code function} of the current value, which is empty for an absent row. The
    * function can run several times, on an I/O thread, so it must not block or have side effects. If
    * it throws, the update is refused. Concurrent updates of one key through this table are applied
-   * in order and may commit together, with one revision.
+   * in order and may commit together, as may concurrent puts.
    */
   public WriteResult update(String key, Function<Optional<T>, T> function) {
     return awaitResult(() -> updateAsync(key, function));
   }
 
   public CompletableFuture<WriteResult> updateAsync(String key, Function<Optional<T>, T> function) {
-    RowMutation.Encoder encoder = RowMutation.createUpdateEncoder(format, function);
+    return submitWrite(updates, key, RowMutation.createUpdateEncoder(format, function));
+  }
+
+  private CompletableFuture<WriteResult> submitWrite(
+      UpdateCombiner combiner, String key, RowMutation.Encoder encoder) {
     return runner
         .getMetrics()
-        .measureLatency(OperationType.TABLE_WRITE, () -> updates.submitUpdate(key, encoder));
+        .measureLatency(OperationType.TABLE_WRITE, () -> combiner.submitUpdate(key, encoder));
   }
 
   /** Removes the row with the fields of all versions. An absent row is not an error. */

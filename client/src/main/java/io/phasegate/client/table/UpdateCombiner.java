@@ -27,11 +27,13 @@ final class UpdateCombiner {
 
   private final RowCommitter committer;
   private final Format<?> format;
+  private final boolean readsValue;
 
   /** Has an entry for each key with a batch in progress. */
   private final Map<String, Queue<Update>> waitingUpdates = new HashMap<>();
 
-  UpdateCombiner(RowCommitter committer, Format<?> format) {
+  UpdateCombiner(RowCommitter committer, Format<?> format, boolean readsValue) {
+    this.readsValue = readsValue;
     this.committer = committer;
     this.format = format;
   }
@@ -72,6 +74,7 @@ final class UpdateCombiner {
   private final class Batch implements RowMutation.Encoder {
     private final String key;
     private final List<Update> updates = new ArrayList<>();
+    private @Nullable Update lastApplied;
 
     Batch(String key, Update first) {
       this.key = key;
@@ -82,9 +85,7 @@ final class UpdateCombiner {
       addWaitingUpdates();
       committer
           .commitRows(
-              List.of(
-                  new RowMutation(
-                      format, key, new RowMutation.Write(this, /* readsValue= */ true))))
+              List.of(new RowMutation(format, key, new RowMutation.Write(this, readsValue))))
           .thenAccept(this::completeUpdates);
     }
 
@@ -105,6 +106,7 @@ final class UpdateCombiner {
         try {
           update.refusal = null;
           updated = update.encoder.encodeRow(state, updated == null ? previous : updated, metrics);
+          lastApplied = update;
         } catch (PhasegateException refusal) {
           update.refusal = refusal;
         }
@@ -121,9 +123,23 @@ final class UpdateCombiner {
         new Batch(key, next).start();
       }
       for (Update update : updates) {
-        update.result.complete(
-            update.refusal == null ? result : WriteResult.fromError(update.refusal));
+        update.result.complete(getOwnResult(update, result));
       }
+    }
+
+    /**
+     * The row's revision belongs to the last value alone. With it, the writer of a replaced value
+     * could pass a revision check and overwrite a value that it has never seen.
+     */
+    private WriteResult getOwnResult(Update update, WriteResult batchResult) {
+      if (update.refusal != null) {
+        return WriteResult.fromError(update.refusal);
+      }
+      return !update.equals(lastApplied)
+              && batchResult instanceof WriteResult.Acknowledged committed
+          ? new WriteResult.Acknowledged(
+              RowEncoder.UNASSIGNED_REVISION, committed.epoch(), committed.storedVersion())
+          : batchResult;
     }
   }
 

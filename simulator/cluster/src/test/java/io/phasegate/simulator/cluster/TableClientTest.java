@@ -95,10 +95,32 @@ class TableClientTest extends AccountFixture {
     CompletableFuture<WriteResult> last =
         application.table.updateAsync("key", AccountFixture::incrementBalance);
 
-    assertThat(simulation.awaitResult(first).getOrThrow())
-        .isEqualTo(simulation.awaitResult(last).getOrThrow());
+    assertThat(List.of(simulation.awaitResult(first), simulation.awaitResult(last)))
+        .hasOnlyElementsOfType(WriteResult.Acknowledged.class);
     assertRefused(simulation.awaitResult(failing), ErrorCode.INVALID_ARGUMENT);
     assertThat(application.get("key").orElseThrow().balance()).isEqualTo(2);
+  }
+
+  @Test
+  void commitsBacklogOfPutsInOrderAndGivesTheRevisionOnlyToTheLast() {
+    List<CompletableFuture<WriteResult>> results =
+        IntStream.rangeClosed(1, 1000)
+            .mapToObj(balance -> application.table.putAsync("hot", new AccountV2(balance, "note")))
+            .toList();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(results).allMatch(result -> result.getNow(null) instanceof WriteResult.Acknowledged);
+    assertThat(application.get("hot").orElseThrow().balance()).isEqualTo(1000);
+    long replacedRevision = ((WriteResult.Acknowledged) results.get(998).join()).revision();
+    long lastRevision = ((WriteResult.Acknowledged) results.get(999).join()).revision();
+    assertRefused(
+        simulation.awaitResult(
+            application.table.putIfRevisionAsync("hot", ACCOUNT, replacedRevision)),
+        ErrorCode.CONFLICT);
+    assertThat(
+            simulation.awaitResult(
+                application.table.putIfRevisionAsync("hot", ACCOUNT, lastRevision)))
+        .isInstanceOf(WriteResult.Acknowledged.class);
   }
 
   @Test
