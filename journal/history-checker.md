@@ -74,3 +74,12 @@ one such miss remained in 4.1 million operations, at a load average of 140.
 of 240 the backfill budget followed a foreground p99 of hundreds of milliseconds down to 3,500
 rows/s, and the run timed out. It and `rollback` now use 200,000 rows and about 5 cores; the larger
 size has not been run on an idle machine.
+
+At a load average of 290, with the second cache fix in place and no injected fault, `rollback`
+failed and `small/chained-changes` had two misses. These causes are open:
+
+- Seven cache-only reads missed. Each took over 1 s, the timeout of one replica request, which fits
+  an entry on two replicas of which one timed out.
+- Table groups lost their leader every few seconds (one reached term 58), so 13,840 operations of
+  healthy processes failed or were pending when the run was aborted.
+- One table write took 125 s to end, although a table read ends after 15 s.
