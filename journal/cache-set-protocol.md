@@ -36,8 +36,12 @@ rejected: a restarted replica can accept a low order, and the read would then pi
 
 The plan was Caffeine. The replica needs a lock per operation anyway, to make the fence check, the
 token check and the counts by version atomic. Caffeine's admission policy can also reject a login
-that was just acknowledged. So the replica has 512 locked segments, each a `LinkedHashMap` with
-second-chance eviction, which a conversion sweep does not reorder.
+that was just acknowledged. So the replica has 512 locked segments with second-chance eviction.
+
+Each segment was first a `LinkedHashMap`: seven objects and about 240 bytes of overhead per entry.
+While 5 million entries loaded, the three nodes' CPU use rose from 1 to 6 cores, which pointed to the
+collector marking 35 million objects per node. Entries now lie in byte chunks with a 70-byte header
+and a primitive hash index.
 
 ## Wrong guess: a majority is enough
 
@@ -54,3 +58,9 @@ Requiring a majority within one round made writers of a hot key overtake each ot
 applied the write in any round now count. Simulated, with 1,000 sets a second on one key and message
 delays of up to 30 ms (p50, p99, maximum): 96, 198 and 307 ms before; 83, 161 and 213 ms after. The
 same change stops waiting for a unanimous round after round 2 instead of round 3.
+
+## Wrong guess: the frame encoder
+
+Protobuf's direct-buffer encoder was 11% of a client's CPU samples at 100,000 sets a second. Encoding
+into an array and copying gained little in a micro-benchmark (91-128 ns against 131-206 ns for a
+321-byte request) and was six times slower for a 250 KB payload, so the direct encoder stays.

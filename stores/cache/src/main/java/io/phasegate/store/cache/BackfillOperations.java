@@ -16,6 +16,8 @@ import io.phasegate.protocol.InspectRecordResponse;
 import io.phasegate.protocol.RepairRecordRequest;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.VersionCounts;
+import io.phasegate.store.cache.StoredEntry.Field;
+import io.phasegate.store.cache.StoredEntry.Flag;
 
 /** Counts, converts and repairs entries, with the contracts of {@code FencedStore}. Thread-safe. */
 final class BackfillOperations {
@@ -39,15 +41,15 @@ final class BackfillOperations {
     long nowNanos = memory.getElapsedNanos();
     int convertedCount = 0;
     for (ConvertedRecord converted : request.getRecordsList()) {
-      EntryKey key = new EntryKey(request.getFormat(), converted.getLocator().toStringUtf8());
+      EntryKey key = EntryKey.of(request.getFormat(), converted.getLocator());
       Segment segment = memory.getSegment(key);
       synchronized (segment) {
         checkWrite(request.getHeader(), key, converted.getEnvelope());
         StoredEntry entry = segment.findEntry(key, nowNanos);
         if (entry != null
-            && entry.revision == converted.getExpectedRevision()
-            && entry.version == converted.getExpectedVersion()) {
-          replaceEnvelope(segment, entry, converted.getEnvelope());
+            && entry.getField(Field.REVISION) == converted.getExpectedRevision()
+            && entry.getVersion() == converted.getExpectedVersion()) {
+          replaceEnvelope(segment, key, entry, converted.getEnvelope());
           convertedCount++;
         }
       }
@@ -56,8 +58,9 @@ final class BackfillOperations {
   }
 
   InspectRecordResponse inspectRecord(InspectRecordRequest request) {
-    EntryKey key = new EntryKey(request.getFormat(), request.getLocator().toStringUtf8());
-    InspectRecordResponse.Builder response = InspectRecordResponse.newBuilder().setKey(key.key());
+    EntryKey key = EntryKey.of(request.getFormat(), request.getLocator());
+    InspectRecordResponse.Builder response =
+        InspectRecordResponse.newBuilder().setKey(key.key().toStringUtf8());
     Segment segment = memory.getSegment(key);
     synchronized (segment) {
       StoredEntry entry = segment.findEntry(key, memory.getElapsedNanos());
@@ -66,7 +69,7 @@ final class BackfillOperations {
   }
 
   Empty repairRecord(RepairRecordRequest request) {
-    EntryKey key = new EntryKey(request.getFormat(), request.getLocator().toStringUtf8());
+    EntryKey key = EntryKey.of(request.getFormat(), request.getLocator());
     Segment segment = memory.getSegment(key);
     synchronized (segment) {
       FenceRules.checkEpoch(fence.getFence(), request.getHeader());
@@ -74,19 +77,19 @@ final class BackfillOperations {
         checkWrite(request.getHeader(), key, request.getReplacement());
       }
       StoredEntry entry = segment.findEntry(key, memory.getElapsedNanos());
-      if (entry == null || entry.revision != request.getExpectedRevision()) {
+      if (entry == null || entry.getField(Field.REVISION) != request.getExpectedRevision()) {
         throw new PhasegateException(
             ErrorCode.CONFLICT,
             "key="
-                + key.key()
+                + key.key().toStringUtf8()
                 + " does not have expectedRevision="
                 + request.getExpectedRevision());
       }
       // A table-backed entry must equal its row, so a repair can only remove it.
-      if (request.hasReplacement() && !entry.tableBacked) {
-        replaceEnvelope(segment, entry, request.getReplacement());
+      if (request.hasReplacement() && !entry.hasFlag(Flag.TABLE_BACKED)) {
+        replaceEnvelope(segment, key, entry, request.getReplacement());
       } else {
-        segment.removeEntry(key);
+        segment.removeEntry(entry);
       }
     }
     return Empty.getDefaultInstance();
@@ -97,13 +100,14 @@ final class BackfillOperations {
     Limits.checkEnvelope(envelope);
   }
 
-  private static void replaceEnvelope(Segment segment, StoredEntry entry, Envelope envelope) {
+  private static void replaceEnvelope(
+      Segment segment, EntryKey key, StoredEntry entry, Envelope envelope) {
     segment.storeEntry(
-        entry.key,
+        key,
         entry,
         CacheEntry.newBuilder()
-            .setRevision(entry.revision)
-            .setTableBacked(entry.tableBacked)
+            .setRevision(entry.getField(Field.REVISION))
+            .setTableBacked(entry.hasFlag(Flag.TABLE_BACKED))
             .setEnvelope(envelope)
             .build());
   }

@@ -2,29 +2,24 @@ package io.phasegate.store.cache;
 
 import io.phasegate.protocol.Residual;
 import io.phasegate.protocol.VersionCounts;
+import io.phasegate.store.cache.StoredEntry.Flag;
 import java.util.HashMap;
 import java.util.Map;
 
 /** The exact number of entries of one format in one segment, by version. */
 final class EntryCounts {
-  /** The one instance of the format name that all entries of the segment share. */
-  final String format;
 
   private final Map<Integer, Counters> countersByVersion = new HashMap<>();
 
-  EntryCounts(String format) {
-    this.format = format;
-  }
-
   /** Adds {@code delta}, which is 1 or -1, to every count that includes {@code entry}. */
   void updateCounts(StoredEntry entry, int delta) {
-    Counters counters = getCounters(entry.version);
-    if (entry.tableBacked) {
+    Counters counters = getCounters(entry.getVersion());
+    if (entry.hasFlag(Flag.TABLE_BACKED)) {
       counters.tableBackedCount += delta;
     } else {
       counters.cacheOnlyCount += delta;
     }
-    for (Residual residual : entry.residuals) {
+    for (Residual residual : entry.getResiduals()) {
       getCounters(residual.getVersion()).residualCount += delta;
     }
   }

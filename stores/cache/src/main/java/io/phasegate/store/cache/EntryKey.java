@@ -1,17 +1,21 @@
 package io.phasegate.store.cache;
 
+import com.google.protobuf.ByteString;
 import io.phasegate.core.Limits;
 import io.phasegate.protocol.EntryAddress;
 
-/** The identity of an entry within a replica. */
-record EntryKey(String format, String key) {
-  static EntryKey from(EntryAddress address) {
-    Limits.checkKey(address.getKey());
-    return new EntryKey(address.getFormat(), address.getKey());
+/** The identity of an entry within a replica, and its hash. */
+record EntryKey(String format, ByteString key, long hash) {
+  static EntryKey of(String format, ByteString key) {
+    long hash = format.hashCode();
+    for (int index = 0; index < key.size(); index++) {
+      hash = Long.rotateLeft((hash ^ key.byteAt(index)) * 0x9E3779B97F4A7C15L, 29);
+    }
+    return new EntryKey(format, key, hash * 0x9E3779B97F4A7C15L);
   }
 
-  /** Returns a hash whose top bits select the segment and whose next bits select the token slot. */
-  int getSpreadHash() {
-    return hashCode() * 0x9E3779B9;
+  static EntryKey from(EntryAddress address) {
+    Limits.checkKey(address.getKey());
+    return of(address.getFormat(), address.getKeyBytes());
   }
 }

@@ -14,6 +14,8 @@ import io.phasegate.protocol.ReadEntryResponse;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.WriteEntryRequest;
 import io.phasegate.protocol.WriteEntryResponse;
+import io.phasegate.store.cache.StoredEntry.Field;
+import io.phasegate.store.cache.StoredEntry.Flag;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -40,15 +42,15 @@ final class EntryOperations {
       ReadEntryResponse.Builder response =
           ReadEntryResponse.newBuilder().setToken(memory.issueToken());
       StoredEntry entry = segment.findEntry(key, nowNanos);
-      if (entry == null || !request.getReadableVersionsList().contains(entry.version)) {
+      if (entry == null || !request.getReadableVersionsList().contains(entry.getVersion())) {
         return response.setFillInProgress(segment.recordMiss(key, nowNanos)).build();
       }
-      entry.referenced = true;
+      entry.setFlag(Flag.REFERENCED, true);
       return response
           .setEntry(
               CacheEntry.newBuilder()
-                  .setRevision(entry.revision)
-                  .setTableBacked(entry.tableBacked)
+                  .setRevision(entry.getField(Field.REVISION))
+                  .setTableBacked(entry.hasFlag(Flag.TABLE_BACKED))
                   .setEnvelope(entry.getEnvelope()))
           .build();
     }
@@ -63,12 +65,13 @@ final class EntryOperations {
       StoredEntry stored = segment.findEntry(key, nowNanos);
       boolean hasNewerRow =
           stored != null
-              && stored.tableBacked
-              && stored.revision > request.getEntry().getRevision();
+              && stored.hasFlag(Flag.TABLE_BACKED)
+              && stored.getField(Field.REVISION) > request.getEntry().getRevision();
       if (!hasNewerRow
           && isTokenValid(request.getToken(), segment.getMinTokenCounter(key, stored))) {
-        segment.storeEntry(key, stored, request.getEntry()).expiryNanos =
-            computeExpiry(nowNanos, request.getTtlMillis());
+        segment
+            .storeEntry(key, stored, request.getEntry())
+            .setField(Field.EXPIRY_NANOS, computeExpiry(nowNanos, request.getTtlMillis()));
       }
     }
     return Empty.getDefaultInstance();
@@ -87,11 +90,12 @@ final class EntryOperations {
       StoredEntry stored = segment.findEntry(key, nowNanos);
       if (stored != null
           && request.getMergeBelowVersion() != 0
-          && stored.revision != request.getEntry().getRevision()
-          && (stored.version < request.getMergeBelowVersion() || !stored.residuals.isEmpty())) {
+          && stored.getField(Field.REVISION) != request.getEntry().getRevision()
+          && (stored.getVersion() < request.getMergeBelowVersion()
+              || !stored.getResiduals().isEmpty())) {
         return response
             .setUnmergedEnvelope(stored.getEnvelope())
-            .setUnmergedOrder(stored.order)
+            .setUnmergedOrder(stored.getField(Field.ORDER))
             .build();
       }
       StoredEntry applied =
@@ -99,10 +103,9 @@ final class EntryOperations {
               ? applyWrite(request, segment, key, stored, nowNanos)
               : null;
       if (applied != null) {
-        applied.minTokenCounter =
-            Math.max(
-                applied.minTokenCounter,
-                request.getFirstCounter() == 0 ? token.getCounter() : request.getFirstCounter());
+        applied.raiseField(
+            Field.MIN_TOKEN_COUNTER,
+            request.getFirstCounter() == 0 ? token.getCounter() : request.getFirstCounter());
       }
       return response.setApplied(applied != null).build();
     }
@@ -116,15 +119,17 @@ final class EntryOperations {
       @Nullable StoredEntry stored,
       long nowNanos) {
     long revision = request.getEntry().getRevision();
-    if (stored != null && stored.revision == revision) {
-      stored.order = Math.max(stored.order, request.getOrder());
+    if (stored != null && stored.getField(Field.REVISION) == revision) {
+      stored.raiseField(Field.ORDER, request.getOrder());
       return stored;
     }
     if (stored != null
-        && (stored.order > request.getOrder()
-            || (stored.order == request.getOrder() && stored.revision > revision))) {
+        && (stored.getField(Field.ORDER) > request.getOrder()
+            || (stored.getField(Field.ORDER) == request.getOrder()
+                && stored.getField(Field.REVISION) > revision))) {
       // A writer whose token is as new as firstCounter was still running after this set began.
-      return request.getFirstCounter() != 0 && stored.writeCounter >= request.getFirstCounter()
+      return request.getFirstCounter() != 0
+              && stored.getField(Field.WRITE_COUNTER) >= request.getFirstCounter()
           ? stored
           : null;
     }
@@ -132,16 +137,17 @@ final class EntryOperations {
       return null;
     }
     StoredEntry entry = segment.storeEntry(key, stored, request.getEntry());
-    entry.order = request.getOrder();
-    entry.writeCounter = request.getToken().getCounter();
-    entry.expiryNanos = computeExpiry(nowNanos, request.getTtlMillis());
-    entry.referenced = stored != null;
+    entry.setField(Field.ORDER, request.getOrder());
+    entry.setField(Field.WRITE_COUNTER, request.getToken().getCounter());
+    entry.setField(Field.EXPIRY_NANOS, computeExpiry(nowNanos, request.getTtlMillis()));
+    entry.setFlag(Flag.REFERENCED, stored != null);
     return entry;
   }
 
   Empty invalidateEntry(InvalidateEntryRequest request) {
     // No length check: a long row key and a prefix can form a key that no entry can have.
-    EntryKey key = new EntryKey(request.getAddress().getFormat(), request.getAddress().getKey());
+    EntryKey key =
+        EntryKey.of(request.getAddress().getFormat(), request.getAddress().getKeyBytes());
     Segment segment = memory.getSegment(key);
     synchronized (segment) {
       FleetState state = fence.getFence(request.getAddress());

@@ -91,7 +91,10 @@ final class EntryScanner {
           return response.build();
         }
         ScannedRecord scanned =
-            readRecord(request, segment, new EntryKey(request.getFormat(), keys.get(index)));
+            readRecord(
+                request,
+                segment,
+                EntryKey.of(request.getFormat(), ByteString.copyFromUtf8(keys.get(index))));
         if (scanned != null) {
           response.addRecords(scanned);
           responseBytes += scanned.getSerializedSize();
@@ -108,19 +111,20 @@ final class EntryScanner {
    */
   private static int collectKeys(ScanRequest request, Segment segment, List<String> keys) {
     synchronized (segment) {
-      for (StoredEntry entry : segment.getEntries()) {
-        if (isSelected(request, entry) && entry.key.format().equals(request.getFormat())) {
-          keys.add(entry.key.key());
-        }
-      }
-      return segment.getEntries().size();
+      return segment.visitEntries(
+          request.getFormat(),
+          entry -> {
+            if (isSelected(request, entry)) {
+              keys.add(entry.getKey().toStringUtf8());
+            }
+          });
     }
   }
 
   private static boolean isSelected(ScanRequest request, StoredEntry entry) {
-    return entry.version != request.getTargetVersion()
-        || (!entry.residuals.isEmpty()
-            && entry.residuals.get(0).getVersion() < request.getMinResidualVersion());
+    return entry.getVersion() != request.getTargetVersion()
+        || (!entry.getResiduals().isEmpty()
+            && entry.getResiduals().get(0).getVersion() < request.getMinResidualVersion());
   }
 
   private @Nullable ScannedRecord readRecord(ScanRequest request, Segment segment, EntryKey key) {
@@ -133,12 +137,12 @@ final class EntryScanner {
           .getFence()
           .getFormatsOrDefault(key.format(), FormatState.getDefaultInstance())
           .getLiveVersionsList()
-          .contains(entry.version)) {
+          .contains(entry.getVersion())) {
         // The entry is table-backed, or this replica was excluded while its version was contracted.
-        segment.removeEntry(key);
+        segment.removeEntry(entry);
         return null;
       }
-      return request.getReadableVersionsList().contains(entry.version)
+      return request.getReadableVersionsList().contains(entry.getVersion())
           ? entry.toScannedRecord()
           : null;
     }

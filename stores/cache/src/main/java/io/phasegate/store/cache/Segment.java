@@ -2,10 +2,14 @@ package io.phasegate.store.cache;
 
 import io.phasegate.protocol.CacheEntry;
 import io.phasegate.protocol.VersionCounts;
-import java.util.Collection;
+import io.phasegate.store.cache.StoredEntry.Field;
+import io.phasegate.store.cache.StoredEntry.Flag;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,14 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class Segment {
   static final int INDEX_BITS = 9;
   private static final int SLOT_BITS = 6;
+  private static final int MIN_CHUNK_COUNT = 16;
+  private static final int MAX_COMPACTED_CHUNK_COUNT = 3;
   private static final long FILL_HINT_NANOS = 2_000_000;
 
   private final long maxBytes;
-
-  /** In insertion order, which is the order of second-chance eviction. */
-  private final Map<EntryKey, StoredEntry> entries = new LinkedHashMap<>();
-
-  private final Map<String, EntryCounts> countsByFormat = new HashMap<>();
+  private final EntryLog log;
+  private final Map<String, Integer> formatIds = new HashMap<>();
+  private final List<EntryCounts> countsByFormatId = new ArrayList<>();
 
   /** The minimum token counter of the keys that have no entry, by hash slot. */
   private final long[] minTokenCounters = new long[1 << SLOT_BITS];
@@ -30,115 +34,161 @@ final class Segment {
   /** Until when a fill is expected for the key that last missed in each slot. */
   private final long[] fillDeadlineNanos = new long[1 << SLOT_BITS];
 
-  private long usedBytes;
+  private long allocatedBytesAfterCompaction;
 
   Segment(long maxBytes) {
     this.maxBytes = maxBytes;
+    this.log = new EntryLog(maxBytes / MIN_CHUNK_COUNT);
   }
 
   static int getSegmentIndex(EntryKey key) {
-    return key.getSpreadHash() >>> (Integer.SIZE - INDEX_BITS);
+    return (int) (key.hash() >>> (Long.SIZE - INDEX_BITS));
   }
 
-  private static int getSlot(EntryKey key) {
-    return (key.getSpreadHash() << INDEX_BITS) >>> (Integer.SIZE - SLOT_BITS);
+  private static int getSlot(long keyHash) {
+    return (int) ((keyHash << INDEX_BITS) >>> (Long.SIZE - SLOT_BITS));
   }
 
-  /** Returns the entry of {@code key}, after removing it if it has expired. */
+  /**
+   * Returns the entry of {@code key}. Removes an expired entry, or one of another key with that
+   * hash.
+   */
   @Nullable StoredEntry findEntry(EntryKey key, long nowNanos) {
-    StoredEntry entry = entries.get(key);
-    if (entry != null && entry.expiryNanos <= nowNanos) {
-      removeEntry(key);
+    StoredEntry entry = log.findEntry(key.hash());
+    if (entry != null
+        && (entry.getField(Field.EXPIRY_NANOS) <= nowNanos
+            || entry.getFormatId() != findFormatId(key.format())
+            || !entry.getKey().equals(key.key()))) {
+      removeEntry(entry);
       return null;
     }
     return entry;
   }
 
-  Collection<StoredEntry> getEntries() {
-    return entries.values();
+  /**
+   * Passes each entry of {@code format} to {@code visitor}, and returns the count of all entries.
+   */
+  int visitEntries(String format, Consumer<StoredEntry> visitor) {
+    int formatId = findFormatId(format);
+    log.visitEntries(
+        entry -> {
+          if (entry.getFormatId() == formatId) {
+            visitor.accept(entry);
+          }
+        });
+    return log.getEntryCount();
   }
 
   long getMinTokenCounter(EntryKey key, @Nullable StoredEntry entry) {
-    return entry == null ? minTokenCounters[getSlot(key)] : entry.minTokenCounter;
+    return entry == null
+        ? minTokenCounters[getSlot(key.hash())]
+        : entry.getField(Field.MIN_TOKEN_COUNTER);
   }
 
-  /** Stores {@code content} in {@code existing}, or in a new entry if that is null. */
+  /** Stores {@code content}, and keeps the other fields of {@code existing} unless that is null. */
   StoredEntry storeEntry(EntryKey key, @Nullable StoredEntry existing, CacheEntry content) {
-    StoredEntry entry = existing;
-    if (entry == null) {
-      entry = new StoredEntry(new EntryKey(getCounts(key.format()).format, key.key()));
-      entry.minTokenCounter = getMinTokenCounter(key, null);
-      entries.put(entry.key, entry);
+    int size = StoredEntry.computeSize(key.key(), content.getEnvelope());
+    StoredEntry entry;
+    if (existing == null) {
+      entry = log.appendEntry(key.hash(), size);
+      entry.setKey(registerFormat(key.format()), key);
+      entry.setField(Field.MIN_TOKEN_COUNTER, getMinTokenCounter(key, null));
     } else {
-      updateTotals(entry, -1);
+      updateCounts(existing, -1);
+      entry = size <= existing.getCapacity() ? existing : log.moveEntry(existing, size);
     }
-    entry.revision = content.getRevision();
-    entry.tableBacked = content.getTableBacked();
-    entry.setEnvelope(content.getEnvelope());
-    updateTotals(entry, 1);
-    evictEntries(key);
-    return entry;
+    entry.setContent(content);
+    updateCounts(entry, 1);
+    if (log.getAllocatedBytes() == allocatedBytesAfterCompaction) {
+      return entry;
+    }
+    compactLog(key.hash());
+    return Objects.requireNonNull(log.findEntry(key.hash()));
   }
 
   /** Removes the entry of {@code key}, and revokes the tokens below {@code counter}. */
   void invalidateEntry(EntryKey key, long counter) {
-    removeEntry(key);
-    raiseSlotCounter(key, counter);
-    fillDeadlineNanos[getSlot(key)] = 0;
+    StoredEntry entry = log.findEntry(key.hash());
+    if (entry != null) {
+      removeEntry(entry);
+    }
+    raiseSlotCounter(key.hash(), counter);
+    fillDeadlineNanos[getSlot(key.hash())] = 0;
   }
 
-  void removeEntry(EntryKey key) {
-    StoredEntry entry = entries.remove(key);
-    if (entry != null) {
-      updateTotals(entry, -1);
-      raiseSlotCounter(key, entry.minTokenCounter);
-    }
+  void removeEntry(StoredEntry entry) {
+    updateCounts(entry, -1);
+    raiseSlotCounter(entry.getField(Field.KEY_HASH), entry.getField(Field.MIN_TOKEN_COUNTER));
+    log.removeEntry(entry);
   }
 
   /** Records a miss, and returns whether an earlier miss is expected to fill the key shortly. */
   boolean recordMiss(EntryKey key, long nowNanos) {
-    boolean fillInProgress = nowNanos < fillDeadlineNanos[getSlot(key)];
+    int slot = getSlot(key.hash());
+    boolean fillInProgress = nowNanos < fillDeadlineNanos[slot];
     if (!fillInProgress) {
-      fillDeadlineNanos[getSlot(key)] = nowNanos + FILL_HINT_NANOS;
+      fillDeadlineNanos[slot] = nowNanos + FILL_HINT_NANOS;
     }
     return fillInProgress;
   }
 
   void addCounts(String format, VersionCounts.Builder totals) {
-    EntryCounts counts = countsByFormat.get(format);
-    if (counts != null) {
-      counts.addTo(totals);
+    int formatId = findFormatId(format);
+    if (formatId >= 0) {
+      countsByFormatId.get(formatId).addTo(totals);
     }
   }
 
   long getUsedBytes() {
-    return usedBytes;
+    return log.getAllocatedBytes();
   }
 
-  private void evictEntries(EntryKey protectedKey) {
-    while (usedBytes > maxBytes && entries.size() > 1) {
-      StoredEntry oldest = entries.values().iterator().next();
-      if (oldest.referenced || oldest.key.equals(protectedKey)) {
-        oldest.referenced = false;
-        entries.remove(oldest.key);
-        entries.put(oldest.key, oldest);
-      } else {
-        removeEntry(oldest.key);
-      }
+  /** Frees old chunks after a new one was allocated. A full segment evicts by second chance. */
+  private void compactLog(long protectedKeyHash) {
+    for (int chunkCount = 0;
+        isOverLimit() || (chunkCount < MAX_COMPACTED_CHUNK_COUNT && log.isFragmented());
+        chunkCount++) {
+      boolean evicting =
+          isOverLimit()
+              && (log.getLiveBytes() > maxBytes * 3 / 4 || chunkCount > log.getChunkCount());
+      log.freeOldestChunk(
+          entry -> {
+            if (evicting
+                && !entry.hasFlag(Flag.REFERENCED)
+                && entry.getField(Field.KEY_HASH) != protectedKeyHash) {
+              removeEntry(entry);
+            } else {
+              log.moveEntry(entry, entry.getSize())
+                  .setFlag(Flag.REFERENCED, !evicting && entry.hasFlag(Flag.REFERENCED));
+            }
+          });
     }
+    allocatedBytesAfterCompaction = log.getAllocatedBytes();
   }
 
-  private void raiseSlotCounter(EntryKey key, long counter) {
-    int slot = getSlot(key);
+  private boolean isOverLimit() {
+    return log.getEntryCount() > 1 && log.getAllocatedBytes() > maxBytes;
+  }
+
+  private void raiseSlotCounter(long keyHash, long counter) {
+    int slot = getSlot(keyHash);
     minTokenCounters[slot] = Math.max(minTokenCounters[slot], counter);
   }
 
-  private void updateTotals(StoredEntry entry, int delta) {
-    usedBytes += (long) delta * entry.estimateBytes();
-    getCounts(entry.key.format()).updateCounts(entry, delta);
+  private void updateCounts(StoredEntry entry, int delta) {
+    countsByFormatId.get(entry.getFormatId()).updateCounts(entry, delta);
   }
 
-  private EntryCounts getCounts(String format) {
-    return countsByFormat.computeIfAbsent(format, EntryCounts::new);
+  private int findFormatId(String format) {
+    return formatIds.getOrDefault(format, -1);
+  }
+
+  private int registerFormat(String format) {
+    return formatIds.computeIfAbsent(
+        format,
+        unused -> {
+          countsByFormatId.add(new EntryCounts());
+          return countsByFormatId.size() - 1;
+        });
   }
 }

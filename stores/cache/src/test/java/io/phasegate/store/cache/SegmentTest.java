@@ -1,0 +1,57 @@
+package io.phasegate.store.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.protocol.CacheEntry;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.VersionCounts;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SegmentTest {
+  @ParameterizedTest
+  @CsvSource({"8000000, false", "200000, true"})
+  void matchesMapUnderRandomWritesOfMixedSizes(long maxBytes, boolean evicts) {
+    Random random = new Random(1);
+    Segment segment = new Segment(maxBytes);
+    Map<EntryKey, Envelope> expected = new HashMap<>();
+    int evictionCount = 0;
+    for (int operation = 1; operation <= 200_000; operation++) {
+      EntryKey key = EntryKey.of("format", ByteString.copyFromUtf8("key-" + random.nextInt(2000)));
+      StoredEntry stored = segment.findEntry(key, -1);
+      if (stored != null) {
+        assertThat(stored.getEnvelope()).isEqualTo(expected.get(key));
+      } else if (expected.containsKey(key)) {
+        evictionCount++;
+      }
+      if (random.nextInt(10) == 0) {
+        segment.invalidateEntry(key, operation);
+        expected.remove(key);
+        continue;
+      }
+      String payload =
+          operation + "x".repeat(random.nextInt(random.nextInt(500) == 0 ? 70_000 : 400));
+      Envelope envelope =
+          Envelope.newBuilder()
+              .setVersion(1 + operation % 2)
+              .setPayload(ByteString.copyFromUtf8(payload))
+              .build();
+      segment.storeEntry(
+          key,
+          stored,
+          CacheEntry.newBuilder().setRevision(operation).setEnvelope(envelope).build());
+      expected.put(key, envelope);
+      assertThat(segment.getUsedBytes()).isLessThanOrEqualTo(Math.min(maxBytes, 4_000_000));
+    }
+    assertThat(evictionCount > 0).isEqualTo(evicts);
+    Map<Integer, Long> visitedCounts = new HashMap<>();
+    segment.visitEntries("format", entry -> visitedCounts.merge(entry.getVersion(), 1L, Long::sum));
+    VersionCounts.Builder counts = VersionCounts.newBuilder();
+    segment.addCounts("format", counts);
+    assertThat(counts.getRecordCountsMap()).hasSize(2).isEqualTo(visitedCounts);
+  }
+}
