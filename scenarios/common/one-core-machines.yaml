@@ -5,7 +5,7 @@ extends: [marketplace-cluster.yaml]
 variables:
   bulkOptions: [-Xmx1500m, -Xmn512m]
 
-jvmOptions: [-XX:+UseSerialGC, -Xshare:auto]
+jvmOptions: [-XX:+UseSerialGC]
 
 topology:
   network: hosts
@@ -16,7 +16,7 @@ topology:
 
 fleet:
   web:
-    warmup: 20s
+    warmup: 30s
     jvmOptions: [-Xmx256m, -Xms128m, -Xmn48m, -XX:TieredStopAtLevel=1]
     traffic:
       - {dataset: logins, operation: cache_write, ratePerSecond: $cacheWritesPerSecond}
@@ -34,3 +34,56 @@ fleet:
   converter:
     backfillThreadsPerProcess: 2
     jvmOptions: $bulkOptions
+  paused:
+    staleWritesPerSecond: 1000
+    jvmOptions: [-Xmx256m, -XX:TieredStopAtLevel=1]
+    traffic:
+      - {dataset: listings, operation: table_write, ratePerSecond: 10}
+      - {dataset: logins, operation: cache_write, ratePerSecond: 10}
+
+timeline:
+  - load: {release: v1, threads: 1, jvmOptions: $bulkOptions}
+  - deploy: {release: v1, targets: paused}
+  - pause: paused
+  - deploy: {release: v1-v2, targets: [worker, converter]}
+  - deploy: {release: v1-v2, targets: web}
+  - sleep: 20s
+  - stage: baseline
+  - sleep: 20s
+
+  # The speed change: all data, first under the adaptive budget and then without it.
+  - stage: change
+  - start: {formats: $formats, version: 2}
+  - waitForPhase: {formats: $formats, phase: migrating}
+  - sleep: 40s
+  - throttle: {formats: $formats, unthrottled: true}
+  - waitForPhase: {formats: $formats, phase: migrated, timeout: 20m}
+  - contract: {formats: $formats}
+  - waitForPhase: {formats: $formats, phase: stable}
+
+  # The second change, with faults. Inject each when host 0 prints that it waits for it.
+  - stage: verification
+  - deploy: {release: v2-v3, targets: [worker, converter]}
+  - deploy: {release: v2-v3, targets: web, batchSize: $applicationHosts}
+  - partition: {from: "zone:c", to: all}
+  - sleep: 10s
+  - start: {formats: [order], version: 3}
+  - sleep: 20s
+  - expectPhase: {formats: [order], phase: pending}
+  - heal: {}
+  - waitForPhase: {formats: [order], phase: migrating}
+  - kill: [queue-2, cache-6, web-1, worker-2, converter-2]
+  - waitForMachineLoss: [table-2, table-6, cache-1]
+  - evict: previous
+  - throttle: {formats: [order], unthrottled: true}
+  - waitForPhase: {formats: [order], phase: migrated, timeout: 5m}
+  - contract: {formats: [order]}
+  - waitForPhase: {formats: [order], phase: stable}
+  - startStaleWrites: paused
+  - resume: paused
+  - sleep: 20s
+  - stop: applications
+  - verify: {release: v2-v3, threads: 1, sampleInterval: 1000}
+
+expectedMinimums:
+  staleWriteAttemptCount: 1000

@@ -47,8 +47,8 @@ timeline:
   - waitForPhase: {formats: $formats, phase: migrated}
 
   # The rollback: a machine is replaced, and then another zone is cut off.
-  - throttle: {formats: [listing], recordsPerSecond: 1000}
   - rollback: {formats: $formats}
+  - throttle: {formats: [listing], recordsPerSecond: 1000}
   - waitForMachineLoss: table-3
   - waitForMachineRecovery: previous
   - partition: {from: "zone:b", to: all}

@@ -19,7 +19,6 @@ final class LoadGenerator {
   static final long UNMEASURED = 0;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LoadGenerator.class);
-  private static final long MAX_PARK_NANOS = Duration.ofMillis(10).toNanos();
 
   /** A stream that is further behind restarts its schedule, as after a pause of the process. */
   private static final long MAX_BACKLOG_NANOS = Duration.ofSeconds(5).toNanos();
@@ -77,6 +76,7 @@ final class LoadGenerator {
   /** Stops sending, and waits for the operations in flight. */
   void stop() throws InterruptedException {
     stopped = true;
+    LockSupport.unpark(thread);
     thread.join();
     inFlight.awaitCompletion();
   }
@@ -91,7 +91,7 @@ final class LoadGenerator {
       }
       long nowNanos = System.nanoTime();
       if (next.dueNanos > nowNanos) {
-        LockSupport.parkNanos(Math.min(next.dueNanos - nowNanos, MAX_PARK_NANOS));
+        LockSupport.parkNanos(next.dueNanos - nowNanos);
       } else {
         sendDueOperation(next, nowNanos);
       }

@@ -1,0 +1,59 @@
+package io.phasegate.harness.hosts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.phasegate.harness.setup.Setup;
+import io.phasegate.harness.spec.KeySlice;
+import io.phasegate.harness.timeline.Scenario;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlacementTest {
+  private Setup setup;
+
+  @BeforeEach
+  void loadSetup(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("scenario.yaml"),
+            """
+            releaseDirectory: .
+            topology: {coordinator: {nodes: 1}}
+            data: {records: {}}
+            fleet: {web: {processes: 3}}
+            timeline: []
+            """);
+    setup = Scenario.load(file).getSetup();
+  }
+
+  @Test
+  void placesInstancesRoundRobinAndGivesSlicesOnlyToApplicationHosts() {
+    Placement placement =
+        new Placement(
+            setup, List.of("# comment", "first a coordinator", "", "second a web", "third b web"));
+
+    assertThat(placement.listInstances(host -> host.zone().equals("a")))
+        .containsExactly("coordinator-1", "web-1", "web-3");
+    assertThat(placement.findSlice(placement.getHost("coordinator-1"))).isEmpty();
+    assertThat(placement.findSlice(placement.getHost("web-2"))).contains(new KeySlice(1, 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "first, must be an address",
+    "first a coordinator webs, must be an address",
+    "first a coordinator, no host lists group=web"
+  })
+  void refusesInvalidHostList(String line, String expectedMessage) {
+    assertThatThrownBy(() -> new Placement(setup, List.of(line)))
+        .hasMessageContaining(expectedMessage);
+  }
+}
