@@ -13,6 +13,7 @@
   <macrodef name="release">
     <attribute name="name"/>
     <attribute name="class"/>
+    <attribute name="sharedFormats" default=",io.phasegate.marketplace.Receipt"/>
     <sequential>
       <delete dir="target/release-classes/@{name}"/>
       <mkdir dir="target/release-classes/@{name}"/>
@@ -23,6 +24,9 @@
         <compilerarg value="-proc:none"/>
       </javac>
       <jar destfile="target/releases/@{name}.jar" basedir="target/release-classes/@{name}">
+        <manifest>
+          <attribute name="Phasegate-Formats" value="io.phasegate.marketplace.release.@{class}@{sharedFormats}"/>
+        </manifest>
         <service type="io.phasegate.harness.workload.Release"
             provider="io.phasegate.marketplace.release.@{class}"/>
       </jar>
@@ -41,10 +45,10 @@
     <release name="v2-v3" class="ReleaseV2V3"/>
     <release name="v3" class="ReleaseV3"/>
     <release name="v1-v2-v3" class="ReleaseV1V2V3"/>
-    <release name="protobuf-v1" class="ProtobufReleaseV1"/>
-    <release name="protobuf-v1-v2" class="ProtobufReleaseV1V2"/>
-    <release name="protobuf-v2" class="ProtobufReleaseV2"/>
-    <release name="sequence" class="SequenceRelease"/>
+    <release name="protobuf-v1" class="ProtobufReleaseV1" sharedFormats=""/>
+    <release name="protobuf-v1-v2" class="ProtobufReleaseV1V2" sharedFormats=""/>
+    <release name="protobuf-v2" class="ProtobufReleaseV2" sharedFormats=""/>
+    <release name="sequence" class="SequenceRelease" sharedFormats=""/>
     <touch file="target/releases/.complete"/>
   </target>
 </project>

@@ -1,7 +1,7 @@
 package io.phasegate.cli;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.node.http.AdminJson;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
@@ -26,13 +26,7 @@ final class ErrorPrinter {
     PhasegateException failure = PhasegateException.from(error);
     OptionSpec jsonOption = command.getCommandSpec().findOption("--json");
     if (jsonOption != null && jsonOption.<Boolean>getValue()) {
-      command
-          .getOut()
-          .println(
-              JsonNodeFactory.instance
-                  .objectNode()
-                  .put("error", failure.getCode().name())
-                  .put("message", failure.getFailure().getMessage()));
+      command.getOut().println(AdminJson.toJson(failure));
     }
     command.getErr().println("error: " + failure.getMessage());
     if (System.getenv("PHASEGATE_DEBUG") != null) {

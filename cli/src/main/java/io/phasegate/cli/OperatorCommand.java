@@ -2,12 +2,12 @@ package io.phasegate.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.MessageOrBuilder;
-import com.google.protobuf.util.JsonFormat;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.Stores;
 import io.phasegate.membership.AdminClient;
+import io.phasegate.node.http.AdminJson;
 import io.phasegate.protocol.FleetStatus;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.Role;
@@ -57,19 +57,8 @@ abstract class OperatorCommand implements Callable<Integer> {
   /**
    * Prints {@code result} as one line of JSON if {@code --json} is set, and {@code lines} if not.
    */
-  final void printResult(MessageOrBuilder result, List<String> lines) throws IOException {
-    PrintWriter output = spec.commandLine().getOut();
-    if (options.isJson()) {
-      output.println(
-          JsonFormat.printer()
-              .alwaysPrintFieldsWithNoPresence()
-              .sortingMapKeys()
-              .omittingInsignificantWhitespace()
-              .print(result));
-    } else {
-      lines.forEach(output::println);
-    }
-    output.flush();
+  final void printResult(MessageOrBuilder result, List<String> lines) {
+    printResult(AdminJson.toJson(result), lines);
   }
 
   final void printResult(JsonNode result, List<String> lines) {

@@ -1,8 +1,9 @@
 package io.phasegate.node;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.node.http.NodeHttpServer;
 import io.phasegate.rpc.Listener;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
@@ -13,6 +14,7 @@ import io.phasegate.rpc.netty.NettyTransport;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A node that serves its address from this JVM. */
 public final class Node implements AutoCloseable {
@@ -22,33 +24,43 @@ public final class Node implements AutoCloseable {
   private final Transport transport;
   private final NodeService service;
   private final Listener listener;
+  private final @Nullable NodeHttpServer httpServer;
 
-  private Node(Transport transport, NodeService service, Listener listener) {
+  private Node(
+      Transport transport,
+      NodeService service,
+      Listener listener,
+      @Nullable NodeHttpServer httpServer) {
     this.transport = transport;
     this.service = service;
     this.listener = listener;
+    this.httpServer = httpServer;
   }
 
-  /** Starts the service of {@code node} and listens on its address. */
+  /** Starts the service of {@code node} and listens on its address and its HTTP port. */
   public static Node start(ClusterConfig cluster, ClusterNode node, Environment environment) {
     Role role = node.kind() == NodeKind.COORDINATOR ? Role.COORDINATOR : Role.NODE;
     int ioThreadCount = Math.min(MAX_IO_THREAD_COUNT, (environment.getProcessorCount() + 1) / 2);
     Transport transport = NettyTransport.create(cluster, role, ioThreadCount);
     NodeService service = null;
+    Listener listener = null;
     try {
-      RpcHandlers handlers = new RpcHandlers();
-      service =
-          node.kind()
-              .startService(
-                  new NodeContext(
-                      cluster,
-                      node.config(),
-                      environment,
-                      transport,
-                      handlers,
-                      new SimpleMeterRegistry()));
-      return new Node(transport, service, transport.listen(node.config().address(), handlers));
+      // Its meters do nothing unless the HTTP server adds a registry.
+      CompositeMeterRegistry meters = new CompositeMeterRegistry();
+      NodeContext context =
+          new NodeContext(
+              cluster, node.config(), environment, transport, new RpcHandlers(), meters);
+      service = node.kind().startService(context);
+      listener = transport.listen(node.config().address(), context.handlers());
+      NodeHttpServer httpServer =
+          node.config().httpPort() == 0
+              ? null
+              : NodeHttpServer.start(context, role, service, meters);
+      return new Node(transport, service, listener, httpServer);
     } catch (RuntimeException e) {
+      if (listener != null) {
+        listener.close();
+      }
       if (service != null) {
         service.close();
       }
@@ -75,6 +87,9 @@ public final class Node implements AutoCloseable {
 
   @Override
   public void close() {
+    if (httpServer != null) {
+      httpServer.close();
+    }
     listener.close();
     service.close();
     transport.close();

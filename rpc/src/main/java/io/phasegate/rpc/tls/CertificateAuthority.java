@@ -16,6 +16,8 @@ import java.util.Date;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
@@ -31,6 +33,14 @@ public final class CertificateAuthority {
 
   /** Backdates certificates, so that a machine whose clock is behind accepts them. */
   private static final Duration BACKDATING = Duration.ofDays(365);
+
+  /** The names that an HTTP client can verify. RPC clients verify only the role. */
+  private static final GeneralNames SERVER_NAMES =
+      new GeneralNames(
+          new GeneralName[] {
+            new GeneralName(GeneralName.dNSName, "localhost"),
+            new GeneralName(GeneralName.iPAddress, "127.0.0.1")
+          });
 
   private CertificateAuthority() {}
 
@@ -66,6 +76,7 @@ public final class CertificateAuthority {
             "rw-r--r--",
             createBuilder(name, keys)
                 .addExtension(Extension.extendedKeyUsage, true, new ExtendedKeyUsage(purposes))
+                .addExtension(Extension.subjectAlternativeName, false, SERVER_NAMES)
                 .build(signer));
       }
       // Written last, so that an interrupted run is repeated in full.

@@ -2,6 +2,8 @@ package io.phasegate.store.cache;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.MessageLite;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.EventLoop;
@@ -36,6 +38,7 @@ public final class CacheNode implements NodeService {
   private final NodeMember member;
   private final EventLoop backgroundLoop;
   private final ChannelPool peerChannels;
+  private final Counter staleWrites;
 
   private CacheNode(NodeContext context, ReplicaFence fence) {
     this.context = context;
@@ -43,15 +46,17 @@ public final class CacheNode implements NodeService {
     this.member = NodeMember.start(context, fence::recoverFence);
     this.backgroundLoop = context.environment().createEventLoop("cache-backfill");
     this.peerChannels = new ChannelPool(context.transport());
+    this.staleWrites = context.meterRegistry().counter("phasegate.store.stale.writes");
   }
 
   /** Starts an empty replica, which answers once it has recovered its fence. */
   public static CacheNode start(NodeContext context) {
     StoreConfig config = context.cluster().getStore(StoreKind.CACHE);
-    ReplicaMemory memory = new ReplicaMemory(context.environment(), getMaxBytes(config.options()));
-    context
-        .meterRegistry()
-        .gauge("phasegate.cache.used.bytes", memory, ReplicaMemory::getUsedBytes);
+    long maxBytes = getMaxBytes(config.options());
+    ReplicaMemory memory = new ReplicaMemory(context.environment(), maxBytes);
+    Gauge.builder("phasegate.cache.used.bytes", memory::getUsedBytes)
+        .register(context.meterRegistry());
+    Gauge.builder("phasegate.cache.max.bytes", () -> maxBytes).register(context.meterRegistry());
     CacheNode node = new CacheNode(context, new ReplicaFence(memory));
     node.registerEntryMethods(new EntryOperations(memory, node.fence));
     node.registerStoreMethods(
@@ -129,6 +134,7 @@ public final class CacheNode implements NodeService {
             return operation.apply(request);
           } catch (PhasegateException e) {
             if (e.getCode() == ErrorCode.STALE_EPOCH) {
+              staleWrites.increment();
               member.getSessionActivity().recordStaleWrite(getHeader.apply(request));
             }
             throw e;

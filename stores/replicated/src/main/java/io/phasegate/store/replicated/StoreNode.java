@@ -129,6 +129,14 @@ public final class StoreNode implements NodeService {
   }
 
   private void registerGauges(MeterRegistry registry) {
+    Gauge.builder("phasegate.store.shards", replicas::size).register(registry);
+    Gauge.builder(
+            "phasegate.store.unready.shards",
+            () ->
+                replicas.values().stream()
+                    .filter(replica -> replica.group().findUnreadyReason().isPresent())
+                    .count())
+        .register(registry);
     Gauge.builder(
             "phasegate.store.leader.shards",
             () -> replicas.values().stream().filter(replica -> replica.group().isLeader()).count())

@@ -1,0 +1,128 @@
+package io.phasegate.cli;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
+import io.phasegate.protocol.ErrorCode;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.RecordComponent;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.jar.Attributes;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
+
+/** An application's jar, loaded into this JVM. Its formats are usable until it is closed. */
+final class BuildJar implements AutoCloseable {
+  private static final String FORMATS_ATTRIBUTE = "Phasegate-Formats";
+
+  private final Path jarFile;
+  private final String classNames;
+  private final URLClassLoader loader;
+
+  /** {@code classNames} is comma-separated. If it is null, the jar's manifest supplies it. */
+  BuildJar(Path jarFile, @Nullable String classNames, List<Path> libraries) throws IOException {
+    this.jarFile = jarFile;
+    this.classNames = classNames == null ? readClassNames(jarFile) : classNames;
+    List<URL> urls = new ArrayList<>(List.of(jarFile.toUri().toURL()));
+    for (Path library : libraries) {
+      urls.add(library.toUri().toURL());
+    }
+    loader = new URLClassLoader(urls.toArray(URL[]::new), BuildJar.class.getClassLoader());
+  }
+
+  private static String readClassNames(Path jarFile) {
+    Attributes attributes;
+    try (JarFile jar = new JarFile(jarFile.toFile())) {
+      attributes =
+          Objects.requireNonNullElseGet(jar.getManifest(), Manifest::new).getMainAttributes();
+    } catch (IOException e) {
+      throw createError(jarFile, "cannot be read: " + e);
+    }
+    return Optional.ofNullable(attributes.getValue(FORMATS_ATTRIBUTE))
+        .or(() -> Optional.ofNullable(attributes.getValue(Attributes.Name.MAIN_CLASS)))
+        .orElseThrow(
+            () ->
+                createError(
+                    jarFile,
+                    "has no "
+                        + FORMATS_ATTRIBUTE
+                        + " attribute; add one, or pass --formats-class"));
+  }
+
+  /** Initializes the classes, and returns the formats in their static fields by name. */
+  Map<String, Format<?>> loadFormats() {
+    Map<String, Format<?>> formats = new TreeMap<>();
+    for (String className : classNames.split(",", -1)) {
+      readStaticFormats(className.strip())
+          .forEach(format -> formats.merge(format.getName(), format, this::mergeDefinitions));
+    }
+    return formats;
+  }
+
+  /** Guessing which definition the application registers could pass an undeployable build. */
+  private Format<?> mergeDefinitions(Format<?> first, Format<?> second) {
+    if (!first.getCapability().equals(second.getCapability())) {
+      throw createError(
+          jarFile,
+          "has two definitions of one format in class=%s: %s and %s"
+              .formatted(classNames, first, second));
+    }
+    return first;
+  }
+
+  private List<Format<?>> readStaticFormats(String className) {
+    List<Format<?>> formats = new ArrayList<>();
+    try {
+      for (Field field : Class.forName(className, true, loader).getDeclaredFields()) {
+        if (Modifier.isStatic(field.getModifiers()) && field.trySetAccessible()) {
+          collectFormats(field.get(null), formats);
+        }
+      }
+    } catch (ReflectiveOperationException | LinkageError e) {
+      throw createError(
+          jarFile,
+          "fails to load class=" + className + ": " + Objects.requireNonNullElse(e.getCause(), e));
+    }
+    if (formats.isEmpty()) {
+      throw createError(jarFile, "has no Format in the static fields of class=" + className);
+    }
+    return formats;
+  }
+
+  private static void collectFormats(@Nullable Object value, List<Format<?>> formats)
+      throws ReflectiveOperationException {
+    if (value instanceof Format<?> format) {
+      formats.add(format);
+    } else if (value instanceof Collection<?> elements) {
+      for (Object element : elements) {
+        collectFormats(element, formats);
+      }
+    } else if (value instanceof Record) {
+      for (RecordComponent component : value.getClass().getRecordComponents()) {
+        if (component.getAccessor().trySetAccessible()) {
+          collectFormats(component.getAccessor().invoke(value), formats);
+        }
+      }
+    }
+  }
+
+  private static PhasegateException createError(Path jarFile, String problem) {
+    return new PhasegateException(ErrorCode.INVALID_ARGUMENT, "jar=" + jarFile + " " + problem);
+  }
+
+  @Override
+  public void close() throws IOException {
+    loader.close();
+  }
+}

@@ -1,0 +1,52 @@
+package io.phasegate.cli;
+
+import io.phasegate.cli.plan.PlanReport;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Formats the report of a dry run for a terminal. */
+final class PlanText {
+  private PlanText() {}
+
+  static List<String> formatReport(PlanReport report) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "%s to v%d: checked %,d of %,d records; nothing was written"
+            .formatted(
+                report.format(),
+                report.targetVersion(),
+                report.checkedRecordCount(),
+                report.totalRecordCount()));
+    lines.add("failures: %,d".formatted(report.failureCount()));
+    for (PlanReport.FailedRecord failure : report.failures()) {
+      lines.add(
+          "  %s shard %d, key %s: %s"
+              .formatted(
+                  failure.store(),
+                  failure.shard(),
+                  failure.key(),
+                  failure.reason().replace('\n', ' ')));
+    }
+    lines.add(
+        report.lossyFields().isEmpty()
+            ? "lossy fields: none"
+            : "lossy fields, which the contract erases:");
+    for (PlanReport.LossyField field : report.lossyFields()) {
+      lines.add(
+          "  v%d %s: %,d records".formatted(field.version(), field.path(), field.recordCount()));
+    }
+    if (report.currentBytes() > 0) {
+      lines.add(
+          "size of the checked records: %,d bytes, %+.1f%% when converted, %+.1f%% after the contract"
+              .formatted(
+                  report.currentBytes(),
+                  100.0 * report.convertedBytes() / report.currentBytes() - 100,
+                  100.0 * report.contractedBytes() / report.currentBytes() - 100));
+      lines.add(
+          "expected duration: %s at %,d records/s"
+              .formatted(
+                  StatusText.formatSeconds(report.expectedSeconds()), report.recordsPerSecond()));
+    }
+    return lines;
+  }
+}

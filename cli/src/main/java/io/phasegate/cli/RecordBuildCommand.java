@@ -1,0 +1,21 @@
+package io.phasegate.cli;
+
+import io.phasegate.protocol.AdminCommand;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "record-build",
+    description = {
+      "Records the deployed build of a service that has no running process.",
+      "A change waits until the recorded build has the new codec."
+    },
+    footer = {"%nExample:", "  phasegate record-build report.jar --service monthly-report"})
+final class RecordBuildCommand extends MutatingCommand {
+  @Mixin private BuildOptions buildOptions;
+
+  @Override
+  void setAction(AdminCommand.Builder command) {
+    command.setRecordBuild(buildOptions.readBuildWithService());
+  }
+}

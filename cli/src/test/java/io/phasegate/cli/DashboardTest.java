@@ -1,0 +1,103 @@
+package io.phasegate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.phasegate.client.Phasegate;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.chrome.ChromeDriver;
+
+class DashboardTest {
+  private static final String MARKUP = "<img/src=x/onerror=alert(1)><b>incident</b>";
+
+  @AutoClose("quit")
+  private ChromeDriver browser;
+
+  @AutoClose private TestCluster cluster;
+
+  @Test
+  void followsChangeWithoutReload(@TempDir Path directory) throws Exception {
+    browser = Browser.startHeadless();
+    cluster = TestCluster.start(directory);
+    String url = cluster.getHttpUri("coordinator-1", "/").toString();
+    browser.get(url);
+    waitForText("#changes", "No change has been started");
+
+    Ratings.writeOldRows(cluster, "1", "2", "3");
+    try (Phasegate unused = cluster.connectClient("web", Ratings.OLD_FORMAT)) {
+      cluster.runSuccessfully("start rating --to 2 --hold before-backfill");
+      waitForText(".change .current", "PENDING");
+      waitForText(".change .blocker", "service web", "build rating[1]", "Next:");
+    }
+
+    try (Phasegate client = cluster.connectClient("web", Ratings.NEW_FORMAT)) {
+      waitForText(".change .current", "MIGRATING");
+      waitForText("#builds", "web", "rating v1,v2");
+      waitForText(".change", "3 in v1");
+      waitForElement(".chart .version-1");
+
+      cluster.runSuccessfully("pause rating --reason " + MARKUP);
+      waitForText(".change", MARKUP);
+      waitForText("#history", MARKUP);
+      assertThat(browser.findElements(By.cssSelector("main img, main b"))).isEmpty();
+
+      cluster.runSuccessfully("resume rating");
+      cluster.runSuccessfully("promote rating");
+      waitForText(".change", "3 in v2");
+      waitForElement(".chart .version-2");
+
+      cluster.sendStaleWrite("rating", 0xfedcba9876543210L);
+      waitForText("#stale-writers", "fedcba9876543210", "1 refused");
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(
+              () -> {
+                IntStream.range(0, 100)
+                    .forEach(
+                        index -> client.getTable(Ratings.NEW_FORMAT).get("key-1").getOrThrow());
+                assertThat(readText("#latency")).containsPattern("table.*\\d ms");
+              });
+
+      cluster.runSuccessfully("contract rating");
+      waitForText(".change .current", "STABLE");
+    }
+    assertThat(
+            (List<?>)
+                browser.executeScript(
+                    "return performance.getEntriesByType('resource').map(entry => entry.name)"))
+        .isNotEmpty()
+        .allSatisfy(resource -> assertThat(resource).asString().startsWith(url));
+
+    cluster.stopNodes();
+    waitForText(".stale #connection", "Not updated since");
+  }
+
+  private void waitForText(String selector, String... expectedTexts) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(readText(selector))
+                    .as("%s of %s", selector, readText("body"))
+                    .contains(expectedTexts));
+  }
+
+  private void waitForElement(String selector) {
+    await(selector)
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> !browser.findElements(By.cssSelector(selector)).isEmpty());
+  }
+
+  /** Uses one script, because the page can replace an element between two commands. */
+  private String readText(String selector) {
+    return (String)
+        browser.executeScript(
+            "return document.querySelector(arguments[0])?.textContent ?? ''", selector);
+  }
+}

@@ -1,0 +1,174 @@
+package io.phasegate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.phasegate.client.Phasegate;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.store.Stores;
+import io.phasegate.node.ClusterInitializer;
+import io.phasegate.node.ClusterNode;
+import io.phasegate.node.Node;
+import io.phasegate.protocol.WriteEntryRequest;
+import io.phasegate.rpc.Role;
+import io.phasegate.rpc.SystemEnvironment;
+import io.phasegate.rpc.config.ClusterFile;
+import io.phasegate.rpc.netty.NettyTransport;
+import io.phasegate.store.driver.StoreConnector;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One node of each kind in this JVM, on real sockets and with HTTP ports. */
+final class TestCluster implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  final Path clusterFile;
+  final ClusterConfig config;
+
+  private final SystemEnvironment environment = new SystemEnvironment();
+  private final List<Node> nodes = new ArrayList<>();
+
+  record Execution(int exitCode, String output, String errors) {
+    Execution expectExitCode(int expectedExitCode) {
+      assertThat(exitCode).as("%s", this).isEqualTo(expectedExitCode);
+      return this;
+    }
+
+    JsonNode parseJson() throws IOException {
+      return new ObjectMapper().readTree(output);
+    }
+  }
+
+  /** Writes a cluster file, to which {@code settings} are appended, and starts no node. */
+  TestCluster(Path directory, int coordinatorCount, String settings) throws IOException {
+    List<ServerSocket> sockets = new ArrayList<>();
+    clusterFile =
+        Files.writeString(
+            directory.resolve("cluster.yaml"),
+            """
+            name: test
+            dataDirectory: data
+            coordinator: {nodes: %s}
+            table: {shards: 2, replicas: 1, nodes: %s}
+            queue: {shards: 1, replicas: 1, nodes: %s}
+            cache: {replicas: 1, nodes: %s}
+            %s
+            """
+                .formatted(
+                    formatNodes("coordinator", coordinatorCount, sockets),
+                    formatNodes("table", 1, sockets),
+                    formatNodes("queue", 1, sockets),
+                    formatNodes("cache", 1, sockets),
+                    settings));
+    for (ServerSocket socket : sockets) {
+      socket.close();
+    }
+    config = ClusterFile.load(clusterFile);
+    ClusterInitializer.initializeNodes(config, ClusterNode.listNodes(config));
+  }
+
+  static TestCluster start(Path directory) throws IOException, InterruptedException {
+    return new TestCluster(directory, 1, "").startAllNodes();
+  }
+
+  TestCluster startAllNodes() throws InterruptedException {
+    ClusterNode.listNodes(config).forEach(node -> startNode(node.getId()));
+    for (Node node : nodes) {
+      node.waitUntilReady(reason -> {});
+    }
+    return this;
+  }
+
+  void startNode(String nodeId) {
+    nodes.add(Node.start(config, ClusterNode.getNode(config, nodeId), environment));
+  }
+
+  URI getHttpUri(String nodeId, String path) {
+    String scheme = config.tlsDirectory() == null ? "http" : "https";
+    return URI.create(
+        scheme + "://127.0.0.1:" + ClusterNode.getNode(config, nodeId).config().httpPort() + path);
+  }
+
+  Phasegate connectClient(String service, Format<?> format) {
+    return Phasegate.builder()
+        .clusterFile(clusterFile)
+        .service(service)
+        .buildName(format.toString())
+        .format(format)
+        .backfill(true)
+        .connect();
+  }
+
+  Execution runCommand(String commandLine) {
+    StringWriter output = new StringWriter();
+    StringWriter errors = new StringWriter();
+    List<String> arguments = new ArrayList<>(List.of(commandLine.split(" ")));
+    arguments.add("--cluster=" + clusterFile);
+    if (!arguments.contains("--timeout")) {
+      arguments.add("--timeout=" + TIMEOUT.toSeconds() + "s");
+    }
+    int exitCode =
+        PhasegateCommand.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(errors))
+            .execute(arguments.toArray(String[]::new));
+    return new Execution(exitCode, output.toString(), errors.toString());
+  }
+
+  String runSuccessfully(String commandLine) {
+    return runCommand(commandLine).expectExitCode(ExitCode.SUCCESS).output();
+  }
+
+  /** Sends a cache write with epoch 0, as a process would that was paused before any step. */
+  void sendStaleWrite(String format, long sessionId) {
+    WriteEntryRequest.Builder request = WriteEntryRequest.newBuilder();
+    request.getHeaderBuilder().setSessionId(sessionId);
+    request.getAddressBuilder().setFormat(format).setKey("key");
+    request.getEntryBuilder().setRevision(1).getEnvelopeBuilder().setVersion(1);
+    try (NettyTransport transport = NettyTransport.create(config, Role.APPLICATION, 1);
+        Stores stores = StoreConnector.openStores(config, environment, transport)) {
+      assertThatThrownBy(() -> stores.getCache().writeEntry(request.build()).join())
+          .hasMessageContaining("STALE_EPOCH");
+    }
+  }
+
+  @Override
+  public void close() {
+    stopNodes();
+    environment.close();
+  }
+
+  void stopNodes() {
+    nodes.forEach(Node::close);
+    nodes.clear();
+  }
+
+  private static List<String> formatNodes(String kind, int nodeCount, List<ServerSocket> sockets)
+      throws IOException {
+    List<String> nodes = new ArrayList<>();
+    for (int number = 1; number <= nodeCount; number++) {
+      nodes.add(
+          "{id: %s-%d, address: '127.0.0.1:%d', httpPort: %d}"
+              .formatted(kind, number, reservePort(sockets), reservePort(sockets)));
+    }
+    return nodes;
+  }
+
+  private static int reservePort(List<ServerSocket> sockets) throws IOException {
+    ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    sockets.add(socket);
+    return socket.getLocalPort();
+  }
+}

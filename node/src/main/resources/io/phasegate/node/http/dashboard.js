@@ -1,0 +1,61 @@
+import { formatTime } from "./chart.js";
+import { createNote } from "./elements.js";
+import * as views from "./views.js";
+
+const REFRESH_INTERVAL_MILLIS = 1000;
+const REQUEST_TIMEOUT_MILLIS = 10000;
+const MAX_SAMPLE_COUNT = 900;
+const HISTORY_ENTRY_COUNT = 6;
+
+let samples = [];
+let lastUpdateMillis = null;
+
+async function fetchJson(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
+  const body = await response.json();
+  if (!response.ok) {
+    throw new Error(body.message);
+  }
+  return body;
+}
+
+/** Leaves an unchanged panel in place, so that its text stays selected. */
+function updatePanel(id, children, emptyText) {
+  const panel = document.getElementById(id);
+  const replacement = panel.cloneNode();
+  replacement.append(...(children.length ? children : [createNote(emptyText)]));
+  if (!replacement.isEqualNode(panel)) {
+    panel.replaceWith(replacement);
+  }
+}
+
+function showConnection(className, text) {
+  document.body.className = className;
+  document.getElementById("connection").textContent = text;
+}
+
+async function refreshPage() {
+  try {
+    const [status, history, newSamples] = await Promise.all([
+      fetchJson("api/status"),
+      fetchJson(`api/history?limit=${HISTORY_ENTRY_COUNT}`),
+      fetchJson(`api/samples?afterMillis=${samples.at(-1)?.timeMillis ?? 0}`),
+    ]);
+    samples = [...samples, ...newSamples].slice(-MAX_SAMPLE_COUNT);
+    updatePanel("summary", views.createSummary(status));
+    updatePanel("changes", views.createChanges(status.changes, samples), "No change has been started.");
+    updatePanel("history", views.createHistory(history.entries), "None.");
+    updatePanel("builds", views.createBuilds(status), "No application has registered.");
+    updatePanel("blockers", views.createBlockers(status.blockers), "None.");
+    updatePanel("latency", views.createLatencies(status.foregroundP99Micros, samples), "No traffic reported.");
+    updatePanel("stale-writers", views.createStaleWriters(status.staleWriters), "None since the leader's election.");
+    lastUpdateMillis = Date.now();
+    showConnection("live", `Live · leader ${status.leaderNodeId}`);
+  } catch (error) {
+    const age = lastUpdateMillis ? `Not updated since ${formatTime(lastUpdateMillis)}` : "No status";
+    showConnection("stale", `${age}: ${error.message}`);
+  }
+  setTimeout(refreshPage, REFRESH_INTERVAL_MILLIS);
+}
+
+refreshPage();

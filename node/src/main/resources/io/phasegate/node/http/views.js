@@ -1,0 +1,154 @@
+// Each exported function turns part of the status into a list of elements.
+import { createRecordChart, createSparkline, formatTime, getVersionClass, sumValues } from "./chart.js";
+import { createElement, createLimitedList, createNote } from "./elements.js";
+
+const FORWARD_PHASES = ["PENDING", "EXPANDED", "MIGRATING", "MIGRATED", "STABLE"];
+const ROLLBACK_PHASES = ["ROLLING_BACK", "ROLLED_BACK"];
+const BACKFILL_PHASES = ["MIGRATING", "ROLLING_BACK"];
+const FINAL_PHASES = ["STABLE", "ROLLED_BACK", "SUPERSEDED"];
+const MAX_LIST_LENGTH = 6;
+const MAX_BUILD_COUNT = 50;
+const MAX_FINISHED_CHANGE_COUNT = 5;
+
+const formatCount = (count) => Number(count).toLocaleString("en");
+const isFinished = ({ change }) => FINAL_PHASES.includes(change.phase);
+const createText = (className, text) => createElement("span", className, text);
+const createRow = (...children) => createElement("div", "row", ...children);
+
+function formatDuration(seconds) {
+  const minutes = Math.floor(seconds / 60);
+  if (minutes >= 60) {
+    return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+  }
+  return minutes ? `${minutes} min ${seconds % 60} s` : `${seconds} s`;
+}
+
+export function createSummary(status) {
+  const activeChanges = status.changes.filter((change) => !isFinished(change));
+  // The changes of one format share a backfill.
+  const backfills = [...new Map(activeChanges.map(({ change, backfill }) => [change.format, backfill])).values()];
+  return Object.entries({
+    Sessions: formatCount(status.sessionCount),
+    "Changes in progress": formatCount(activeChanges.length),
+    "Records converted per second": formatCount(sumValues(backfills.map((backfill) => backfill.recordsPerSecond))),
+    "Quarantined records": formatCount(sumValues(backfills.map((backfill) => backfill.quarantinedRecordCount))),
+    "Last confirm round": `${formatCount(Math.round(status.lastConfirmRoundMicros / 1000))} ms`,
+    "Completed / committed epoch": `${status.completedEpoch} / ${status.committedState.epoch}`,
+  }).map(([label, value]) => createElement("section", "", createNote(label), createText("figure", value)));
+}
+
+function createPhases(currentPhase) {
+  const phases = [FORWARD_PHASES, ROLLBACK_PHASES].find((list) => list.includes(currentPhase)) ?? [currentPhase];
+  const currentIndex = phases.indexOf(currentPhase);
+  const items = phases.map((phase, index) => {
+    const item = createElement("li", "", phase.replace("_", " "));
+    item.classList.toggle("completed", index < currentIndex);
+    item.classList.toggle("current", index === currentIndex);
+    return item;
+  });
+  return createElement("ol", "phases", items);
+}
+
+function describeBackfill(backfill) {
+  const parts = [`${formatCount(backfill.recordsPerSecond)} records/s`, `workers: ${backfill.workerCount}`];
+  if (backfill.etaSeconds !== undefined) {
+    parts.push(`ETA ${formatDuration(backfill.etaSeconds)}`);
+  }
+  return parts.join(" · ");
+}
+
+function createProgress({ change, recordCounts, backfill }, samples) {
+  const startMillis = Number(change.transitions[0].timeMillis);
+  const points = samples
+    .filter((sample) => sample.timeMillis >= startMillis && Object.hasOwn(sample.recordCounts, change.format))
+    .map((sample) => ({ timeMillis: sample.timeMillis, counts: sample.recordCounts[change.format] }));
+  const legend = Object.entries(recordCounts).map(([version, count]) =>
+    createText(`legend ${getVersionClass(version)}`, `${formatCount(count)} in v${version}`),
+  );
+  const converting = BACKFILL_PHASES.includes(change.phase);
+  return [
+    legend.length && createRow(legend, createText("value", converting ? describeBackfill(backfill) : "")),
+    points.length > 1 && createRecordChart(points),
+    converting && backfill.throttleReason && createNote(`Throttled: ${backfill.throttleReason}`),
+  ].filter(Boolean);
+}
+
+function createChange(status, samples) {
+  const { format, fromVersion, targetVersion, phase } = status.change;
+  const title = createElement("h2", "", format, createText("versions", ` v${fromVersion} → v${targetVersion}`));
+  const details = isFinished(status) ? [] : [...createProgress(status, samples), ...createBlockers(status.blockers)];
+  return createElement("section", "change", createRow(title, createPhases(phase)), details);
+}
+
+export function createChanges(changes, samples) {
+  const activeChanges = changes.filter((change) => !isFinished(change));
+  const finishedChanges = changes.filter(isFinished).slice(-MAX_FINISHED_CHANGE_COUNT).reverse();
+  return [...activeChanges, ...finishedChanges].map((change) => createChange(change, samples));
+}
+
+export function createBlockers(blockers) {
+  return createLimitedList(blockers, MAX_LIST_LENGTH, (blocker) => {
+    const members = [
+      blocker.service && `service ${blocker.service}`,
+      blocker.build && `build ${blocker.build}`,
+      blocker.host && `host ${blocker.host}`,
+      blocker.memberCount && `${formatCount(blocker.memberCount)} running`,
+      blocker.sessionIds.length === 1 && `session ${blocker.sessionIds[0]}`,
+    ];
+    return createElement(
+      "div",
+      `blocker ${blocker.kind.toLowerCase()}`,
+      createElement("p", "", blocker.reason),
+      createNote(members.filter(Boolean).join(" · ")),
+      createNote(blocker.nextAction && `Next: ${blocker.nextAction}`),
+    );
+  });
+}
+
+export function createBuilds(status) {
+  const getName = ({ build }) => `${build.service} ${build.build}`;
+  const builds = [...status.builds].sort((first, second) => getName(first).localeCompare(getName(second)));
+  return createLimitedList(builds, MAX_BUILD_COUNT, ({ build, sessionCount }) => {
+    const share = createElement("progress", "");
+    share.value = sessionCount / Math.max(1, status.sessionCount);
+    const codecs = build.capabilities.map(
+      ({ format, versions }) => `${format} ${versions.map(({ version }) => `v${version}`).join(",")}`,
+    );
+    const heading = createRow(
+      createElement("strong", "", build.service),
+      createText("", build.build),
+      createText("value", sessionCount ? formatCount(sessionCount) : "not running"),
+    );
+    return createElement("div", "build", heading, share, createNote(codecs.join(" · ")));
+  });
+}
+
+export function createLatencies(p99MicrosByOperation, samples) {
+  return Object.entries(p99MicrosByOperation).map(([operation, micros]) =>
+    createRow(
+      createText("name", operation),
+      createSparkline(samples.map((sample) => sample.foregroundP99Micros[operation]).filter(Number.isFinite)),
+      createText("value", `${(micros / 1000).toFixed(1)} ms`),
+    ),
+  );
+}
+
+export function createStaleWriters(writers) {
+  return createLimitedList(writers, MAX_LIST_LENGTH, (writer) =>
+    createRow(
+      createElement("code", "", writer.sessionId),
+      createText("note", `at epoch ${writer.epoch}`),
+      createText("value", `${formatCount(writer.refusedCount)} refused`),
+    ),
+  );
+}
+
+export function createHistory(entries) {
+  const createEntry = (entry) =>
+    createRow(
+      createElement("time", "note", formatTime(entry.timeMillis)),
+      createText("name", entry.description),
+      createText("note", entry.actor),
+    );
+  return entries.map(createEntry).reverse();
+}

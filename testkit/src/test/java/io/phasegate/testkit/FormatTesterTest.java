@@ -1,0 +1,126 @@
+package io.phasegate.testkit;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.Api;
+import com.google.protobuf.Type;
+import io.phasegate.core.format.Converter;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
+import io.phasegate.core.format.ProtobufCodec;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+@ExtendWith(FormatExtension.class)
+class FormatTesterTest {
+  record UserV1(String name, int fax) {}
+
+  record EditedUserV1(String name, int fax, String email) {}
+
+  record UserV2(String displayName, List<String> tags) {}
+
+  private static final Format<UserV1> OLD_FORMAT =
+      Format.define("user", 1, JsonCodec.of(UserV1.class));
+  private static final Format<EditedUserV1> EDITED_FORMAT =
+      Format.define("user", 1, JsonCodec.of(EditedUserV1.class));
+  private static final Build<UserV1> OLD_BUILD = Build.of(OLD_FORMAT, UserV1.class);
+  private static final Converter<UserV1, UserV2> UP =
+      Converter.of(user -> new UserV2(user.name(), List.of()));
+  private static final Converter<UserV2, UserV1> DOWN =
+      Converter.of(user -> new UserV1(user.displayName(), 0));
+
+  @Test
+  void acceptsChangeThatIsLossyInBothDirections(FormatTester tester) {
+    tester.checkChange(OLD_BUILD, createNewBuild(UP, DOWN));
+  }
+
+  @Test
+  void rejectsMergeThatDiscardsWriteOfOldBuild(FormatTester tester) {
+    Build<UserV2> build =
+        createNewBuild(
+            UP.withMerge((converted, previous) -> previous),
+            Converter.of(user -> new UserV1(user.displayName().toLowerCase(Locale.ROOT), 0)));
+
+    assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, build))
+        .hasMessageContainingAll("seed=1", "user[1] writes", "'name'");
+  }
+
+  @Test
+  void rejectsMergeThatLosesNewField(FormatTester tester) {
+    Build<UserV2> build = createNewBuild(UP.withMerge((converted, previous) -> converted), DOWN);
+
+    assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, build)).hasMessageContaining("'tags'");
+  }
+
+  @Test
+  void rejectsMergeThatLosesOldFieldInRollback(FormatTester tester) {
+    Build<UserV2> build = createNewBuild(UP, DOWN.withMerge((converted, previous) -> converted));
+
+    assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, build)).hasMessageContaining("'fax'");
+  }
+
+  @Test
+  void rejectsConverterThatThrows(FormatTester tester) {
+    Build<UserV2> build =
+        createNewBuild(UP, Converter.of(user -> new UserV1(user.tags().get(0), 0)));
+
+    assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, build))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("IndexOutOfBounds");
+  }
+
+  @Test
+  void rejectsFalseLosslessDeclarationOfProtobufConverter(FormatTester tester) {
+    Format<Type> oldFormat =
+        Format.define("schema", 1, ProtobufCodec.of(Type.getDefaultInstance()));
+    Format<Api> newFormat =
+        oldFormat.addVersion(
+            2,
+            ProtobufCodec.of(Api.getDefaultInstance()),
+            Converter.<Type, Api>of(type -> Api.newBuilder().setName(type.getName()).build())
+                .declareLossless(),
+            Converter.<Api, Type>of(api -> Type.newBuilder().setName(api.getName()).build())
+                .declareLossless());
+
+    assertThatThrownBy(
+            () ->
+                tester.checkChange(
+                    Build.of(oldFormat, Type.getDefaultInstance()),
+                    Build.of(newFormat, Api.getDefaultInstance())))
+        .hasMessageContaining("declared lossless but loses");
+  }
+
+  @Test
+  void rejectsBuildsThatCannotRunTogether(FormatTester tester) {
+    assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, OLD_BUILD))
+        .hasMessageContaining("and a later one");
+    assertThatThrownBy(
+            () ->
+                tester.checkChange(
+                    Build.of(EDITED_FORMAT, EditedUserV1.class), createNewBuild(UP, DOWN)))
+        .hasMessageContainingAll("released version=1", "email");
+  }
+
+  @Test
+  void rejectsChangedLayoutEvenWhileRecording(@TempDir Path directory) {
+    FormatTester tester = new FormatTester(1, 1, new ReleasedLayouts(directory, false));
+    FormatTester recorder = new FormatTester(1, 1, new ReleasedLayouts(directory, true));
+    assertThatThrownBy(() -> tester.checkReleasedLayouts(OLD_FORMAT))
+        .hasMessageContaining("-Dphasegate.recordLayouts=true");
+
+    recorder.checkReleasedLayouts(OLD_FORMAT);
+
+    assertThatThrownBy(() -> recorder.checkReleasedLayouts(EDITED_FORMAT))
+        .hasMessageContainingAll("released version=1 of format=user", "email");
+    tester.checkReleasedLayouts(OLD_FORMAT);
+  }
+
+  private static Build<UserV2> createNewBuild(
+      Converter<UserV1, UserV2> up, Converter<UserV2, UserV1> down) {
+    return Build.of(OLD_FORMAT.addVersion(2, JsonCodec.of(UserV2.class), up, down), UserV2.class);
+  }
+}
