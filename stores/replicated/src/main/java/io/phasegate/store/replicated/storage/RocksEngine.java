@@ -69,7 +69,13 @@ public final class RocksEngine implements StorageEngine {
             .setKeepLogFileNum(2);
     defaultFamily =
         createFamilyOptions(
-                createTableConfig(8 << 10).setFilterPolicy(filter).setPartitionFilters(true))
+                createTableConfig(8 << 10)
+                    .setFilterPolicy(filter)
+                    .setPartitionFilters(true)
+                    .setPinL0FilterAndIndexBlocksInCache(true))
+            // Most lookups miss: those in the request history and in the other version groups.
+            .setMemtablePrefixBloomSizeRatio(0.02)
+            .setMemtableWholeKeyFiltering(true)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             // Scattered writes make each level-0 compaction rewrite the whole next level.
             .setLevel0FileNumCompactionTrigger(10)
