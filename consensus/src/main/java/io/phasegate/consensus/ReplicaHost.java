@@ -26,7 +26,10 @@ final class ReplicaHost implements RaftHost {
   static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
   private static final int MIN_THREAD_COUNT = 2;
-  private static final int MAX_THREAD_COUNT = 16;
+
+  /** More loops would each be woken for fewer messages (journal/thread-wakeups.md). */
+  private static final int MAX_THREAD_COUNT = 4;
+
   private static final int MAX_CONCURRENT_DOWNLOADS = 2;
   private static final long MAX_PENDING_BYTES = 96 << 20;
 

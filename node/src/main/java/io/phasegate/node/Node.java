@@ -21,6 +21,12 @@ public final class Node implements AutoCloseable {
   private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_IO_THREAD_COUNT = 4;
 
+  /**
+   * The I/O threads of a table or queue node only pass messages to and from its Raft loops, and
+   * fewer threads do that in larger batches (journal/thread-wakeups.md).
+   */
+  private static final int MAX_REPLICATED_STORE_IO_THREAD_COUNT = 2;
+
   private final Transport transport;
   private final NodeService service;
   private final Listener listener;
@@ -40,7 +46,12 @@ public final class Node implements AutoCloseable {
   /** Starts the service of {@code node} and listens on its address and its HTTP port. */
   public static Node start(ClusterConfig cluster, ClusterNode node, Environment environment) {
     Role role = node.kind() == NodeKind.COORDINATOR ? Role.COORDINATOR : Role.NODE;
-    int ioThreadCount = Math.min(MAX_IO_THREAD_COUNT, (environment.getProcessorCount() + 1) / 2);
+    int maxIoThreadCount =
+        switch (node.kind()) {
+          case TABLE, QUEUE -> MAX_REPLICATED_STORE_IO_THREAD_COUNT;
+          default -> MAX_IO_THREAD_COUNT;
+        };
+    int ioThreadCount = Math.min(maxIoThreadCount, (environment.getProcessorCount() + 1) / 2);
     Transport transport = NettyTransport.create(cluster, role, ioThreadCount);
     NodeService service = null;
     Listener listener = null;

@@ -25,6 +25,9 @@ final class AdaptiveBudget {
   /** Longer than a heartbeat interval, so that a gap between reports is not taken for no load. */
   private static final int WINDOWS_WITHOUT_LOAD = 3;
 
+  /** Latency that stays high for this long at the minimum budget has another cause. */
+  private static final int WINDOWS_BEFORE_NEW_BASELINE = 10;
+
   private final Map<String, OperationLatency> operations = new TreeMap<>();
   private double concurrency = INITIAL_CONCURRENCY;
   private String throttleReason = "";
@@ -33,6 +36,7 @@ final class AdaptiveBudget {
   private boolean previouslyActive;
   private boolean justDecreased;
   private int emptyWindowCount;
+  private int minimumWindowCount;
   private int storeLagMillis;
 
   AdaptiveBudget(LatencyBaselines baselines) {
@@ -84,11 +88,13 @@ final class AdaptiveBudget {
         storeLagMillis > MAX_STORE_LAG_MILLIS
             ? "storeLagMillis=" + storeLagMillis + " exceeded limitMillis=" + MAX_STORE_LAG_MILLIS
             : "";
+    minimumWindowCount = concurrency == MIN_CONCURRENCY ? minimumWindowCount + 1 : 0;
+    boolean isBaseline = idle || minimumWindowCount > WINDOWS_BEFORE_NEW_BASELINE;
     boolean nearTarget = false;
     boolean aboveBaseline = false;
     for (Map.Entry<String, OperationLatency> entry : operations.entrySet()) {
       OperationLatency operation = entry.getValue();
-      OperationLatency.Verdict verdict = operation.closeWindow(idle);
+      OperationLatency.Verdict verdict = operation.closeWindow(isBaseline);
       nearTarget |= verdict == OperationLatency.Verdict.NEAR_TARGET;
       aboveBaseline |= verdict == OperationLatency.Verdict.BELOW_TARGET;
       if (verdict == OperationLatency.Verdict.ABOVE_TARGET) {

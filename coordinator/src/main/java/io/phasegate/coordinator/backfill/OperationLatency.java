@@ -18,6 +18,7 @@ final class OperationLatency {
   private final Histogram window = new Histogram(Integer.MAX_VALUE, 2);
   private final Deque<Long> baselineWindows = new ArrayDeque<>();
   private long p99Micros;
+  private boolean aboveTarget;
 
   enum Verdict {
     /** Too few samples for a p99. */
@@ -25,7 +26,7 @@ final class OperationLatency {
     /** Nearer to the baseline than to the target. */
     NEAR_BASELINE,
     BELOW_TARGET,
-    /** Above the target by no more than sampling noise. */
+    /** Above the target by no more than sampling noise, or for a single window. */
     NEAR_TARGET,
     ABOVE_TARGET
   }
@@ -55,12 +56,13 @@ final class OperationLatency {
     long slowCount = sampleCount - window.getCountBetweenValues(0, target);
     window.reset();
     double permittedCount = sampleCount * 0.01;
+    // A collector pause or a slow fsync raises one window at any budget.
+    boolean previouslyAboveTarget = aboveTarget;
+    aboveTarget = slowCount > permittedCount + 2 * Math.sqrt(permittedCount);
     if (slowCount <= permittedCount) {
       return p99Micros <= (baseline + target) / 2 ? Verdict.NEAR_BASELINE : Verdict.BELOW_TARGET;
     }
-    return slowCount <= permittedCount + 2 * Math.sqrt(permittedCount)
-        ? Verdict.NEAR_TARGET
-        : Verdict.ABOVE_TARGET;
+    return aboveTarget && previouslyAboveTarget ? Verdict.ABOVE_TARGET : Verdict.NEAR_TARGET;
   }
 
   void addBaselineWindow(long windowP99Micros) {

@@ -34,10 +34,26 @@ class AdaptiveBudgetTest {
 
   @Test
   void keepsAMinimumUnderOverloadAndRecovers() {
-    runBackfill(60, concurrency -> 10 * BASELINE_MICROS);
+    runBackfill(20, concurrency -> 10 * BASELINE_MICROS);
     assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.MIN_CONCURRENCY);
     runBackfill(15, concurrency -> BASELINE_MICROS);
     assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
+  }
+
+  @Test
+  void measuresANewBaselineIfTheMinimumDoesNotHelp() {
+    runBackfill(60, concurrency -> 10 * BASELINE_MICROS);
+
+    assertThat(budget.getBaselines().getP99MicrosOrThrow("write"))
+        .isGreaterThanOrEqualTo(10 * BASELINE_MICROS);
+    assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
+  }
+
+  @Test
+  void keepsTheBudgetAfterASingleSlowWindow() {
+    runBackfill(1, concurrency -> 10 * BASELINE_MICROS);
+
+    assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
   }
 
   @Test

@@ -5,23 +5,33 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.util.concurrent.Future;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import io.phasegate.rpc.RpcHandlers;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The connecting end of a connection: matches responses to calls. Confined to the event loop. */
 final class ClientConnection extends Connection {
+  /** How late a call may time out. It bounds how often the pending calls are scanned. */
+  private static final long TIMEOUT_SLACK_NANOS = 5_000_000;
+
   private final Address address;
   private final Map<Integer, PendingCall<?>> pendingCalls = new HashMap<>();
   private int lastCallId;
   private boolean established;
+
+  // One timer serves all calls, because nearly every call is answered before its timeout.
+  private @Nullable Future<?> timeoutTimer;
+  private long timerDeadlineNanos;
 
   ClientConnection(
       Channel channel,
@@ -43,7 +53,7 @@ final class ClientConnection extends Connection {
     writer.flush();
   }
 
-  void startCall(PendingCall<?> call, MessageLite request, Duration timeout) {
+  void startCall(PendingCall<?> call, MessageLite request) {
     if (!channel.isWritable()) {
       call.failCall(
           createUnavailable(
@@ -56,25 +66,52 @@ final class ClientConnection extends Connection {
     lastCallId = lastCallId % Integer.MAX_VALUE + 1;
     int callId = lastCallId;
     pendingCalls.put(callId, call);
-    call.timer =
-        channel
-            .eventLoop()
-            .schedule(
-                () -> {
-                  pendingCalls.remove(callId);
-                  call.failCall(
-                      PhasegateException.createUnknownOutcome(
-                          ErrorCode.TIMEOUT,
-                          "method="
-                              + call.method.name()
-                              + " got no response from address="
-                              + address
-                              + " within timeoutMillis="
-                              + timeout.toMillis()));
-                },
-                timeout.toNanos(),
-                TimeUnit.NANOSECONDS);
+    call.deadlineNanos = System.nanoTime() + call.timeout.toNanos();
+    scheduleTimeoutCheck(call.deadlineNanos);
     writer.writeFrame(new Frame(Frame.REQUEST, call.method.id(), callId, request));
+  }
+
+  private void scheduleTimeoutCheck(long deadlineNanos) {
+    if (timeoutTimer == null || deadlineNanos - timerDeadlineNanos < 0) {
+      cancelTimeoutCheck();
+      timerDeadlineNanos = deadlineNanos;
+      long delayNanos = deadlineNanos - System.nanoTime() + TIMEOUT_SLACK_NANOS;
+      timeoutTimer =
+          channel.eventLoop().schedule(this::failExpiredCalls, delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void cancelTimeoutCheck() {
+    if (timeoutTimer != null) {
+      timeoutTimer.cancel(false);
+      timeoutTimer = null;
+    }
+  }
+
+  private void failExpiredCalls() {
+    timeoutTimer = null;
+    long nowNanos = System.nanoTime();
+    List<PendingCall<?>> expiredCalls = new ArrayList<>();
+    for (Iterator<PendingCall<?>> calls = pendingCalls.values().iterator(); calls.hasNext(); ) {
+      PendingCall<?> call = calls.next();
+      if (call.deadlineNanos - nowNanos > 0) {
+        scheduleTimeoutCheck(call.deadlineNanos);
+      } else {
+        calls.remove();
+        expiredCalls.add(call);
+      }
+    }
+    for (PendingCall<?> call : expiredCalls) {
+      call.failCall(
+          PhasegateException.createUnknownOutcome(
+              ErrorCode.TIMEOUT,
+              "method="
+                  + call.method.name()
+                  + " got no response from address="
+                  + address
+                  + " within timeoutMillis="
+                  + call.timeout.toMillis()));
+    }
   }
 
   @Override
@@ -105,6 +142,7 @@ final class ClientConnection extends Connection {
     PhasegateException failure = createUnavailable(address, reason);
     List<PendingCall<?>> calls = List.copyOf(pendingCalls.values());
     pendingCalls.clear();
+    cancelTimeoutCheck();
     calls.forEach(call -> call.failCall(established ? failure.withUnknownOutcome() : failure));
   }
 

@@ -77,7 +77,9 @@ public final class NettyTransport implements Transport {
         new MultiThreadIoEventLoopGroup(
             threadCount,
             new DefaultThreadFactory("phasegate-io", true),
-            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            EPOLL
+                ? EpollIoHandler.newFactory(0, CoalescingSelectStrategy::new)
+                : NioIoHandler.newFactory());
   }
 
   /** Creates a transport with the certificate of {@code role}, if {@code cluster} uses TLS. */

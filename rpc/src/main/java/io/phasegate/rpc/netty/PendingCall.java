@@ -4,33 +4,26 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.rpc.RpcMethod;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 
 /** A request that awaits its response. Confined to the event loop, except for the result. */
 final class PendingCall<R extends MessageLite> {
   final RpcMethod<?, R> method;
   final CompletableFuture<R> result = new CompletableFuture<>();
-  @Nullable Future<?> timer;
+  final Duration timeout;
+  long deadlineNanos;
 
-  PendingCall(RpcMethod<?, R> method) {
+  PendingCall(RpcMethod<?, R> method, Duration timeout) {
     this.method = method;
+    this.timeout = timeout;
   }
 
   void completeCall(CodedInputStream body) {
-    cancelTimer();
     method.completeCall(result, body);
   }
 
   void failCall(PhasegateException failure) {
-    cancelTimer();
     result.completeExceptionally(failure);
-  }
-
-  private void cancelTimer() {
-    if (timer != null) {
-      timer.cancel(false);
-    }
   }
 }

@@ -48,7 +48,7 @@ final class ReconnectingChannel implements RpcChannel {
     } catch (PhasegateException e) {
       return CompletableFuture.failedFuture(e);
     }
-    PendingCall<R> call = new PendingCall<>(method);
+    PendingCall<R> call = new PendingCall<>(method, timeout);
     boolean submitted =
         NettyTransport.submitTask(
             eventLoop,
@@ -57,7 +57,7 @@ final class ReconnectingChannel implements RpcChannel {
               if (current == null) {
                 call.failCall(ClientConnection.createUnavailable(address, failureReason));
               } else {
-                current.startCall(call, request, timeout);
+                current.startCall(call, request);
               }
             });
     if (!submitted) {
