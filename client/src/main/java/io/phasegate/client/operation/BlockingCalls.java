@@ -1,7 +1,7 @@
 package io.phasegate.client.operation;
 
-import io.netty.util.internal.ThreadExecutorMap;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.rpc.netty.NettyTransport;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -26,7 +26,7 @@ public final class BlockingCalls {
 
   /** Throws an {@code IllegalStateException} on an I/O thread. */
   public static void checkBlockingAllowed() {
-    if (ThreadExecutorMap.currentExecutor() != null) {
+    if (NettyTransport.isIoThread()) {
       throw new IllegalStateException(
           "a blocking call on I/O thread="
               + Thread.currentThread().getName()

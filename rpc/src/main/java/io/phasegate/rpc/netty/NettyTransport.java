@@ -27,6 +27,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
+import io.netty.util.internal.ThreadExecutorMap;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
@@ -87,6 +88,11 @@ public final class NettyTransport implements Transport {
     Path tlsDirectory = cluster.tlsDirectory();
     return new NettyTransport(
         threadCount, tlsDirectory == null ? null : TlsCredentials.load(tlsDirectory, role));
+  }
+
+  /** Returns whether the current thread serves sockets, and so must not block. */
+  public static boolean isIoThread() {
+    return ThreadExecutorMap.currentExecutor() != null;
   }
 
   @Override

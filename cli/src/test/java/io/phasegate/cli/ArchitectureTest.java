@@ -1,0 +1,88 @@
+package io.phasegate.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Instant;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The boundaries between modules. This module has all of them on its class path. */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.phasegate");
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      io.phasegate.core              | java.net java.nio.channels io.netty io.phasegate.rpc
+      io.phasegate.client            | io.phasegate.consensus io.phasegate.coordinator io.phasegate.store.replicated io.phasegate.store.cache
+      io.phasegate.coordinator       | io.phasegate.store io.phasegate.client io.phasegate.postgres io.phasegate.redis
+      io.phasegate.coordinator.state | io.phasegate.core.runtime io.phasegate.rpc
+      io.phasegate.consensus         | io.phasegate.store io.phasegate.coordinator io.phasegate.core.format
+      io.phasegate.store             | io.phasegate.client io.phasegate.coordinator io.phasegate.core.format
+      io.phasegate.redis             | io.phasegate.client io.phasegate.coordinator io.phasegate.store
+      io.phasegate.harness.checker   | io.phasegate.coordinator io.phasegate.store io.phasegate.membership
+      """)
+  void packageDoesNotDependOnOtherLayers(String sourcePackage, String forbiddenPackages) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPatterns(sourcePackage))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(toPatterns(forbiddenPackages))
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "io.microraft, io.phasegate.consensus",
+    "org.rocksdb, io.phasegate.store.replicated.storage",
+    "io.netty, io.phasegate.rpc",
+    "io.lettuce, io.phasegate.redis"
+  })
+  void libraryIsUsedByOnePackage(String libraryPackage, String ownerPackage) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(toPatterns(ownerPackage))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(toPatterns(libraryPackage))
+        .check(CLASSES);
+  }
+
+  @Test
+  void simulatedCodeTakesTimeAndThreadsFromEnvironment() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            toPatterns(
+                "io.phasegate.core io.phasegate.consensus io.phasegate.membership io.phasegate.coordinator io.phasegate.client io.phasegate.store"))
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .callMethod(Thread.class, "start")
+        .orShould()
+        .callMethod(Thread.class, "sleep", long.class)
+        .orShould()
+        .callMethod(ThreadLocalRandom.class, "current")
+        .check(CLASSES);
+  }
+
+  private static String[] toPatterns(String packageNames) {
+    return Stream.of(packageNames.split(" ")).map(name -> name + "..").toArray(String[]::new);
+  }
+}

@@ -1,0 +1,98 @@
+package io.phasegate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the files and commands of docs/tutorial.md, with only the client on the class path. */
+class TutorialTest {
+  private static final String PREAMBLE =
+      """
+      set -eu
+      PATH="$JAVA_HOME/bin:$PATH"
+      phasegate() { java -XX:TieredStopAtLevel=1 -cp "$CLI_CLASS_PATH" io.phasegate.cli.PhasegateCommand "$@"; }
+      trap 'jobs -p | xargs -r kill || true; phasegate cluster down' EXIT
+      javac -cp "$(cat classpath.txt)" -d target/classes src/main/java/*.java
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void completesChange() throws Exception {
+    String tutorial = Files.readString(Path.of("../docs/tutorial.md"));
+    for (MatchResult file : findMatches(tutorial, "`(src/\\S+)`:\n\n```java\n(.*?)```")) {
+      Files.createDirectories(directory.resolve(file.group(1)).getParent());
+      Files.writeString(directory.resolve(file.group(1)), file.group(2));
+    }
+    Path classPath =
+        Files.copy(Path.of("../client/target/classpath.txt"), directory.resolve("classpath.txt"));
+    assertThat(classPath).content().doesNotContain("rocksdb", "microraft");
+    try (Stream<Path> files = Files.list(Path.of("../client/target"))) {
+      Path clientJar =
+          files
+              .filter(file -> file.toString().matches(".*phasegate-client-[0-9.]+jar"))
+              .findFirst()
+              .orElseThrow();
+      Files.writeString(classPath, clientJar.toAbsolutePath() + ":" + Files.readString(classPath));
+    }
+    writeClusterFileWithFreePorts();
+
+    String output =
+        runScript(
+            PREAMBLE
+                + findMatches(tutorial, "```sh\n(.*?)```").stream()
+                    .map(block -> block.group(1))
+                    .collect(Collectors.joining()));
+
+    List<String> expectedLines =
+        findMatches(tutorial, "# prints (.*?)\n").stream().map(line -> line.group(1)).toList();
+    assertThat(expectedLines).hasSizeGreaterThan(3);
+    assertThat(output).containsSubsequence(expectedLines);
+  }
+
+  private void writeClusterFileWithFreePorts() throws IOException {
+    try (ServerSocket coordinator = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        ServerSocket table = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Files.writeString(
+          directory.resolve("cluster.yaml"),
+          """
+          coordinator: {nodes: [{id: coordinator, address: "127.0.0.1:%d"}]}
+          table: {nodes: [{id: table, address: "127.0.0.1:%d"}]}
+          """
+              .formatted(coordinator.getLocalPort(), table.getLocalPort()));
+    }
+  }
+
+  private String runScript(String script) throws IOException, InterruptedException {
+    Path outputFile = directory.resolve("output.txt");
+    ProcessBuilder builder =
+        new ProcessBuilder("bash", "-c", script)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile());
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().put("CLI_CLASS_PATH", System.getProperty("java.class.path"));
+    Process process = builder.start();
+    if (!process.waitFor(10, TimeUnit.MINUTES)) {
+      process.descendants().forEach(ProcessHandle::destroy);
+    }
+    assertThat(process.waitFor()).as(Files.readString(outputFile)).isZero();
+    return Files.readString(outputFile);
+  }
+
+  private static List<MatchResult> findMatches(String text, String regex) {
+    return Pattern.compile(regex, Pattern.DOTALL).matcher(text).results().toList();
+  }
+}
