@@ -1,7 +1,7 @@
 # Faults that the seed selects follow each other during upgrades and rollbacks of a lossy change.
 extends: [common/light-fleet.yaml]
 
-jvmOptions: [-XX:+UseG1GC, -XX:ActiveProcessorCount=4, -Xms128m]
+jvmOptions: [-XX:+UseG1GC, -XX:TieredStopAtLevel=1, -XX:ActiveProcessorCount=4, -Xms128m]
 
 variables:
   formats: [listing, order]
