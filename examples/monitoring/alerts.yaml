@@ -54,6 +54,7 @@ groups:
         expr: >-
           max by (format) (phasegate_change_blockers{kind="OLD_RECORDS"}) > 0
           and max by (format) (phasegate_backfill_records_per_second) == 0
+          unless max by (format) (phasegate_change_blockers{kind=~"HOLD|PAUSED"})
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The backfill of {{ $labels.format }} converts no records."}

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import io.phasegate.cli.plan.DryRun;
 import io.phasegate.client.Phasegate;
 import io.phasegate.client.table.Table;
 import io.phasegate.core.format.Codec;
 import io.phasegate.core.format.Format;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.VersionLayout;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -131,6 +134,22 @@ class ReleaseCommandsTest {
               "CACHE shard 0, key cached-key",
               "lossy fields: none");
     }
+  }
+
+  @Test
+  void planFollowsFenceThatRoseAfterItReadTheState() {
+    Ratings.writeOldRows(cluster, "1", "2", "3");
+    FleetState staleState =
+        FleetState.newBuilder()
+            .putFormats("rating", FormatState.newBuilder().addLiveVersions(1).build())
+            .build();
+    DryRun dryRun = new DryRun(Ratings.NEW_FORMAT, 2, Long.MAX_VALUE, 1, null, TestCluster.TIMEOUT);
+
+    assertThat(
+            cluster
+                .callStores(stores -> dryRun.createReport(stores, staleState))
+                .checkedRecordCount())
+        .isEqualTo(3);
   }
 
   @Test

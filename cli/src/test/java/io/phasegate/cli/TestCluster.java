@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** One node of each kind in this JVM, on real sockets and with HTTP ports. */
 final class TestCluster implements AutoCloseable {
@@ -137,10 +138,15 @@ final class TestCluster implements AutoCloseable {
     request.getHeaderBuilder().setSessionId(sessionId);
     request.getAddressBuilder().setFormat(format).setKey("key");
     request.getEntryBuilder().setRevision(1).getEnvelopeBuilder().setVersion(1);
-    try (NettyTransport transport = NettyTransport.create(config, Role.APPLICATION, 1);
+    assertThatThrownBy(
+            () -> callStores(stores -> stores.getCache().writeEntry(request.build()).join()))
+        .hasMessageContaining("STALE_EPOCH");
+  }
+
+  <R> R callStores(Function<Stores, R> operation) {
+    try (NettyTransport transport = NettyTransport.create(config, Role.OPERATOR, 1);
         Stores stores = StoreConnector.openStores(config, environment, transport)) {
-      assertThatThrownBy(() -> stores.getCache().writeEntry(request.build()).join())
-          .hasMessageContaining("STALE_EPOCH");
+      return operation.apply(stores);
     }
   }
 

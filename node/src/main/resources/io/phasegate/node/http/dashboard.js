@@ -5,7 +5,7 @@ import * as views from "./views.js";
 const REFRESH_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 10000;
 const MAX_SAMPLE_COUNT = 900;
-const HISTORY_ENTRY_COUNT = 6;
+const HISTORY_ENTRY_COUNT = 3;
 
 let samples = [];
 let lastUpdateMillis = null;

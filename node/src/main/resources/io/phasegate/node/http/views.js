@@ -86,6 +86,10 @@ export function createChanges(changes, samples) {
   return [...activeChanges, ...finishedChanges].map((change) => createChange(change, samples));
 }
 
+function markCommands(text) {
+  return text.split("`").map((part, index) => (index % 2 ? createElement("code", "", part) : part));
+}
+
 export function createBlockers(blockers) {
   return createLimitedList(blockers, MAX_LIST_LENGTH, (blocker) => {
     const members = [
@@ -100,14 +104,17 @@ export function createBlockers(blockers) {
       `blocker ${blocker.kind.toLowerCase()}`,
       createElement("p", "", blocker.reason),
       createNote(members.filter(Boolean).join(" · ")),
-      createNote(blocker.nextAction && `Next: ${blocker.nextAction}`),
+      createElement("p", "note", markCommands(blocker.nextAction && `Next: ${blocker.nextAction}`)),
     );
   });
 }
 
 export function createBuilds(status) {
   const getName = ({ build }) => `${build.service} ${build.build}`;
-  const builds = [...status.builds].sort((first, second) => getName(first).localeCompare(getName(second)));
+  const hasFormats = ({ build }) => build.capabilities.length > 0;
+  const builds = [...status.builds].sort(
+    (first, second) => hasFormats(second) - hasFormats(first) || getName(first).localeCompare(getName(second)),
+  );
   return createLimitedList(builds, MAX_BUILD_COUNT, ({ build, sessionCount }) => {
     const share = createElement("progress", "");
     share.value = sessionCount / Math.max(1, status.sessionCount);
@@ -119,7 +126,7 @@ export function createBuilds(status) {
       createText("", build.build),
       createText("value", sessionCount ? formatCount(sessionCount) : "not running"),
     );
-    return createElement("div", "build", heading, share, createNote(codecs.join(" · ")));
+    return codecs.length ? createElement("div", "build", heading, share, createNote(codecs.join(" · "))) : heading;
   });
 }
 
@@ -147,8 +154,7 @@ export function createHistory(entries) {
   const createEntry = (entry) =>
     createRow(
       createElement("time", "note", formatTime(entry.timeMillis)),
-      createText("name", entry.description),
-      createText("note", entry.actor),
+      createElement("div", "", entry.description, createNote([entry.format, entry.actor].filter(Boolean).join(" · "))),
     );
   return entries.map(createEntry).reverse();
 }
