@@ -27,5 +27,28 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.javassist</groupId>
+      <artifactId>javassist</artifactId>
+      <version>3.33.0-GA</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- SafeguardTest runs each copy of the code too briefly to repay optimized compilation. -->
+          <argLine>-Xmx1500m -XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

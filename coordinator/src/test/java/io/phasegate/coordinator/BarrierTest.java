@@ -176,4 +176,17 @@ class BarrierTest extends FleetFixture {
         .hasMessageContaining("INVALID_ARGUMENT");
     assertThat(simulation.awaitResult(admin.listMembers()).getMembersCount()).isEqualTo(4);
   }
+
+  @Test
+  void contractWaitsForEntriesOnOneCacheReplicaUntilItIsSilent() {
+    startApplication("web", NEW_BUILD);
+    cache.recordCounts.put(1, 1L);
+    executeCommand(createStart(FORMAT, 2));
+    simulation.runFor(LONG_WAIT);
+    assertThat(getChangeStatus().getChange().getPhase()).isEqualTo(Phase.MIGRATING);
+
+    cache.unavailableShards.add(0);
+
+    waitForPhase(Phase.STABLE);
+  }
 }

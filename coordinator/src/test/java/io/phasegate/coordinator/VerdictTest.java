@@ -6,10 +6,13 @@ import static io.phasegate.coordinator.TestRequests.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.membership.SessionMethods;
+import io.phasegate.protocol.Blocker;
+import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.HistoryRequest;
 import io.phasegate.protocol.Phase;
+import io.phasegate.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,6 +36,47 @@ class VerdictTest extends FleetFixture {
     assertBlocked(expectedHost, expectedReason);
     assertThat(getStatus().getCommittedState().getFormatsOrThrow(FORMAT).getLiveVersionsList())
         .containsExactly(1);
+  }
+
+  @Test
+  void newFormatDoesNotCompleteStepThatPartitionedSessionHasNotAdopted() {
+    applications.get(0).hasHungOperation = true;
+    long epoch = getStatus().getCommittedState().getEpoch();
+    executeCommand(createStart(FORMAT, 2));
+    waitForStatus(status -> status.getCommittedState().getEpoch() > epoch);
+    simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
+
+    startApplication("search", TestRequests.createBuild("search", "index", 1));
+    simulation.runFor(LONG_WAIT);
+
+    assertThat(getStatus().getCompletedEpoch()).isEqualTo(epoch + 2);
+    assertThat(getChangeStatus().getChange().getPhase()).isEqualTo(Phase.PENDING);
+  }
+
+  @Test
+  void stepDoesNotCompleteWhileSessionSendsHeartbeatsButReceivesNothing() {
+    SimulatedProcess process = applications.get(0).process;
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              if (call.receiver().equals(process)
+                  && call.request() instanceof Directive directive
+                  && directive.hasRound()) {
+                COORDINATOR_HOSTS.forEach(
+                    host -> simulation.getNetwork().dropTraffic(host, process.getHost()));
+              }
+            });
+
+    executeCommand(createStart(FORMAT, 2));
+    simulation.runFor(LONG_WAIT);
+
+    assertThat(getStatus().getCommittedState().getFormatsOrThrow(FORMAT).getLiveVersionsList())
+        .containsExactly(1, 2);
+    assertThat(getChangeStatus().getChange().getPhase()).isEqualTo(Phase.PENDING);
+    assertThat(getChangeStatus().getBlockersList())
+        .extracting(Blocker::getHost)
+        .contains(process.getHost());
   }
 
   @Test

@@ -19,6 +19,7 @@ final class BarrierParticipant {
   private final Heartbeat.Builder progress = Heartbeat.newBuilder();
   private FleetState state = FleetState.getDefaultInstance();
   private long receivedRoundId;
+  private long directedEpoch;
 
   /** {@code progressListener} runs each time the confirmed round or the adopted epoch rises. */
   BarrierParticipant(
@@ -50,6 +51,17 @@ final class BarrierParticipant {
     listener.adoptState(committed).thenRunAsync(() -> recordAdoption(committed), executor);
   }
 
+  /** Records an epoch that the coordinator itself has sent. */
+  void recordDirectedEpoch(long epoch) {
+    if (epoch > directedEpoch) {
+      boolean hasUnreportedAdoption = progress.getAdoptedEpoch() > directedEpoch;
+      directedEpoch = epoch;
+      if (hasUnreportedAdoption) {
+        progressListener.run();
+      }
+    }
+  }
+
   private void recordAdoption(FleetState adopted) {
     if (adopted.getEpoch() > progress.getAdoptedEpoch()) {
       progress.setAdoptedEpoch(adopted.getEpoch());
@@ -77,8 +89,16 @@ final class BarrierParticipant {
     }
   }
 
-  /** Returns the member's progress under the next sequence number. */
+  /**
+   * Returns the member's progress under the next sequence number. It omits an epoch that came only
+   * from a store's refusal, because that would hide a one-way partition from the leader.
+   */
   Heartbeat createReport() {
-    return progress.setSequence(progress.getSequence() + 1).setKnownEpoch(state.getEpoch()).build();
+    return progress
+        .setSequence(progress.getSequence() + 1)
+        .clone()
+        .setKnownEpoch(Math.min(state.getEpoch(), directedEpoch))
+        .setAdoptedEpoch(Math.min(progress.getAdoptedEpoch(), directedEpoch))
+        .build();
   }
 }

@@ -189,7 +189,7 @@ public final class MemberSession {
                         return;
                       }
                       if (error != null) {
-                        handleFailure(PhasegateException.from(error));
+                        handleFailure(PhasegateException.from(error), registering);
                       } else if (registering || registered) {
                         handleResponse(response);
                       } else {
@@ -229,7 +229,7 @@ public final class MemberSession {
     }
   }
 
-  private void handleFailure(PhasegateException failure) {
+  private void handleFailure(PhasegateException failure, boolean registering) {
     if (failure.isRetryable() || failure.getCode() == ErrorCode.INTERNAL) {
       link.recordFailure(failure);
       coordinatorUnavailable = link.isLeaderUnavailable();
@@ -237,11 +237,11 @@ public final class MemberSession {
       return;
     }
     recordLeaderAnswer();
-    if (registered) {
+    if (registering) {
+      refuseMember(failure);
+    } else {
       registered = false;
       callCoordinator();
-    } else {
-      refuseMember(failure);
     }
   }
 
@@ -251,6 +251,7 @@ public final class MemberSession {
   }
 
   private void applyDirective(Directive directive) {
+    barrier.recordDirectedEpoch(directive.getCommittedState().getEpoch());
     receiveState(directive.getCommittedState());
     barrier.confirmRound(directive.getRound());
     listener.handleDirective(directive);

@@ -50,6 +50,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** One replica group of independent Redis or Valkey servers. */
 final class RedisCache implements CacheStore {
@@ -195,6 +196,10 @@ final class RedisCache implements CacheStore {
             .addNumber(request.getOrder())
             .addNumber(request.getFirstCounter())
             .addNumber(request.getMergeBelowVersion())
+            .addText(
+                request.getReadableVersionsList().stream()
+                    .map(String::valueOf)
+                    .collect(Collectors.joining(",", ",", ",")))
             .addNumber(request.getTtlMillis());
     return storeEnvelope(
             address.getShard(),

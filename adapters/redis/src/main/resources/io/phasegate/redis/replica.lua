@@ -76,7 +76,7 @@ local function fill_entry(control, key, slot, incarnation, counter, revision, ..
 end
 
 local function write_entry(control, key, slot, incarnation, counter, revision, order, first_counter,
-                           merge_below_version, ...)
+                           merge_below_version, readable_versions, ...)
   counter, order, first_counter = tonumber(counter), tonumber(order), tonumber(first_counter)
   local new_counter = issue_counter()
   if new_counter <= order then
@@ -86,6 +86,7 @@ local function write_entry(control, key, slot, incarnation, counter, revision, o
   local min_counter = get_min_counter(slot)
   local applied
   if entry and merge_below_version ~= '0' and entry.revision ~= revision
+      and string.find(readable_versions, ',' .. entry.version .. ',', 1, true)
       and (entry.version < tonumber(merge_below_version) or entry.residuals ~= '') then
     return {control.incarnation, new_counter, 0, entry.order, get_envelope(key)}
   elseif incarnation ~= control.incarnation then

@@ -104,6 +104,7 @@ public final class CacheQuorum {
             .setHeader(attempt.header())
             .setTtlMillis(ttlMillis)
             .setMergeBelowVersion(format.isReadRequired(state) ? format.getNewestVersion() : 1)
+            .addAllReadableVersions(format.getVersions())
             .build();
     QuorumWrite write =
         new QuorumWrite(

@@ -5,7 +5,8 @@ import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.protocol.Heartbeat;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -16,7 +17,7 @@ final class Adoption {
   private final LeaderTerm term;
   private final long epoch;
   private final long deadlineNanos;
-  private final Set<Long> awaitedSessionIds = new LinkedHashSet<>();
+  private final Map<Long, Connection> awaitedSessions = new LinkedHashMap<>();
 
   /** Awaits the sessions of {@code connections}, except those silent for {@code sessionTimeout}. */
   Adoption(
@@ -32,7 +33,7 @@ final class Adoption {
       if (!connection.getMember().isNode()
           && connection.getAdoptedEpoch() < epoch
           && connection.getSilence(nowNanos).compareTo(sessionTimeout) < 0) {
-        awaitedSessionIds.add(connection.getMember().getSessionId());
+        awaitedSessions.put(connection.getMember().getSessionId(), connection);
       }
     }
   }
@@ -42,7 +43,7 @@ final class Adoption {
   }
 
   Set<Long> getAwaitedSessionIds() {
-    return awaitedSessionIds;
+    return awaitedSessions.keySet();
   }
 
   void recordHeartbeat(Heartbeat heartbeat) {
@@ -52,12 +53,17 @@ final class Adoption {
   }
 
   void removeMember(long sessionId) {
-    if (awaitedSessionIds.remove(sessionId) && awaitedSessionIds.isEmpty()) {
+    if (awaitedSessions.remove(sessionId) != null && awaitedSessions.isEmpty()) {
       term.requestEvaluation();
     }
   }
 
+  /** Returns whether every session has reported that it received the epoch. */
+  boolean isReceivedByAll() {
+    return awaitedSessions.values().stream().allMatch(session -> session.getKnownEpoch() >= epoch);
+  }
+
   boolean isOver() {
-    return awaitedSessionIds.isEmpty() || term.getNowNanos() - deadlineNanos >= 0;
+    return awaitedSessions.isEmpty() || term.getNowNanos() - deadlineNanos >= 0;
   }
 }

@@ -47,6 +47,10 @@ public final class Barrier {
   private final ShardConfirmer shardConfirmer;
   private @Nullable Round round;
   private @Nullable Adoption adoption;
+
+  /** The adoption of an incomplete forward step, which a step on top of it does not shorten. */
+  private @Nullable Adoption forwardAdoption;
+
   private Map<String, List<Long>> failedLinks = Map.of();
   private Duration lastRoundDuration = Duration.ZERO;
   private long lastRoundId;
@@ -103,6 +107,9 @@ public final class Barrier {
     if (adoption != null) {
       adoption.recordHeartbeat(heartbeat);
     }
+    if (forwardAdoption != null) {
+      forwardAdoption.recordHeartbeat(heartbeat);
+    }
   }
 
   /** Awaits the confirmation of a member that has not itself registered. */
@@ -122,6 +129,9 @@ public final class Barrier {
     if (adoption != null) {
       adoption.removeMember(member.getSessionId());
     }
+    if (forwardAdoption != null) {
+      forwardAdoption.removeMember(member.getSessionId());
+    }
   }
 
   public Duration getLastRoundDuration() {
@@ -137,10 +147,14 @@ public final class Barrier {
           round.getShards().describeMissingShards());
     }
     return new BarrierProgress(
-        Set.of(),
-        adoption == null || adoption.isOver() ? Set.of() : adoption.getAwaitedSessionIds(),
-        Map.of(),
-        fenceSender.describeMissingShards());
+        Set.of(), getAdoptingSessionIds(), Map.of(), fenceSender.describeMissingShards());
+  }
+
+  private Set<Long> getAdoptingSessionIds() {
+    if (forwardAdoption != null && !isForwardStepAdopted()) {
+      return forwardAdoption.getAwaitedSessionIds();
+    }
+    return adoption == null || adoption.isOver() ? Set.of() : adoption.getAwaitedSessionIds();
   }
 
   private void updateRound() {
@@ -177,6 +191,11 @@ public final class Barrier {
   }
 
   private void updateAdoption() {
+    if (!hasIncompleteOperation(Operations::isForward)) {
+      forwardAdoption = null;
+    } else if (forwardAdoption == null) {
+      forwardAdoption = startAdoption(timing.sessionTimeout());
+    }
     if (steps.getFence().getEpoch() == steps.getCommittedEpoch()) {
       adoption = null;
     } else if (adoption == null || adoption.getEpoch() != steps.getCommittedEpoch()) {
@@ -184,12 +203,16 @@ public final class Barrier {
           hasIncompleteOperation(Barrier::isUrgent)
               ? URGENT_ADOPTION_TIMEOUT
               : timing.sessionTimeout();
-      adoption = new Adoption(term, connections.getConnections(), timing.sessionTimeout(), maxWait);
+      adoption = startAdoption(maxWait);
     }
   }
 
+  private Adoption startAdoption(Duration maxWait) {
+    return new Adoption(term, connections.getConnections(), timing.sessionTimeout(), maxWait);
+  }
+
   private Optional<LogCommand.Builder> decideCommand() {
-    boolean mayAdvance = !advanceBlocked.getAsBoolean();
+    boolean mayAdvance = !advanceBlocked.getAsBoolean() && isForwardStepAdopted();
     boolean mayFence =
         mayAdvance || hasIncompleteOperation(operation -> !Operations.isForward(operation));
     LogCommand.Builder command = LogCommand.newBuilder();
@@ -212,6 +235,15 @@ public final class Barrier {
       ready = !term.getState().getPlanner().planStep(term.getWallClockMillis()).isEmpty();
     }
     return ready ? Optional.of(command) : Optional.empty();
+  }
+
+  /**
+   * A hung operation delays a step only until the deadline. A session that has not even received
+   * the epoch is partitioned, although its heartbeats may still arrive.
+   */
+  private boolean isForwardStepAdopted() {
+    return forwardAdoption == null
+        || (forwardAdoption.isOver() && forwardAdoption.isReceivedByAll());
   }
 
   private void appendCommand(LogCommand.Builder command) {

@@ -7,16 +7,36 @@ import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.VersionCounts;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
 
-/** Combines the shards' counts of zero into the proof that no record of a version remains. */
+/**
+ * Combines the shards' counts of zero into the proof that no record of a version remains.
+ *
+ * <p>A majority of cache replicas is not enough: one of them may count zero because it lacks an
+ * entry, which then survives the contract on one replica and is a miss. So the proof also waits for
+ * every other replica that is neither evicted nor silent.
+ */
 public final class ZeroCountCollector {
+  /** Longer than two counts that time out, with the interval before them. */
+  private static final Duration SILENT_SHARD_TIMEOUT = Duration.ofSeconds(13);
+
+  private record Shard(StoreKind store, int index) {}
+
   private record Key(String format, int version) {}
 
   private static final class Tally {
     final ShardSet zeroShards;
+    final Set<Shard> awaitedShards = new HashSet<>();
     final ZeroCount.Builder count;
+    long startNanos;
     boolean submitting;
 
     Tally(ShardSet zeroShards, ZeroCount count) {
@@ -29,6 +49,7 @@ public final class ZeroCountCollector {
   private final VersionRegistry versions;
   private final Map<StoreKind, FencedStore> stores;
   private final Map<Key, Tally> tallies = new LinkedHashMap<>();
+  private final Map<Shard, Long> lastAnswerNanos = new HashMap<>();
 
   public ZeroCountCollector(LeaderTerm term, Map<StoreKind, FencedStore> stores) {
     this.term = term;
@@ -37,6 +58,7 @@ public final class ZeroCountCollector {
   }
 
   public void recordCounts(String format, StoreKind store, int shard, VersionCounts counts) {
+    lastAnswerNanos.put(new Shard(store, shard), term.getNowNanos());
     removeObsoleteTallies();
     for (int version : term.getState().getSteps().getFormatState(format).getLiveVersionsList()) {
       ZeroCount count =
@@ -46,11 +68,10 @@ public final class ZeroCountCollector {
               .setFenceEpoch(counts.getFenceEpoch())
               .build();
       if (counts.getRecordCountsOrDefault(version, 0) == 0 && versions.isNewProof(count)) {
-        Tally tally =
-            tallies.computeIfAbsent(
-                new Key(format, version), key -> new Tally(new ShardSet(stores), count));
+        Tally tally = tallies.computeIfAbsent(new Key(format, version), key -> startTally(count));
         tally.count.setFenceEpoch(Math.min(tally.count.getFenceEpoch(), counts.getFenceEpoch()));
         tally.zeroShards.addShard(store, shard);
+        tally.awaitedShards.remove(new Shard(store, shard));
         if (tally.zeroShards.isQuorum()) {
           term.requestEvaluation();
         }
@@ -62,12 +83,35 @@ public final class ZeroCountCollector {
   public void submitProofs() {
     removeObsoleteTallies();
     for (Tally tally : tallies.values()) {
-      if (tally.zeroShards.isQuorum() && !tally.submitting) {
+      if (tally.zeroShards.isQuorum() && !tally.submitting && !isAwaitingShard(tally)) {
         tally.submitting = true;
         term.appendCommand(LogCommand.newBuilder().setZeroCount(tally.count))
             .whenComplete((result, error) -> tally.submitting = false);
       }
     }
+  }
+
+  private Tally startTally(ZeroCount count) {
+    Tally tally = new Tally(new ShardSet(stores), count);
+    tally.startNanos = term.getNowNanos();
+    stores.forEach(
+        (kind, store) ->
+            IntStream.range(0, store.getShardCount())
+                .forEach(index -> tally.awaitedShards.add(new Shard(kind, index))));
+    return tally;
+  }
+
+  private boolean isAwaitingShard(Tally tally) {
+    long silenceStartNanos = term.getNowNanos() - SILENT_SHARD_TIMEOUT.toNanos();
+    Set<String> excludedNodeIds = term.getState().getMembers().findExcludedNodeIds();
+    return tally.awaitedShards.stream()
+        .filter(
+            shard ->
+                tally.startNanos - silenceStartNanos > 0
+                    || lastAnswerNanos.getOrDefault(shard, tally.startNanos) - silenceStartNanos
+                        > 0)
+        .map(shard -> Objects.requireNonNull(stores.get(shard.store())).getNodeIds(shard.index()))
+        .anyMatch(nodeIds -> Collections.disjoint(excludedNodeIds, nodeIds));
   }
 
   private void removeObsoleteTallies() {

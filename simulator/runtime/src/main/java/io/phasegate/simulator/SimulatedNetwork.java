@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The links between hosts and their faults. Traffic within a host is never faulty. */
 public final class SimulatedNetwork {
   static final Duration LATENCY = Duration.ofNanos(200_000);
-  private static final long MAX_REORDER_DELAY_NANOS = 30_000_000;
+  public static final Duration DEFAULT_MAX_REORDER_DELAY = Duration.ofMillis(30);
 
   private final Simulation simulation;
   private final Set<Link> droppingLinks = new HashSet<>();
@@ -26,6 +26,7 @@ public final class SimulatedNetwork {
   private double lossRate;
   private double duplicateRate;
   private double reorderRate;
+  private Duration maxReorderDelay = DEFAULT_MAX_REORDER_DELAY;
 
   SimulatedNetwork(Simulation simulation) {
     this.simulation = simulation;
@@ -71,6 +72,11 @@ public final class SimulatedNetwork {
     this.reorderRate = reorderRate;
   }
 
+  /** Sets how long a message that is overtaken can be delayed. */
+  public void setMaxReorderDelay(Duration maxReorderDelay) {
+    this.maxReorderDelay = maxReorderDelay;
+  }
+
   /** Shows {@code observer} every call and one-way message that reaches a handler. */
   public void addCallObserver(Consumer<DeliveredCall> observer) {
     callObservers.add(observer);
@@ -107,7 +113,7 @@ public final class SimulatedNetwork {
         simulation.schedule(
             LATENCY.plusNanos(
                 drawFault(reorderRate)
-                    ? simulation.getRandom().nextLong(MAX_REORDER_DELAY_NANOS)
+                    ? simulation.getRandom().nextLong(maxReorderDelay.toNanos())
                     : 0),
             delivery);
       }

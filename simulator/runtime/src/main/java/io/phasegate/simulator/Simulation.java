@@ -100,6 +100,9 @@ public final class Simulation {
         return false;
       }
       events.remove();
+      if (event.task().isCancelled()) {
+        continue;
+      }
       nowNanos = event.timeNanos();
       try {
         event.task().run();

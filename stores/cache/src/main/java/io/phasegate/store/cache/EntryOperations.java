@@ -90,6 +90,7 @@ final class EntryOperations {
       StoredEntry stored = segment.findEntry(key, nowNanos);
       if (stored != null
           && request.getMergeBelowVersion() != 0
+          && request.getReadableVersionsList().contains(stored.getVersion())
           && stored.getField(Field.REVISION) != request.getEntry().getRevision()
           && (stored.getVersion() < request.getMergeBelowVersion()
               || !stored.getResiduals().isEmpty())) {

@@ -166,6 +166,18 @@ public abstract class CacheConformance extends FencedStoreConformance {
   }
 
   @Test
+  void replacesEntryThatWriterCannotDecodeWithoutMerge() {
+    raiseFence(2, 1, 1, 2);
+    awaitResult(writeRecord(2, ADDRESS.getKey(), createEnvelope(1, "1", 2)));
+    assertThat(
+            applyWrite(
+                createWrite(readEntry().getToken(), 8)
+                    .setMergeBelowVersion(2)
+                    .setReadableVersions(0, 2)))
+        .isTrue();
+  }
+
+  @Test
   void expiresEntryAndStopsCountingItAfterScan() {
     raiseFence(2, 1, 1, 2);
     assertThat(applyWrite(createWrite(readEntry().getToken(), 7).setTtlMillis(50))).isTrue();
@@ -223,6 +235,7 @@ public abstract class CacheConformance extends FencedStoreConformance {
         .setAddress(ADDRESS)
         .setToken(token)
         .setOrder(token.getCounter())
+        .addReadableVersions(1)
         .setEntry(createEntry(revision));
   }
 

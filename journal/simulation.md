@@ -1,0 +1,49 @@
+# Whole-cluster simulation
+
+## Problem
+
+Each module's fault tests choose their interleavings by hand. The rules that were only reasoned (replica recovery,
+verdicts, exactly-once, three live versions, cache-only writes) needed a search over the assembled system.
+
+## Decisions
+
+**Every field holds the ID of its write.** So P2 and P5 are a register check per field, with no model of the residual
+merge. The cost: conversions that refine a value, such as a change of unit, are left to the tests of `core`.
+
+**Checkers read delivered requests and the coordinator's state, not only client results.** A later write hides a lost
+Raft entry, and a retry hides a refusal. Defects 1 to 3 below changed no client result.
+
+**Faults are also timed from proposals and commits.** A step takes about 4 simulated ms, so uniform times would almost
+never hit one. Durations are log-uniform, and each seed enables a subset of the fault kinds.
+
+**Log segments of 2 to 16 KiB in 70% of the seeds.** With the default 32 MiB no run would compact its log or copy a
+snapshot. So the nodes take `RaftOptions` as a parameter.
+
+**A class loader breaks the safeguards.** Most are static functions or private methods. Injecting each would have added
+ten parameters that production never varies. The cost is that a rename fails `SafeguardTest` at run time, not at
+compile time, and that the JIT compiles each copy again.
+
+## Defects found
+
+Seed numbers refer to the code of that time.
+
+| | Frequency | Defect | Fix | Regression test |
+|---|---|---|---|---|
+| 1 | Seed 581; 1 of 1,500 | P6. A new cache binding committed on top of a switch. Its 100 ms adoption timeout replaced that of the switch, which completed before a partitioned session was suspected | A forward step keeps its own adoption | `VerdictTest.newFormatDoesNotComplete...` |
+| 2 | Seed 1157; 1 of 1,500 | P1. A cache replica that held an entry of a contracted version returned it to a `set` for merging | Writes name their readable versions, also on Redis | `CacheConformance.replacesEntryThatWriterCannotDecode...` |
+| 3 | Seeds 10478, 13720 | P6. With traffic dropped only from the leader to a session, its heartbeats kept it unsuspected. Adoption timed out as for a hung operation, and the step completed | The timeout covers only sessions that reported receiving the epoch | `VerdictTest.stepDoesNotCompleteWhile...` |
+| 4 | Seeds 10198, 10870 | P2. A contract needed a count of zero from a majority of cache replicas. The slowest replica dropped its unconverted entries; after two contracts, or one restart and one contract, cache-only entries were misses | The count waits for every replica that is not evicted and has answered within 13 s | `BarrierTest.contractWaitsForEntriesOnOneCacheReplica...` |
+
+Fix 4 has a cost. A silent replica that is not evicted, such as an unreachable node or a stopped Redis server, delays
+`MIGRATED` and the end of a rollback by 13 s. Waiting without a limit would let one replica block a rollback.
+
+## Failures that were the simulation's own
+
+- The initial state of a key counted as replacing itself.
+- The ledger format had version 1, which the P1 checker took for version 1 of the other formats.
+- A node that cannot sync its log at start-up exits. That is correct, so the run now restarts it, as a supervisor would.
+
+## Wrong guess
+
+Repairing a replica under its old ID was expected to fail first. It has two fault kinds and a checker of its own, and
+no seed has found a defect in it.

@@ -1,0 +1,87 @@
+package io.phasegate.simulator.random;
+
+import io.phasegate.client.result.ReadResult;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.protocol.ErrorCode;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** P3: each effect of a message or an update is in its {@link Ledger} exactly once. */
+final class ExactlyOnceChecker {
+  private final RunContext run;
+  private final Map<List<String>, CompletableFuture<WriteResult>> requests = new LinkedHashMap<>();
+  private final Set<String> committedEffects = new TreeSet<>();
+  private final Set<String> storedEffects = new HashSet<>();
+  private final Map<Long, Long> stepResultIds = new HashMap<>();
+
+  ExactlyOnceChecker(RunContext run) {
+    this.run = run;
+  }
+
+  /** Records a request that has all of {@code effects} or none. */
+  void recordRequest(List<String> effects, CompletableFuture<WriteResult> result) {
+    requests.put(effects, result);
+  }
+
+  void recordCommit(String effect) {
+    committedEffects.add(effect);
+  }
+
+  void checkStepResult(long messageId, long resultId) {
+    long firstResultId = stepResultIds.computeIfAbsent(messageId, id -> resultId);
+    run.checkProperty(
+        Property.P3,
+        resultId == firstResultId,
+        () ->
+            "the step of messageId=%d returned resultId=%d and %d"
+                .formatted(messageId, firstResultId, resultId));
+  }
+
+  /** Returns the check of a ledger read that begins now. */
+  Consumer<ReadResult<Ledger>> startLedgerRead(String key) {
+    List<String> expectedEffects =
+        committedEffects.stream().filter(effect -> Ledger.getKey(effect).equals(key)).toList();
+    return result -> {
+      Set<String> effects = new HashSet<>();
+      for (String effect : Ledger.getEffects(result.getOrThrow())) {
+        run.checkProperty(
+            Property.P3, effects.add(effect), () -> "effect=" + effect + " was applied twice");
+      }
+      for (String effect : expectedEffects) {
+        run.checkProperty(
+            Property.P2,
+            effects.contains(effect),
+            () -> "the committed effect=" + effect + " is lost");
+      }
+      committedEffects.addAll(effects);
+      storedEffects.addAll(effects);
+    };
+  }
+
+  /** Call this after the queues are empty and every ledger has been read. */
+  void checkFinalEffects() {
+    requests.forEach(
+        (effects, future) -> {
+          WriteResult result =
+              future.getNow(new WriteResult.Unknown(ErrorCode.TIMEOUT, "the caller was killed"));
+          List<String> stored = effects.stream().filter(storedEffects::contains).toList();
+          boolean isConsistent =
+              stored.isEmpty()
+                  ? !(result instanceof WriteResult.Acknowledged)
+                  : stored.equals(effects) && !(result instanceof WriteResult.Refused);
+          run.checkProperty(
+              Property.P3,
+              isConsistent,
+              () ->
+                  "a request for effects=%s had result=%s and stored=%s"
+                      .formatted(effects, result, stored));
+        });
+  }
+}

@@ -1,0 +1,113 @@
+package io.phasegate.simulator.random;
+
+import io.phasegate.simulator.SimulatedProcess;
+import io.phasegate.simulator.Simulation;
+import io.phasegate.simulator.cluster.SimulatedCluster;
+import io.phasegate.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Decides from the injected faults whether an application is healthy: its host has no fault, no
+ * message is being lost, and in every store it reaches a majority of unimpaired nodes that also
+ * reach each other. A node is impaired from a fault until it is ready again.
+ */
+final class HealthModel {
+  private final Simulation simulation;
+  private final FleetObserver fleet;
+  private final Partitions partitions;
+  private final List<List<SimulatedNode>> stores;
+  private final List<String> faultyHosts = new ArrayList<>();
+  private final Set<SimulatedProcess> unimpairedNodes = new HashSet<>();
+  private final Map<Participant, Long> healthySinceNanos = new HashMap<>();
+  private boolean losingMessages;
+
+  HealthModel(
+      Simulation simulation, SimulatedCluster cluster, FleetObserver fleet, Partitions partitions) {
+    this.simulation = simulation;
+    this.fleet = fleet;
+    this.partitions = partitions;
+    this.stores =
+        cluster.getNodes().stream()
+            .filter(node -> !NodeGroups.isCoordinatorHost(node.getId()))
+            .map(node -> NodeGroups.listGroup(cluster, node))
+            .distinct()
+            .toList();
+  }
+
+  void addFault(String host) {
+    faultyHosts.add(host);
+  }
+
+  void removeFault(String host) {
+    faultyHosts.remove(host);
+  }
+
+  void setLosingMessages(boolean losingMessages) {
+    this.losingMessages = losingMessages;
+  }
+
+  boolean isHealthySince(Participant application, long sinceNanos) {
+    return healthySinceNanos.getOrDefault(application, Long.MAX_VALUE) <= sinceNanos;
+  }
+
+  /** Call this after each fault, and periodically so that recoveries are noticed. */
+  void updateHealth() {
+    stores.forEach(store -> store.forEach(node -> updateNode(node, store)));
+    fleet
+        .streamParticipants()
+        .filter(participant -> participant.build != null && participant.isRunning())
+        .forEach(
+            application -> {
+              if (isHealthy(application.process)) {
+                healthySinceNanos.putIfAbsent(application, simulation.getNowNanos());
+              } else {
+                healthySinceNanos.remove(application);
+              }
+            });
+  }
+
+  private void updateNode(SimulatedNode node, List<SimulatedNode> store) {
+    SimulatedProcess process = node.getProcess();
+    if (process.isKilled()
+        || faultyHosts.contains(process.getHost())
+        || streamReachable(node.getId(), store).count() <= store.size() / 2) {
+      unimpairedNodes.remove(process);
+    } else if (node.isReady()) {
+      unimpairedNodes.add(process);
+    }
+  }
+
+  private boolean isHealthy(SimulatedProcess application) {
+    return !losingMessages
+        && !faultyHosts.contains(application.getHost())
+        && stores.stream()
+            .allMatch(store -> hasClique(application.getHost(), store, store.size() / 2 + 1));
+  }
+
+  /** Returns whether {@code size} unimpaired candidates reach {@code host} and each other. */
+  private boolean hasClique(String host, List<SimulatedNode> candidates, int size) {
+    List<SimulatedNode> nodes =
+        streamReachable(host, candidates)
+            .filter(node -> unimpairedNodes.contains(node.getProcess()))
+            .toList();
+    return size == 0
+        || IntStream.range(0, nodes.size())
+            .anyMatch(
+                index ->
+                    hasClique(
+                        nodes.get(index).getId(),
+                        nodes.subList(index + 1, nodes.size()),
+                        size - 1));
+  }
+
+  private Stream<SimulatedNode> streamReachable(String host, List<SimulatedNode> nodes) {
+    return nodes.stream().filter(node -> !partitions.isCut(host, node.getId()));
+  }
+}

@@ -1,0 +1,341 @@
+package io.phasegate.simulator.random;
+
+import io.phasegate.consensus.RaftOptions;
+import io.phasegate.core.store.QueueStore;
+import io.phasegate.core.store.TableStore;
+import io.phasegate.protocol.DescribeQueuesRequest;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.ListPendingWorkRequest;
+import io.phasegate.protocol.ListPendingWorkResponse;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.simulator.cluster.ClusterOptions;
+import io.phasegate.simulator.cluster.SimulatedCluster;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One seed: traffic, rollouts and faults at random, then a recovery and a read of everything. */
+final class RandomRun {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RandomRun.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+
+  private final RunContext run;
+  private final FleetObserver fleet;
+  private final SimulatedCluster cluster;
+  private final Checkers checkers;
+  private final KeyValueTraffic keyValues;
+  private final QueueTraffic queues;
+  private final Deployment deployment;
+  private final Operator operator;
+  private final FaultInjector faults;
+  private boolean recovering;
+
+  private RandomRun(RunContext run) {
+    this.run = run;
+    fleet = new FleetObserver(run);
+    cluster =
+        new SimulatedCluster(
+            run.simulation,
+            drawOptions(run, fleet),
+            StoreKind.TABLE,
+            StoreKind.QUEUE,
+            StoreKind.CACHE);
+    checkers = new Checkers(run, cluster, fleet);
+    keyValues = new KeyValueTraffic(run, checkers);
+    queues = new QueueTraffic(run, checkers);
+    deployment = new Deployment(run, cluster, checkers, queues::startConsumers);
+    operator = new Operator(run, cluster, fleet);
+    faults = new FaultInjector(run, cluster, checkers, deployment);
+  }
+
+  static RunResult runSeed(long seed) {
+    RunContext run = new RunContext(seed);
+    CRC32C traceHash = new CRC32C();
+    run.simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              traceHash.update(
+                  ByteBuffer.allocate(16)
+                      .putLong(run.simulation.getNowNanos())
+                      .putInt(call.sender().getHost().hashCode())
+                      .putInt(call.method().id())
+                      .array());
+              traceHash.update(call.request().toByteArray());
+            });
+    run.simulation.addInvariant(
+        () ->
+            run.findViolation()
+                .ifPresent(
+                    violation -> {
+                      throw new AssertionError(violation);
+                    }));
+    try {
+      new RandomRun(run).runStages();
+    } catch (RuntimeException | AssertionError e) {
+      LOGGER.info("seed={} failed", seed, e);
+      run.reportViolation(Property.NO_EXCEPTION, e.toString());
+    }
+    run.getCoverage().put("simulation.events", run.simulation.getScheduledEventCount());
+    run.getCoverage()
+        .put("simulation.seconds", Duration.ofNanos(run.simulation.getNowNanos()).toSeconds());
+    return new RunResult(seed, run.findViolation(), traceHash.getValue(), run.getCoverage());
+  }
+
+  private static ClusterOptions drawOptions(RunContext run, FleetObserver fleet) {
+    int tableNodeCount = run.drawBoolean(0.25) ? 5 : 3;
+    RaftOptions raftOptions =
+        run.drawBoolean(0.3)
+            ? RaftOptions.DEFAULT
+            : new RaftOptions(
+                1024 << run.random.nextInt(1, 5),
+                run.random.nextInt(2, 6),
+                RaftOptions.DEFAULT.restartRule());
+    return new ClusterOptions(
+        run.drawBoolean(0.15) ? 5 : 3,
+        kind -> kind == StoreKind.TABLE ? tableNodeCount : 3,
+        Duration.ofSeconds(run.random.nextInt(1, 4)),
+        raftOptions,
+        fleet::observeTerm);
+  }
+
+  private void runStages() {
+    loadData();
+    runFaults();
+    recoverCluster();
+    finishChanges();
+    readEverything();
+  }
+
+  private void loadData() {
+    Application first = run.simulation.awaitResult(deployment.startApplication(new Build(1, 1)));
+    deployment.startApplication(new Build(1, 1));
+    keyValues.writeAllKeys(first);
+    queues.enqueueOrder(first);
+    waitForOperations();
+  }
+
+  private void runFaults() {
+    // A long run has the same number of actions, and lets operations reach their timeout.
+    int timeScale = run.drawBoolean(0.1) ? 4 : 1;
+    repeatAction(500.0 * timeScale, this::startBurst);
+    repeatAction(1000.0 * timeScale, deployment::changeFleet);
+    repeatAction(800.0 * timeScale, () -> operator.issueCommand(deployment.getRelease()));
+    repeatAction(run.random.nextDouble(1000, 8000) * timeScale, faults::injectFault);
+    repeatAction(1000, this::inspectNodes);
+    // A stage of a step takes about a millisecond, so that random times would rarely hit it.
+    fleet.addChecker(
+        new Checker() {
+          @Override
+          public void onProposal() {
+            disturbStep();
+          }
+
+          @Override
+          public void onCommit(FleetState state, boolean isForward) {
+            run.incrementCount(
+                recovering ? "steps.committedInRecovery" : "steps.committedAmongFaults");
+            disturbStep();
+          }
+        });
+    run.simulation.runFor(Duration.ofSeconds(10L * timeScale));
+  }
+
+  private void disturbStep() {
+    scheduleAction(run.drawDuration(0.05, 5), this::startBurst);
+    if (run.drawBoolean(0.4)) {
+      scheduleAction(
+          run.drawDuration(0.05, 5),
+          run.drawElement(
+              List.<Runnable>of(
+                  faults::injectFault,
+                  deployment::changeFleet,
+                  () -> operator.issueCommand(deployment.getRelease()))));
+    }
+  }
+
+  /** Starts concurrent operations on one key. A paused process starts its own when it resumes. */
+  private void startBurst() {
+    String key = keyValues.drawKey();
+    Consumer<Application> operation =
+        switch (run.random.nextInt(10)) {
+          case 0 -> queues::runOperation;
+          case 1, 2 -> application -> keyValues.accessEntry(application, key);
+          default -> application -> keyValues.accessRow(application, key);
+        };
+    for (int count = run.random.nextInt(1, 8); count > 0; count--) {
+      deployment
+          .drawApplication()
+          .ifPresent(
+              application ->
+                  application.participant.process.schedule(
+                      run.drawDuration(0.05, 50), () -> operation.accept(application)));
+    }
+  }
+
+  private void repeatAction(double maxIntervalMillis, Runnable action) {
+    scheduleAction(
+        run.drawDuration(maxIntervalMillis / 50, maxIntervalMillis),
+        () -> {
+          action.run();
+          repeatAction(maxIntervalMillis, action);
+        });
+  }
+
+  private void scheduleAction(Duration delay, Runnable action) {
+    run.simulation.schedule(
+        delay,
+        () -> {
+          if (!recovering) {
+            action.run();
+          }
+        });
+  }
+
+  private void inspectNodes() {
+    checkers.health.updateHealth();
+    listUnreadyNodes()
+        .forEach(
+            reason ->
+                run.checkProperty(
+                    Property.NO_EXCEPTION, !reason.contains("stopped"), () -> reason));
+  }
+
+  private void recoverCluster() {
+    recovering = true;
+    faults.endAllFaults();
+    queues.stopFailingHandlers();
+    run.simulation.runFor(POLL_INTERVAL);
+    waitUntilEmpty("unreadyNodes", this::listUnreadyNodes);
+    waitUntilEmpty(
+        "admissions", () -> deployment.isStartingProcess() ? List.of("connect") : List.of());
+    waitForOperations();
+    deployment.getApplications().forEach(keyValues::readAllKeys);
+    waitForOperations();
+  }
+
+  private void finishChanges() {
+    run.simulation.awaitResult(deployment.startApplication(new Build(1, Build.FINAL_VERSION)));
+    deployment.getApplications().stream()
+        .filter(application -> !application.build.hasCodec(Build.FINAL_VERSION))
+        .forEach(deployment::stopApplication);
+    waitUntilEmpty(
+        "unfinishedChanges",
+        () -> {
+          operator.promoteAllChanges();
+          return listUnfinishedChanges();
+        });
+  }
+
+  /** Leaves one process, which has only the final codecs, to drain the queues and read each key. */
+  private void readEverything() {
+    deployment.getApplications().forEach(deployment::stopApplication);
+    Application reader =
+        run.simulation.awaitResult(
+            deployment.startApplication(new Build(Build.FINAL_VERSION, Build.FINAL_VERSION)));
+    waitUntilEmpty(
+        "undeliveredMessages",
+        () -> {
+          operator.replayDeadLetters();
+          return listUndeliveredMessages();
+        });
+    keyValues.readAllKeys(reader);
+    keyValues.readColdEntry(reader);
+    queues.readAllLedgers(reader);
+    waitForOperations();
+    checkers.exactlyOnce.checkFinalEffects();
+  }
+
+  private List<String> listUnreadyNodes() {
+    return cluster.getNodes().stream()
+        .flatMap(
+            node -> node.findUnreadyReason().map(reason -> node.getId() + " " + reason).stream())
+        .toList();
+  }
+
+  private List<String> listUnfinishedChanges() {
+    return Build.FORMAT_NAMES.stream()
+        .filter(
+            format ->
+                !fleet.getState().getChanges().listUnfinishedChanges(format).isEmpty()
+                    || !fleet
+                        .getCommittedState()
+                        .getFormatsOrThrow(format)
+                        .getLiveVersionsList()
+                        .equals(List.of(Build.FINAL_VERSION)))
+        .map(
+            format ->
+                format
+                    + ": "
+                    + run
+                        .simulation
+                        .awaitResult(cluster.getAdmin().getStatus(format))
+                        .getChangesList()
+                        .stream()
+                        .flatMap(change -> change.getBlockersList().stream())
+                        .map(blocker -> blocker.getHost() + " " + blocker.getReason())
+                        .toList())
+        .toList();
+  }
+
+  /** Looks in the order in which work moves: an order, an outbox entry, a receipt. */
+  private List<String> listUndeliveredMessages() {
+    List<String> locations = new ArrayList<>(listNonEmptyPartitions());
+    TableStore table = cluster.getStores().getTable();
+    for (int shard = 0; shard < table.getShardCount(); shard++) {
+      ListPendingWorkRequest request =
+          ListPendingWorkRequest.newBuilder().setShard(shard).setMaxInvalidationCount(1).build();
+      ListPendingWorkResponse work = run.simulation.awaitResult(table.listPendingWork(request));
+      if (work.getOutboxFormatsCount() + work.getInvalidationsCount() > 0) {
+        locations.add("the outbox or pending invalidations of shard=" + shard);
+      }
+    }
+    locations.addAll(listNonEmptyPartitions());
+    return locations;
+  }
+
+  private List<String> listNonEmptyPartitions() {
+    QueueStore queue = cluster.getStores().getQueue();
+    return IntStream.range(0, queue.getShardCount())
+        .mapToObj(
+            shard ->
+                queue.describeQueues(DescribeQueuesRequest.newBuilder().setShard(shard).build()))
+        .flatMap(response -> run.simulation.awaitResult(response).getPartitionsList().stream())
+        .filter(status -> status.getPendingCount() + status.getDeadLetterCount() > 0)
+        .map(
+            status ->
+                "queue=%s shard=%d"
+                    .formatted(status.getPartition().getQueue(), status.getPartition().getShard()))
+        .toList();
+  }
+
+  private void waitForOperations() {
+    waitUntilEmpty(
+        "pendingOperations",
+        () ->
+            deployment.getApplications().stream()
+                .flatMap(application -> application.pendingOperations.stream())
+                .toList());
+  }
+
+  private void waitUntilEmpty(String name, Supplier<List<String>> poll) {
+    long deadlineNanos = run.simulation.getNowNanos() + RECOVERY_TIMEOUT.toNanos();
+    for (List<String> remaining = poll.get(); !remaining.isEmpty(); remaining = poll.get()) {
+      if (run.simulation.getNowNanos() > deadlineNanos) {
+        run.reportViolation(
+            Property.LIVENESS,
+            "%s=%s after timeout=%s".formatted(name, remaining, RECOVERY_TIMEOUT));
+      }
+      run.simulation.runFor(POLL_INTERVAL);
+      inspectNodes();
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.phasegate.simulator.random;
+
+import com.google.protobuf.MessageLite;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.CommitRequest;
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.EnqueueRequest;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.SettleRequest;
+import io.phasegate.simulator.DeliveredCall;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** P4: no write takes effect if its epoch was stale when it first reached a store. */
+final class StaleWriteChecker implements Checker {
+  private final RunContext run;
+  private final FleetObserver fleet;
+
+  /** By request, because a shard answers a repeated commit with the result of the first. */
+  private final Map<MessageLite, Long> completedEpochsAtArrival = new HashMap<>();
+
+  StaleWriteChecker(RunContext run, FleetObserver fleet) {
+    this.run = run;
+    this.fleet = fleet;
+  }
+
+  /**
+   * Returns the check of a write that begins now. Only this covers the cache, where a minority of
+   * the replicas may accept a stale write.
+   */
+  Consumer<WriteResult> startWrite() {
+    long completedEpoch = fleet.getCompletedEpoch();
+    return result ->
+        run.checkProperty(
+            Property.P4,
+            !(result instanceof WriteResult.Acknowledged write && write.epoch() < completedEpoch),
+            () ->
+                "a write that began at completedEpoch=%d had result=%s"
+                    .formatted(completedEpoch, result));
+  }
+
+  @Override
+  public void onCall(DeliveredCall call) {
+    RequestHeader header = findWriteHeader(StoreCalls.getRequest(call));
+    if (header == null) {
+      return;
+    }
+    long completedEpoch =
+        completedEpochsAtArrival.computeIfAbsent(
+            call.request(), request -> fleet.getCompletedEpoch());
+    if (header.getEpoch() < completedEpoch) {
+      call.response()
+          .whenComplete(
+              (response, error) -> {
+                if (error == null) {
+                  run.reportViolation(
+                      Property.P4,
+                      "method=%s accepted epoch=%d at completedEpoch=%d"
+                          .formatted(call.method().name(), header.getEpoch(), completedEpoch));
+                } else if (PhasegateException.from(error).getCode() == ErrorCode.STALE_EPOCH) {
+                  run.incrementCount("staleWritesRefused");
+                }
+              });
+    }
+  }
+
+  private static @Nullable RequestHeader findWriteHeader(MessageLite request) {
+    if (request instanceof CommitRequest commit) {
+      return commit.getHeader();
+    } else if (request instanceof EnqueueRequest enqueue) {
+      return enqueue.getHeader();
+    } else if (request instanceof SettleRequest settle) {
+      return settle.getHeader();
+    }
+    return request instanceof ConvertRequest convert ? convert.getHeader() : null;
+  }
+}

@@ -1,0 +1,81 @@
+package io.phasegate.simulator.random;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class RandomRunTest {
+  private static final int SEED_COUNT = 200;
+  private static final int REPRODUCED_SEED_COUNT = 16;
+  private static final int THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+  private static List<RunResult> results;
+
+  @BeforeAll
+  static void runSeeds() {
+    results = SeedSearch.runSeeds(0, SEED_COUNT, THREAD_COUNT, RandomRun::runSeed);
+  }
+
+  @Test
+  void everySeedKeepsThePromisesAndFinishes() {
+    assertThat(
+            results.stream()
+                .flatMap(
+                    result ->
+                        result
+                            .violation()
+                            .map(violation -> "seed=" + result.seed() + " " + violation)
+                            .stream()))
+        .isEmpty();
+  }
+
+  @Test
+  void seedsCoverEveryFaultAndStep() {
+    Map<String, Long> coverage = SeedSearch.sumCoverage(results);
+
+    for (FaultInjector.Kind kind : FaultInjector.Kind.values()) {
+      assertThat(coverage).containsKey("faults." + kind);
+    }
+    assertThat(coverage)
+        .containsKeys(
+            "steps.completed.CONTRACT",
+            "steps.completed.ROLLBACK_CONTRACT",
+            "steps.abandoned",
+            "staleWritesRefused",
+            "raft.snapshotChunks",
+            "cache.hits",
+            "messages.redeliveries",
+            "operationErrors.NOT_ADMITTED");
+  }
+
+  @Test
+  void seedReproducesItsRunInAnotherJvm() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx1g",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                SeedSearch.class.getName(),
+                "0",
+                String.valueOf(REPRODUCED_SEED_COUNT),
+                "4")
+            .redirectErrorStream(true)
+            .start();
+
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+    assertThat(output)
+        .contains(
+            "traceHash="
+                + SeedSearch.combineTraceHashes(results.subList(0, REPRODUCED_SEED_COUNT))
+                + " ");
+    assertThat(results).extracting(RunResult::traceHash).doesNotHaveDuplicates();
+  }
+}

@@ -1,0 +1,146 @@
+package io.phasegate.simulator.random;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import io.phasegate.simulator.random.MutatingClassLoader.MethodPatch;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Breaks one safeguard at a time, and expects ordinary random runs to violate its promise. */
+class SafeguardTest {
+  private static final int MAX_SEED_COUNT = 1000;
+  private static final int THREAD_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  /** The entry point into the broken copy, which shares only JDK types with the test. */
+  public static final class SeedRunner implements LongFunction<Optional<String>> {
+    @Override
+    public Optional<String> apply(long seed) {
+      return RandomRun.runSeed(seed).violation().map(violation -> violation + "; seed=" + seed);
+    }
+  }
+
+  static Stream<Arguments> listSafeguards() {
+    return Stream.of(
+        describeSafeguard(
+            "write fence",
+            Property.P4,
+            skipFence("CommitRequest"),
+            new MethodPatch("core.store.FenceRules", "checkWrite", "return;"),
+            new MethodPatch("store.replicated.ShardReplica", "isStale", "return false;")),
+        describeSafeguard(
+            "read checks",
+            Property.P1,
+            skipFence("GetRowRequest"),
+            new MethodPatch("core.store.FenceRules", "checkReadable", "return;")),
+        describeSafeguard(
+            "admission",
+            Property.P7,
+            new MethodPatch(
+                "core.store.FenceRules", "findMissingCodec", "return java.util.Optional.empty();")),
+        describeSafeguard(
+            "confirmation",
+            Property.P7,
+            new MethodPatch(
+                "coordinator.barrier.Round", "isAnswered", "awaitedSessionIds.clear();")),
+        describeSafeguard(
+            "zero count",
+            Property.P2,
+            new MethodPatch(
+                "coordinator.barrier.ZeroCountCollector",
+                "recordCounts",
+                "$4 = io.phasegate.protocol.VersionCounts.newBuilder($4).clearRecordCounts().build();")),
+        describeSafeguard(
+            "inbox marker",
+            Property.P3,
+            new MethodPatch("store.table.Inbox", "addMarker", "return;")),
+        describeSafeguard(
+            "fill token",
+            Property.P5,
+            new MethodPatch(
+                "store.cache.EntryOperations",
+                "fillEntry",
+                "$1 = io.phasegate.protocol.FillEntryRequest.newBuilder($1).setToken(memory.issueToken()).build();")),
+        describeSafeguard(
+            "invalidation before acknowledgement",
+            Property.P5,
+            new MethodPatch(
+                "client.table.CacheInvalidator",
+                "invalidateCommit",
+                "return java.util.concurrent.CompletableFuture.completedFuture($2);")),
+        describeSafeguard(
+            "partition verdict",
+            Property.P6,
+            new MethodPatch(
+                "coordinator.liveness.VerdictRules",
+                "isExcluded",
+                "if ($1.name().equals(\"UNREACHABLE\")) return true;")),
+        describeSafeguard(
+            "restart rule",
+            Property.P2,
+            new MethodPatch(
+                "consensus.AllPeersRestartRule",
+                "findWaitReason",
+                "return java.util.Optional.empty();")),
+        describeSafeguard(
+            "vote floor",
+            Property.P2,
+            new MethodPatch("consensus.VoteFloor", "allowsMessage", "return true;")),
+        describeSafeguard(
+            "peer check",
+            Property.P6,
+            new MethodPatch(
+                "coordinator.barrier.Round",
+                "findFailedLinks",
+                "unreachableNodeIdsBySession.clear();")),
+        describeSafeguard(
+            "retry after a stale epoch",
+            Property.P8,
+            new MethodPatch(
+                "client.operation.OperationRunner$Execution",
+                "handleFailure",
+                "attemptCount = 1000000;")));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listSafeguards")
+  void checkerReportsBrokenSafeguard(String safeguard, Property expected, List<MethodPatch> patches)
+      throws Exception {
+    @SuppressWarnings("unchecked")
+    LongFunction<Optional<String>> runner =
+        (LongFunction<Optional<String>>)
+            new MutatingClassLoader(patches)
+                .loadClass(SeedRunner.class.getName())
+                .getConstructor()
+                .newInstance();
+
+    Optional<String> violation =
+        LongStream.iterate(0, seed -> seed < MAX_SEED_COUNT, seed -> seed + THREAD_COUNT)
+            .mapToObj(seed -> SeedSearch.runSeeds(seed, THREAD_COUNT, THREAD_COUNT, runner))
+            .flatMap(List::stream)
+            .flatMap(Optional::stream)
+            .filter(description -> description.startsWith(expected.name()))
+            .findFirst();
+
+    assertThat(violation).as("a violation of %s without the %s", expected, safeguard).isPresent();
+    System.out.println("Without the " + safeguard + ": " + violation.orElseThrow());
+  }
+
+  private static Arguments describeSafeguard(
+      String name, Property expected, MethodPatch... patches) {
+    return arguments(name, expected, List.of(patches));
+  }
+
+  private static MethodPatch skipFence(String requestType) {
+    return new MethodPatch(
+        "store.replicated.ShardOperations",
+        "runFenced",
+        "if ($2 instanceof io.phasegate.protocol." + requestType + ") return $3.apply($1, $2);");
+  }
+}
