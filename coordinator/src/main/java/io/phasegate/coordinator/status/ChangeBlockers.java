@@ -124,6 +124,9 @@ final class ChangeBlockers {
           Blocker.Kind.OLD_RECORDS,
           "recordCount=" + remainingCount + " remain to be converted",
           status.getBackfill().getWorkerCount() > 0
+                  || !change.getPauseReason().isEmpty()
+                  || (change.getPhase() == Phase.MIGRATING
+                      && change.getHoldsList().contains(Hold.BEFORE_BACKFILL))
               ? "wait for the backfill"
               : "check that a process runs the backfill worker");
     } else if (quarantinedCount == 0) {
