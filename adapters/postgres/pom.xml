@@ -16,6 +16,12 @@
       <artifactId>phasegate-core</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- The annotations in the driver's class files, without which javac warns. -->
+    <dependency>
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>3.55.1</version>
+    </dependency>
     <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
@@ -33,6 +39,12 @@
     <dependency>
       <groupId>io.phasegate</groupId>
       <artifactId>phasegate-rpc</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-harness-servers</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-harness-servers</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.phasegate</groupId>
       <artifactId>phasegate-node</artifactId>
       <version>${project.version}</version>
     </dependency>

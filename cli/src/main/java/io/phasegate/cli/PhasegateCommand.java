@@ -46,6 +46,8 @@ import picocli.CommandLine.TypeConversionException;
       CanDeployCommand.class,
       RecordBuildCommand.class,
       RetireCommand.class,
+      BaselineCommand.class,
+      EnforceCommand.class,
       CacheCommand.class,
       ReplicaCommand.class,
       CompletionCommand.class,

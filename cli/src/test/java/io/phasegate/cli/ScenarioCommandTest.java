@@ -75,6 +75,10 @@ class ScenarioCommandTest {
       NamespaceNetwork.findUnavailableReason().ifPresent(Assumptions::abort);
     }
 
+    if (!Scenario.load(scenarioFile).getSetup().topology().servers().listNames().isEmpty()) {
+      ServerAssumptions.assumeServersInstalled();
+    }
+
     JsonNode report = runScenario(scenarioFile, ExitCode.SUCCESS);
 
     assertThat(report.get("violationCounts")).hasSize(8).allMatch(count -> count.asLong() == 0);

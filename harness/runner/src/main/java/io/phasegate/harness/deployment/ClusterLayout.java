@@ -25,9 +25,14 @@ final class ClusterLayout {
 
   private ClusterLayout() {}
 
-  static ClusterConfig createCluster(Setup setup, Network network, Path dataDirectory) {
+  static ClusterConfig createCluster(
+      Setup setup,
+      Network network,
+      Path dataDirectory,
+      Map<StoreKind, StoreConfig> externalStores) {
     Topology topology = setup.topology();
     Map<StoreKind, StoreConfig> stores = new EnumMap<>(StoreKind.class);
+    stores.putAll(externalStores);
     List<NodeConfig> coordinators = List.of();
     int port = FIRST_PORT;
     for (NodeKind kind : NodeKind.values()) {

@@ -44,14 +44,21 @@ public final class Deployment implements AutoCloseable {
   /**
    * Writes the cluster's files into the directory of {@code supervisor}, which owns the processes.
    */
-  public Deployment(Setup setup, long seed, Supervisor supervisor, Network network, RunLog log)
-      throws IOException {
+  public Deployment(
+      Setup setup,
+      long seed,
+      Supervisor supervisor,
+      Network network,
+      ExternalStores externalStores,
+      RunLog log)
+      throws IOException, InterruptedException {
     this.log = log;
     machines = network.getMachines();
     clusterFile = supervisor.getDirectory().resolve("cluster.yaml");
     ClusterFile.save(
         clusterFile,
-        ClusterLayout.createCluster(setup, network, machines.getDataDirectory(supervisor)));
+        ClusterLayout.createCluster(
+            setup, network, machines.getDataDirectory(supervisor), externalStores.startServers()));
     ClusterConfig cluster = ClusterFile.load(clusterFile);
     ClusterInitializer.initializeNodes(
         cluster,
@@ -64,7 +71,7 @@ public final class Deployment implements AutoCloseable {
             new ProcessLauncher(setup, seed, supervisor, network, log, resources, clusterFile),
             log);
     operator = new Operator(cluster, log, machines);
-    faultInjector = new FaultInjector(cluster, fleet, network, operator, log);
+    faultInjector = new FaultInjector(cluster, externalStores, fleet, network, operator, log);
   }
 
   /** Starts the nodes, and waits until they are ready. */

@@ -6,6 +6,7 @@ import io.phasegate.harness.process.ManagedProcess;
 import io.phasegate.harness.process.Network;
 import io.phasegate.harness.process.PacketFilter;
 import io.phasegate.harness.process.RunFailure;
+import io.phasegate.harness.servers.StoreServer;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.EvictMembers;
 import java.io.File;
@@ -25,6 +26,7 @@ public final class FaultInjector {
   }
 
   private final ClusterConfig cluster;
+  private final ExternalStores externalStores;
   private final Fleet fleet;
   private final Network network;
   private final Operator operator;
@@ -32,13 +34,19 @@ public final class FaultInjector {
   private final FaultLog faults;
 
   FaultInjector(
-      ClusterConfig cluster, Fleet fleet, Network network, Operator operator, RunLog log) {
+      ClusterConfig cluster,
+      ExternalStores externalStores,
+      Fleet fleet,
+      Network network,
+      Operator operator,
+      RunLog log) {
     this.cluster = cluster;
+    this.externalStores = externalStores;
     this.fleet = fleet;
     this.network = network;
     this.operator = operator;
     this.log = log;
-    this.faults = new FaultLog(cluster, fleet, log);
+    this.faults = new FaultLog(cluster, externalStores, fleet, log);
   }
 
   /** Sends SIGKILL. */
@@ -77,6 +85,19 @@ public final class FaultInjector {
       node.state = Instance.State.RUNNING;
       faults.recordEnd(node.faultId);
     }
+  }
+
+  /** Sends SIGKILL to an external server, and starts it again after {@code downtime}. */
+  public void restartServer(String name, Duration downtime)
+      throws IOException, InterruptedException {
+    log.printProgress("Killing and restarting " + name);
+    StoreServer server = externalStores.getServer(name);
+    int faultId = faults.recordServerKill(name);
+    server.kill();
+    faults.recordInjection(faultId);
+    Thread.sleep(downtime.toMillis());
+    server.restart();
+    faults.recordEnd(faultId);
   }
 
   /** Sends SIGSTOP. */

@@ -3,6 +3,7 @@ package io.phasegate.harness.deployment;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.process.PacketFilter;
+import io.phasegate.harness.setup.ExternalServers;
 import io.phasegate.harness.setup.Setup;
 import io.phasegate.node.NodeKind;
 import java.util.HashMap;
@@ -15,14 +16,16 @@ import java.util.stream.Stream;
 /** Records each fault for the checker, with the processes that it makes unhealthy. Thread-safe. */
 final class FaultLog {
   private final ClusterConfig cluster;
+  private final ExternalStores externalStores;
   private final Fleet fleet;
   private final RunLog log;
   private final Map<Integer, String> downNodesByFaultId = new HashMap<>();
   private final Map<Integer, List<PacketFilter>> filtersByFaultId = new LinkedHashMap<>();
   private int faultCount;
 
-  FaultLog(ClusterConfig cluster, Fleet fleet, RunLog log) {
+  FaultLog(ClusterConfig cluster, ExternalStores externalStores, Fleet fleet, RunLog log) {
     this.cluster = cluster;
+    this.externalStores = externalStores;
     this.fleet = fleet;
     this.log = log;
   }
@@ -34,6 +37,18 @@ final class FaultLog {
       downNodesByFaultId.put(faultId, instance.name);
     }
     appendStart(faultId, kind, List.of(instance), Stream.of(instance.name));
+    return faultId;
+  }
+
+  /** Records that an external server is about to be killed, and returns the fault's ID. */
+  synchronized int recordServerKill(String serverName) {
+    int faultId = ++faultCount;
+    downNodesByFaultId.put(faultId, serverName);
+    appendStart(
+        faultId,
+        Event.FaultKind.KILL,
+        List.of(),
+        /* cacheAffected= */ !serverName.equals(ExternalServers.POSTGRES_NAME));
     return faultId;
   }
 
@@ -60,12 +75,22 @@ final class FaultLog {
 
   private void appendStart(
       int faultId, Event.FaultKind kind, List<Instance> targets, Stream<String> affectedInstances) {
-    List<String> processNames = targets.stream().map(instance -> instance.processName).toList();
-    boolean quorumLost = !getReachability().hasAllQuorums();
-    boolean cacheAffected =
+    appendStart(
+        faultId,
+        kind,
+        targets,
         affectedInstances
             .map(Setup::getGroupName)
-            .anyMatch(NodeKind.CACHE.getSectionName()::equals);
+            .anyMatch(NodeKind.CACHE.getSectionName()::equals));
+  }
+
+  private void appendStart(
+      int faultId, Event.FaultKind kind, List<Instance> targets, boolean cacheAffected) {
+    List<String> processNames = targets.stream().map(instance -> instance.processName).toList();
+    boolean quorumLost =
+        !getReachability().hasAllQuorums()
+            || !externalStores.hasAllQuorums(downNodesByFaultId.values());
+
     log.appendEvent(
         micros ->
             new Event.FaultStarted(micros, faultId, kind, processNames, quorumLost, cacheAffected));

@@ -2,6 +2,7 @@ package io.phasegate.harness.deployment;
 
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
 import io.phasegate.harness.process.PacketFilter;
 import io.phasegate.protocol.StoreKind;
 import java.util.List;
@@ -21,6 +22,7 @@ record Reachability(ClusterConfig cluster, Set<String> downNodes, List<PacketFil
 
   private boolean hasAllQuorums(Predicate<String> isReachable) {
     return cluster.stores().entrySet().stream()
+        .filter(entry -> entry.getValue().type().equals(StoreConfig.BUILT_IN))
         .allMatch(
             entry ->
                 IntStream.range(0, entry.getValue().shardCount())

@@ -3,6 +3,7 @@ package io.phasegate.harness.runner;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.harness.checker.Checker;
 import io.phasegate.harness.deployment.Deployment;
+import io.phasegate.harness.deployment.ExternalStores;
 import io.phasegate.harness.deployment.RunLog;
 import io.phasegate.harness.hosts.HostNetwork;
 import io.phasegate.harness.hosts.HostOptions;
@@ -10,6 +11,7 @@ import io.phasegate.harness.hosts.Placement;
 import io.phasegate.harness.hosts.UsageRecorder;
 import io.phasegate.harness.process.RunFailure;
 import io.phasegate.harness.process.Supervisor;
+import io.phasegate.harness.setup.ExternalServers;
 import io.phasegate.harness.spec.KeySlice;
 import io.phasegate.harness.timeline.Scenario;
 import io.phasegate.protocol.ErrorCode;
@@ -57,8 +59,16 @@ public final class HostRunner {
     try (RunLog log = new RunLog(history, output);
         HostNetwork network = new HostNetwork(placement, options, log);
         Supervisor supervisor = new Supervisor(options.workDirectory());
+        ExternalStores externalStores =
+            new ExternalStores(ExternalServers.NONE, supervisor.getDirectory());
         Deployment deployment =
-            new Deployment(scenario.getSetup(), scenario.getSeed(), supervisor, network, log)) {
+            new Deployment(
+                scenario.getSetup(),
+                scenario.getSeed(),
+                supervisor,
+                network,
+                externalStores,
+                log)) {
       runTimeline(deployment);
       network.leaveTimeline(/* recovered= */ options.recovering() && failures.isEmpty());
       usages = network.getUsages();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.harness.deployment.Deployment;
+import io.phasegate.harness.deployment.ExternalStores;
 import io.phasegate.harness.deployment.RunLog;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.history.HarnessJson;
@@ -76,8 +77,11 @@ record TimelineRun(Path scenarioFile, long seed, Path workDirectory, Path histor
     Setup setup = scenario.getSetup();
     try (RunLog log = new RunLog(historyDirectory, output);
         Supervisor supervisor = new Supervisor(workDirectory);
+        ExternalStores externalStores =
+            new ExternalStores(setup.topology().servers(), workDirectory);
         Deployment deployment =
-            new Deployment(setup, seed, supervisor, createNetwork(setup, supervisor), log)) {
+            new Deployment(
+                setup, seed, supervisor, createNetwork(setup, supervisor), externalStores, log)) {
       log.appendEvent(micros -> new Event.StageStarted(micros, Event.Stage.SETUP));
       deployment.startTask(
           () -> {

@@ -16,7 +16,8 @@ public record Topology(
     NodeGroup coordinator,
     @Nullable NodeGroup table,
     @Nullable NodeGroup queue,
-    @Nullable NodeGroup cache) {
+    @Nullable NodeGroup cache,
+    ExternalServers servers) {
   /** How the processes are connected. */
   public enum NetworkMode {
     LOOPBACK,
@@ -29,15 +30,19 @@ public record Topology(
     network = requireNonNullElse(network, NetworkMode.LOOPBACK);
     sessionTimeout = requireNonNullElse(sessionTimeout, CoordinatorConfig.DEFAULT_SESSION_TIMEOUT);
     requireSetting("coordinator", coordinator);
+    servers = requireNonNullElse(servers, ExternalServers.NONE);
+    if (network != NetworkMode.LOOPBACK && !servers.listNames().isEmpty()) {
+      throw new IllegalArgumentException("servers requires network=loopback");
+    }
   }
 
   public Optional<NodeGroup> findGroup(NodeKind kind) {
     return Optional.ofNullable(
         switch (kind) {
           case COORDINATOR -> coordinator;
-          case TABLE -> table;
-          case QUEUE -> queue;
-          case CACHE -> cache;
+          case TABLE -> servers.postgres() == null ? table : null;
+          case QUEUE -> servers.postgres() == null ? queue : null;
+          case CACHE -> servers.redisCount() == 0 ? cache : null;
         });
   }
 

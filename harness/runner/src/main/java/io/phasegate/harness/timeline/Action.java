@@ -34,6 +34,7 @@ import java.util.stream.Stream;
   @JsonSubTypes.Type(name = "expectPhase", value = ChangeActions.ExpectPhase.class),
   @JsonSubTypes.Type(name = "kill", value = FaultActions.Kill.class),
   @JsonSubTypes.Type(name = "restart", value = FaultActions.Restart.class),
+  @JsonSubTypes.Type(name = "restartServer", value = FaultActions.RestartServer.class),
   @JsonSubTypes.Type(name = "pause", value = FaultActions.Pause.class),
   @JsonSubTypes.Type(name = "resume", value = FaultActions.Resume.class),
   @JsonSubTypes.Type(name = "saveDisk", value = FaultActions.SaveDisk.class),

@@ -38,6 +38,22 @@ final class FaultActions {
     }
   }
 
+  record RestartServer(String name, Duration downtime) implements Action {
+    @Override
+    public void validate(Setup setup) {
+      requireSetting("downtime", downtime);
+      List<String> names = setup.topology().servers().listNames();
+      if (!names.contains(requireSetting("name", name))) {
+        throw new IllegalArgumentException("name=" + name + " is not among servers=" + names);
+      }
+    }
+
+    @Override
+    public void run(Branch branch) throws IOException, InterruptedException {
+      branch.getFaultInjector().restartServer(name, downtime);
+    }
+  }
+
   record Pause(@JsonValue Targets targets) implements Action.WithTargets {
     @Override
     public void run(Branch branch) throws IOException, InterruptedException {

@@ -7,7 +7,6 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,21 +18,26 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** A Redis or Valkey process. The variable PHASEGATE_REDIS_SERVER selects another executable. */
-public final class RedisServer implements AutoCloseable {
+public final class RedisServer implements StoreServer {
   public static final String INSTALL_HINT =
       "redis-server is not on PATH; install it with `apt-get install redis-server`";
   private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
 
   private final ProcessBuilder builder;
-  private final int port;
+  private final ProcessStarter starter;
+  private final int port = FreePorts.findFreePort();
   private Process process;
 
   /** Starts a server in {@code directory} on a free port, and waits until it answers. */
   public RedisServer(Path directory, String... extraArguments)
       throws IOException, InterruptedException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
+    this(directory, ProcessBuilder::start, List.of(extraArguments));
+  }
+
+  /** Like the other constructor, with a process that {@code starter} starts. */
+  public RedisServer(Path directory, ProcessStarter starter, List<String> extraArguments)
+      throws IOException, InterruptedException {
+    this.starter = starter;
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -44,14 +48,14 @@ public final class RedisServer implements AutoCloseable {
                 Integer.toString(port),
                 "--save",
                 ""));
-    command.addAll(List.of(extraArguments));
+    command.addAll(extraArguments);
     builder =
         new ProcessBuilder(command)
             .directory(Files.createDirectories(directory).toFile())
             .redirectErrorStream(true)
             .redirectOutput(
                 ProcessBuilder.Redirect.appendTo(directory.resolve("server.log").toFile()));
-    process = builder.start();
+    process = starter.startProcess(builder);
     waitUntilServing();
   }
 
@@ -63,6 +67,7 @@ public final class RedisServer implements AutoCloseable {
         .findFirst();
   }
 
+  @Override
   public String getUri() {
     return "redis://127.0.0.1:" + port;
   }
@@ -81,10 +86,10 @@ public final class RedisServer implements AutoCloseable {
     }
   }
 
-  /** Kills the process if it runs, then starts another with the same port and directory. */
+  @Override
   public void restart() throws IOException, InterruptedException {
     close();
-    process = builder.start();
+    process = starter.startProcess(builder);
     waitUntilServing();
   }
 
@@ -107,9 +112,13 @@ public final class RedisServer implements AutoCloseable {
     }
   }
 
-  /** Kills the process. */
   @Override
   public void close() {
+    kill();
+  }
+
+  @Override
+  public void kill() {
     process.destroyForcibly().onExit().join();
   }
 }

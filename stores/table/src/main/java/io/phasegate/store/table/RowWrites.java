@@ -1,18 +1,14 @@
 package io.phasegate.store.table;
 
 import com.google.protobuf.ByteString;
-import io.phasegate.core.Limits;
-import io.phasegate.core.PhasegateException;
-import io.phasegate.core.store.Sharding;
+import io.phasegate.core.store.TableRules;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.Envelope;
-import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.GetMarkerResponse;
 import io.phasegate.protocol.LoadRowsRequest;
 import io.phasegate.protocol.LoadRowsResponse;
 import io.phasegate.protocol.LocatorRange;
-import io.phasegate.protocol.OutboxMessage;
 import io.phasegate.protocol.Residual;
 import io.phasegate.protocol.Row;
 import io.phasegate.protocol.RowWrite;
@@ -22,17 +18,13 @@ import io.phasegate.store.replicated.RecordCursor;
 import io.phasegate.store.replicated.ShardTransaction;
 import io.phasegate.store.replicated.VersionedRecords;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** Applies commits and bulk loads. */
 final class RowWrites {
-  /** Bounds the time for which one commit occupies the shard's loop. */
-  private static final int MAX_COMMIT_RECORD_COUNT = 10_000;
 
   private final int shardCount;
 
@@ -41,7 +33,11 @@ final class RowWrites {
   }
 
   CommitResponse commit(ShardTransaction transaction, CommitRequest request) {
-    checkCommit(transaction.getRecords(), request);
+    TableRules.checkRequest(
+        request,
+        shardCount,
+        (format, envelope) ->
+            transaction.getRecords().checkWrite(request.getHeader(), format, envelope));
     CommitResponse.Builder response = CommitResponse.newBuilder();
     if (request.hasMarker()) {
       GetMarkerResponse existing =
@@ -93,12 +89,12 @@ final class RowWrites {
     String format = request.getFormat();
     NavigableMap<ByteString, Envelope> rows =
         new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+    TableRules.checkRequest(
+        request,
+        shardCount,
+        (rowFormat, envelope) -> records.checkWrite(request.getHeader(), rowFormat, envelope));
     for (Row row : request.getRowsList()) {
-      checkKey(row.getKey(), request.getShard());
-      records.checkWrite(request.getHeader(), format, row.getEnvelope());
-      if (rows.put(TableKeys.createRowLocator(row.getKey()), row.getEnvelope()) != null) {
-        throw createRepeatedKeyError(format, row.getKey());
-      }
+      rows.put(TableKeys.createRowLocator(row.getKey()), row.getEnvelope());
     }
     if (!rows.isEmpty() && containsRow(records, format, rows.firstKey(), rows.lastKey())) {
       rows.keySet().removeIf(locator -> records.find(format, locator).isPresent());
@@ -159,47 +155,5 @@ final class RowWrites {
     } else if (write.hasDelete()) {
       currentRow.ifPresent(row -> records.delete(write.getFormat(), row));
     }
-  }
-
-  private void checkCommit(VersionedRecords records, CommitRequest request) {
-    Limits.checkSize(
-        "commitRecordCount",
-        request.getWritesCount() + request.getOutboxMessagesCount(),
-        MAX_COMMIT_RECORD_COUNT);
-    Set<List<String>> writtenRows = new HashSet<>();
-    for (RowWrite write : request.getWritesList()) {
-      checkKey(write.getKey(), request.getShard());
-      if (!writtenRows.add(List.of(write.getFormat(), write.getKey()))) {
-        throw createRepeatedKeyError(write.getFormat(), write.getKey());
-      }
-      if (write.hasPut()) {
-        records.checkWrite(request.getHeader(), write.getFormat(), write.getPut());
-      }
-    }
-    if (request.getMarker().hasResult()) {
-      records.checkWrite(
-          request.getHeader(),
-          request.getMarker().getResultFormat(),
-          request.getMarker().getResult());
-    }
-    for (OutboxMessage message : request.getOutboxMessagesList()) {
-      records.checkWrite(request.getHeader(), message.getFormat(), message.getEnvelope());
-    }
-  }
-
-  private void checkKey(String key, int shard) {
-    Limits.checkKey(key);
-    int keyShard = Sharding.getShard(key, shardCount);
-    if (keyShard != shard) {
-      throw new PhasegateException(
-          ErrorCode.INVALID_ARGUMENT,
-          "key=" + key + " belongs to shard=" + keyShard + ", not to the request's shard=" + shard);
-    }
-  }
-
-  private static PhasegateException createRepeatedKeyError(String format, String key) {
-    return new PhasegateException(
-        ErrorCode.INVALID_ARGUMENT,
-        "key=" + key + " of format=" + format + " occurs twice in the request");
   }
 }

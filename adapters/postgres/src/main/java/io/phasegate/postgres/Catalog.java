@@ -1,0 +1,82 @@
+package io.phasegate.postgres;
+
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.ShardControlState;
+import io.phasegate.protocol.StoreKind;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** One snapshot of a store's row in {@code phasegate.control} and of the table definitions. */
+record Catalog(
+    StoreKind kind,
+    long revision,
+    ShardControlState control,
+    FleetState drainedFence,
+    Map<String, TableDefinition> definitions) {
+
+  static Catalog load(Pipeline pipeline, StoreKind kind) throws SQLException {
+    Sql query =
+        Sql.of(
+            """
+        SELECT revision, state, drained_fence, ARRAY(SELECT definition FROM phasegate.formats)
+        FROM phasegate.control WHERE store = $1
+        """,
+            kind.name());
+    return pipeline.commitQuery(query, row -> readRow(kind, row)).get(0);
+  }
+
+  private static Catalog readRow(StoreKind kind, ResultSet row) throws SQLException {
+    return new Catalog(
+        kind,
+        row.getLong(1),
+        ResultColumns.readMessage(row, 2, ShardControlState.parser()),
+        ResultColumns.readMessage(row, 3, FleetState.parser()),
+        ResultColumns.readList(row, 4, String[].class).stream()
+            .map(TableDefinition::parseJson)
+            .collect(
+                Collectors.toMap(
+                    definition -> definition.mapping().format(), definition -> definition)));
+  }
+
+  FleetState getFence() {
+    return control.getFence();
+  }
+
+  Optional<TableDefinition> findDefinition(String format) {
+    return Optional.ofNullable(definitions.get(format));
+  }
+
+  /** Returns the table of the rows of {@code format}, unless the fence lacks the format. */
+  Optional<RecordTable> findRowTable(String format) {
+    List<Integer> liveVersions = getLiveVersions(getFence(), format);
+    return findDefinition(format)
+        .filter(definition -> !liveVersions.isEmpty())
+        .map(definition -> definition.createRecordTable(liveVersions));
+  }
+
+  static List<Integer> getLiveVersions(FleetState state, String format) {
+    return state
+        .getFormatsOrDefault(format, FormatState.getDefaultInstance())
+        .getLiveVersionsList();
+  }
+
+  /**
+   * Starts a change of the catalog. If this snapshot is outdated, the transaction fails with a
+   * retryable error.
+   */
+  void addRevisionIncrement(Pipeline pipeline) {
+    pipeline.addStatement(
+        Sql.of(
+            """
+        UPDATE phasegate.control SET revision = revision + 1 WHERE store = $1
+        RETURNING phasegate.require_condition(revision = $2, 'the control state changed')
+        """,
+            kind.name(),
+            revision + 1));
+  }
+}

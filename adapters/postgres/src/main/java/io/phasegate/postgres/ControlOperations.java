@@ -1,0 +1,69 @@
+package io.phasegate.postgres;
+
+import io.phasegate.core.store.FenceRules;
+import io.phasegate.protocol.ConfirmProposalRequest;
+import io.phasegate.protocol.ConfirmProposalResponse;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.ShardControlState;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.protocol.UnregisteredProcess;
+import java.sql.SQLException;
+
+/** Applies the transitions of {@link FenceRules} to a store's control row, by compare-and-set. */
+record ControlOperations(StoreKind kind, SchemaChanges schemaChanges) {
+  /**
+   * Stores the state before the server refuses any epoch, so that each refusal can carry it. A
+   * repeated call completes an interrupted one.
+   */
+  Empty raiseFence(Pipeline pipeline, FleetState state) throws SQLException {
+    Catalog catalog = Catalog.load(pipeline, kind);
+    ShardControlState raised = FenceRules.raiseFence(catalog.control(), state);
+    if (!raised.equals(catalog.control())) {
+      addStateUpdate(pipeline, catalog, raised);
+      schemaChanges.addExpansion(pipeline, catalog, state);
+      pipeline.commit();
+      catalog = Catalog.load(pipeline, kind);
+    }
+    if (catalog.drainedFence().getEpoch() < state.getEpoch()) {
+      new EpochFence(kind).raiseMinimumEpoch(pipeline, catalog.getFence().getEpoch());
+      catalog.addRevisionIncrement(pipeline);
+      pipeline.addStatement(
+          Sql.of(
+              "UPDATE phasegate.control SET drained_fence = $1 WHERE store = $2",
+              catalog.getFence().toByteArray(),
+              kind.name()));
+      schemaChanges.addContraction(pipeline, catalog);
+      pipeline.commit();
+    }
+    return Empty.getDefaultInstance();
+  }
+
+  ConfirmProposalResponse confirmProposal(Pipeline pipeline, ConfirmProposalRequest request)
+      throws SQLException {
+    Catalog catalog = Catalog.load(pipeline, kind);
+    schemaChanges.checkProposal(catalog, request.getProposedState());
+    ShardControlState confirmed = FenceRules.confirmProposal(catalog.control(), request);
+    addStateUpdate(pipeline, catalog, confirmed);
+    pipeline.commit();
+    return ConfirmProposalResponse.newBuilder()
+        .addAllUnregisteredProcesses(confirmed.getUnregisteredProcessesList())
+        .build();
+  }
+
+  FleetState admitProcess(Pipeline pipeline, UnregisteredProcess process) throws SQLException {
+    Catalog catalog = Catalog.load(pipeline, kind);
+    addStateUpdate(pipeline, catalog, FenceRules.admitProcess(catalog.control(), process));
+    pipeline.commit();
+    return catalog.getFence();
+  }
+
+  private void addStateUpdate(Pipeline pipeline, Catalog catalog, ShardControlState state) {
+    catalog.addRevisionIncrement(pipeline);
+    pipeline.addStatement(
+        Sql.of(
+            "UPDATE phasegate.control SET state = $1 WHERE store = $2",
+            state.toByteArray(),
+            kind.name()));
+  }
+}

@@ -1,0 +1,49 @@
+package io.phasegate.postgres;
+
+import io.phasegate.core.Limits;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.FenceRules;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RequestHeader;
+import java.sql.Connection;
+import java.util.List;
+
+/**
+ * One attempt of a fenced request. The server refuses each transaction of {@code pipeline} if its
+ * fence is above that of {@code catalog}, so checks against {@code catalog} are atomic with it.
+ */
+record FencedSession(Pipeline pipeline, Catalog catalog, RequestHeader header) {
+  static FencedSession open(Connection connection, Catalog catalog, RequestHeader header) {
+    FenceRules.checkEpoch(catalog.getFence(), header);
+    Sql check =
+        new EpochFence(catalog.kind())
+            .createCheck(header.getEpoch(), catalog.getFence().getEpoch());
+    return new FencedSession(new Pipeline(connection, List.of(check)), catalog, header);
+  }
+
+  void checkWrite(String format, Envelope envelope) {
+    Limits.checkEnvelope(envelope);
+    FenceRules.checkWrite(catalog.getFence(), header, format, envelope.getVersion());
+  }
+
+  RecordTable getRowTable(String format) {
+    FleetState fence = catalog.getFence();
+    return catalog
+        .findRowTable(format)
+        .orElseThrow(
+            () ->
+                new PhasegateException(
+                    Failure.newBuilder()
+                        .setCode(
+                            header.getEpoch() > fence.getEpoch()
+                                ? ErrorCode.LAGGING
+                                : ErrorCode.UNKNOWN_FORMAT)
+                        .setMessage(
+                            "format=" + format + " has no table at epoch=" + fence.getEpoch())
+                        .setFence(fence)
+                        .build()));
+  }
+}

@@ -1,0 +1,111 @@
+package io.phasegate.postgres;
+
+import io.phasegate.core.store.QueueRules;
+import io.phasegate.protocol.DeadLetterEntry;
+import io.phasegate.protocol.DescribeQueuesResponse;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ListDeadLettersRequest;
+import io.phasegate.protocol.ListDeadLettersResponse;
+import io.phasegate.protocol.PartitionStatus;
+import io.phasegate.protocol.QueuePartition;
+import io.phasegate.protocol.QueuedMessage;
+import io.phasegate.protocol.ReplayDeadLettersRequest;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+
+/** The counts, watermarks and dead letters of queue partitions. */
+final class Partitions {
+  /** The columns that {@link #readMessage} needs. */
+  static final Sql MESSAGE_COLUMNS =
+      Sql.of(
+          "sequence, producer_id, producer_sequence, attempt_count, delivery_count, step_fingerprints");
+
+  private Partitions() {}
+
+  static Sql matchPartition(QueuePartition partition) {
+    return Sql.of("format = $1 AND queue = $2", partition.getFormat(), partition.getQueue());
+  }
+
+  static QueuedMessage readMessage(ResultSet row) throws SQLException {
+    return QueuedMessage.newBuilder()
+        .setSequence(row.getLong("sequence"))
+        .setProducer(Producers.decodeId(row.getLong("producer_id")))
+        .setProducerSequence(row.getLong("producer_sequence"))
+        .setAttemptCount(row.getInt("attempt_count"))
+        .setDeliveryCount(row.getInt("delivery_count"))
+        .addAllStepFingerprints(
+            ResultColumns.readList(row, row.findColumn("step_fingerprints"), Integer[].class))
+        .build();
+  }
+
+  static ListDeadLettersResponse listDeadLetters(Pipeline pipeline, ListDeadLettersRequest request)
+      throws SQLException {
+    QueueRules.checkRequest(request);
+    List<DeadLetterEntry> entries =
+        pipeline.commitQuery(
+            Sql.of(
+                """
+        SELECT reason, $1 FROM phasegate.messages
+        WHERE $2 AND sequence > $3 AND ready_at IS NULL ORDER BY sequence LIMIT $4
+        """,
+                MESSAGE_COLUMNS,
+                matchPartition(request.getPartition()),
+                request.getAfterSequence(),
+                request.getMaxCount()),
+            row ->
+                DeadLetterEntry.newBuilder()
+                    .setReason(row.getString(1))
+                    .setMessage(readMessage(row))
+                    .build());
+    return ListDeadLettersResponse.newBuilder().addAllEntries(entries).build();
+  }
+
+  static Empty replayDeadLetters(Pipeline pipeline, ReplayDeadLettersRequest request)
+      throws SQLException {
+    QueueRules.checkRequest(request);
+    pipeline.addStatement(
+        Sql.of(
+            """
+        UPDATE phasegate.messages SET ready_at = now(), attempt_count = 0, reason = NULL
+        WHERE $1 AND sequence = ANY($2) AND sequence IS NOT NULL AND ready_at IS NULL
+        """,
+            matchPartition(request.getPartition()),
+            Sql.bindLongs(request.getSequencesList())));
+    pipeline.commit();
+    return Empty.getDefaultInstance();
+  }
+
+  /** One statement reads each counter and its messages, so they come from one snapshot. */
+  static DescribeQueuesResponse describeQueues(Pipeline pipeline) throws SQLException {
+    Sql messages = Sql.of("phasegate.messages WHERE format = p.format AND queue = p.queue");
+    Sql query =
+        Sql.of(
+            """
+        SELECT format, queue, last_sequence,
+          (SELECT count(*) FROM $1 AND ready_at IS NOT NULL),
+          (SELECT count(*) FROM $1 AND sequence IS NOT NULL AND ready_at IS NULL),
+          ARRAY(SELECT sequence FROM $1 AND sequence IS NOT NULL ORDER BY sequence LIMIT $2)
+        FROM phasegate.partitions p ORDER BY format, queue
+        """,
+            messages,
+            QueueRules.MAX_UNSETTLED_COUNT + 1);
+    return DescribeQueuesResponse.newBuilder()
+        .addAllPartitions(pipeline.commitQuery(query, Partitions::readStatus))
+        .build();
+  }
+
+  private static PartitionStatus readStatus(ResultSet row) throws SQLException {
+    List<Long> unsettled = ResultColumns.readList(row, 6, Long[].class);
+    int listedCount = Math.min(unsettled.size(), QueueRules.MAX_UNSETTLED_COUNT);
+    return PartitionStatus.newBuilder()
+        .setPartition(
+            QueuePartition.newBuilder().setFormat(row.getString(1)).setQueue(row.getString(2)))
+        .setSettledBelow(
+            listedCount < unsettled.size() ? unsettled.get(listedCount) : row.getLong(3) + 1)
+        .setPendingCount(row.getLong(4))
+        .setDeadLetterCount(row.getLong(5))
+        .addAllUnsettledSequences(unsettled.subList(0, listedCount))
+        .build();
+  }
+}

@@ -1,0 +1,125 @@
+package io.phasegate.postgres;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Collects the statements of a transaction, and sends them with BEGIN and COMMIT in one round trip.
+ * The server evaluates the conditions, so it holds no lock while this process computes or is
+ * paused. After {@link #commit}, further statements form another transaction.
+ */
+final class Pipeline {
+  /**
+   * Every statement has one intended plan, by index or tuple ID. The planner settings keep that
+   * plan when a table's statistics are out of date, as those of a queue usually are. The lock
+   * timeout exceeds the default deadlock_timeout, after which the server cancels a blocking
+   * autovacuum.
+   */
+  private static final Sql BEGIN =
+      Sql.of(
+          """
+      BEGIN ISOLATION LEVEL READ COMMITTED;
+      SELECT set_config('lock_timeout', '1500ms', true), set_config('jit', 'off', true),
+        set_config('enable_seqscan', 'off', true), set_config('enable_bitmapscan', 'off', true),
+        set_config('enable_hashjoin', 'off', true), set_config('enable_mergejoin', 'off', true)
+      """);
+
+  /** Maps the current row of a result. */
+  @FunctionalInterface
+  interface RowMapper<T> {
+    T mapRow(ResultSet row) throws SQLException;
+  }
+
+  private record Query<T>(RowMapper<T> mapper, List<T> rows) {
+    void readRows(ResultSet result) throws SQLException {
+      while (result.next()) {
+        rows.add(mapper.mapRow(result));
+      }
+    }
+  }
+
+  private static final int BEGIN_STATEMENT_COUNT = 2;
+
+  private final Connection connection;
+  private final List<Sql> preamble;
+  private final List<Sql> statements = new ArrayList<>();
+  private final Map<Integer, Query<?>> queriesByResultIndex = new HashMap<>();
+
+  /** Creates a pipeline that starts each transaction with the statements of {@code preamble}. */
+  Pipeline(Connection connection, List<Sql> preamble) {
+    this.connection = connection;
+    this.preamble = preamble;
+  }
+
+  /** Adds one statement, and ignores its result. */
+  void addStatement(Sql statement) {
+    statements.add(statement);
+  }
+
+  /** Changes a server setting for the rest of the transaction. */
+  void addSetting(String name, String value) {
+    addStatement(Sql.of("SELECT set_config($1, $2, true)", name, value));
+  }
+
+  /**
+   * Aborts the transaction unless {@code condition} holds; see {@link
+   * SqlErrors#findFailedCondition}.
+   */
+  void addCondition(String name, Sql condition) {
+    addStatement(Sql.of("SELECT phasegate.require_condition($1, $2)", condition, name));
+  }
+
+  /** Adds one statement, and returns the list to which {@link #commit} adds its rows. */
+  <T> List<T> addQuery(Sql statement, RowMapper<T> mapper) {
+    Query<T> query = new Query<>(mapper, new ArrayList<>());
+    queriesByResultIndex.put(BEGIN_STATEMENT_COUNT + preamble.size() + statements.size(), query);
+    addStatement(statement);
+    return query.rows();
+  }
+
+  /** Adds {@code statement}, commits, and returns its rows. */
+  <T> List<T> commitQuery(Sql statement, RowMapper<T> mapper) throws SQLException {
+    List<T> rows = addQuery(statement, mapper);
+    commit();
+    return rows;
+  }
+
+  void commit() throws SQLException {
+    Sql transaction =
+        Sql.of(
+            "$1; $2; COMMIT",
+            BEGIN,
+            Sql.join(";", Stream.concat(preamble.stream(), statements.stream())));
+    try (PreparedStatement prepared = connection.prepareStatement(transaction.text())) {
+      for (int index = 0; index < transaction.parameters().size(); index++) {
+        prepared.setObject(index + 1, transaction.parameters().get(index));
+      }
+      prepared.execute();
+      for (int index = 0; !queriesByResultIndex.isEmpty(); index++) {
+        Query<?> query = queriesByResultIndex.remove(index);
+        if (query != null) {
+          query.readRows(prepared.getResultSet());
+        }
+        prepared.getMoreResults();
+      }
+    } catch (SQLException e) {
+      try (Statement rollback = connection.createStatement()) {
+        rollback.execute("ROLLBACK");
+      } catch (SQLException rollbackError) {
+        e.addSuppressed(rollbackError);
+      }
+      throw e;
+    } finally {
+      statements.clear();
+      queriesByResultIndex.clear();
+    }
+  }
+}

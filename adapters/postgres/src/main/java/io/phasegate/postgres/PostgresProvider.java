@@ -1,0 +1,35 @@
+package io.phasegate.postgres;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.FencedStore;
+import io.phasegate.core.store.StoreProvider;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.StoreKind;
+
+/** Opens a table or a queue of {@code type: postgres}. docs/postgresql.md lists the options. */
+public final class PostgresProvider implements StoreProvider {
+  @Override
+  public String getType() {
+    return "postgres";
+  }
+
+  @Override
+  public FencedStore openStore(StoreKind kind, StoreConfig config, Environment environment) {
+    if (kind != StoreKind.TABLE && kind != StoreKind.QUEUE) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "type=postgres provides a table or a queue, not kind=" + kind);
+    }
+    if (config.shardCount() != 1) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "type=postgres has one shard, not shards=" + config.shardCount());
+    }
+    Database database = new Database(PostgresOptions.parse(config.options()), environment);
+    return kind == StoreKind.TABLE
+        ? new PostgresTable(database)
+        : new PostgresQueue(database, environment);
+  }
+}

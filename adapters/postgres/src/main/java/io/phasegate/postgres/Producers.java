@@ -1,0 +1,108 @@
+package io.phasegate.postgres;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.QueueRules;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.EnqueueRequest;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.ProducerId;
+import io.phasegate.protocol.QueuePartition;
+import java.sql.SQLException;
+
+/** Enqueues messages, and deduplicates them by the sequences that each producer has used. */
+final class Producers {
+  /** The number of latest assigned producer IDs whose history is kept. */
+  private static final int HISTORY_CAPACITY = 1_000_000;
+
+  private Producers() {}
+
+  static ProducerId openProducer(Pipeline pipeline) throws SQLException {
+    Sql insertion =
+        Sql.of(
+            """
+        WITH opened AS (INSERT INTO phasegate.producers DEFAULT VALUES RETURNING id),
+        expired AS (
+          DELETE FROM phasegate.producers WHERE id > 0 AND id <= (SELECT id FROM opened) - $1)
+        SELECT id FROM opened
+        """,
+            HISTORY_CAPACITY);
+    return pipeline.commitQuery(insertion, row -> decodeId(row.getLong(1))).get(0);
+  }
+
+  static Empty enqueueMessages(FencedSession session, EnqueueRequest request) throws SQLException {
+    QueueRules.checkRequest(request);
+    QueuePartition partition = request.getPartition();
+    request
+        .getEnvelopesList()
+        .forEach(envelope -> session.checkWrite(partition.getFormat(), envelope));
+    Pipeline pipeline = session.pipeline();
+    long producerId = encodeId(request.getProducer());
+    long firstSequence = request.getFirstProducerSequence();
+    if (request.getProducer().hasOutboxShard()) {
+      pipeline.addStatement(
+          Sql.of(
+              "INSERT INTO phasegate.producers (id) VALUES ($1) ON CONFLICT DO NOTHING",
+              producerId));
+    }
+    pipeline.addCondition(
+        "producerId=" + producerId + " is not among the latest producerCount=" + HISTORY_CAPACITY,
+        Sql.of("EXISTS (SELECT FROM phasegate.producers WHERE id = $1 FOR UPDATE)", producerId));
+    // ON CONFLICT alone would wait for each delivery that is updating the partition's row.
+    pipeline.addStatement(
+        Sql.of(
+            """
+        INSERT INTO phasegate.partitions (format, queue) SELECT $1, $2
+        WHERE NOT EXISTS (SELECT FROM phasegate.partitions WHERE $3) ON CONFLICT DO NOTHING
+        """,
+            partition.getFormat(),
+            partition.getQueue(),
+            Partitions.matchPartition(partition)));
+    pipeline.addStatement(
+        Sql.of(
+            """
+        INSERT INTO phasegate.messages
+          (producer_id, producer_sequence, format, queue, ready_at, payload, $1)
+        SELECT id, $2 + u.ordinality - 1, $3, $4, now() + $5 * interval '1 millisecond', u.payload, $6
+        FROM phasegate.producers, $7
+        WHERE id = $8 AND NOT accepted_sequences @> ($2 + u.ordinality - 1) ORDER BY u.ordinality
+        """,
+            InputRows.METADATA_NAMES,
+            firstSequence,
+            partition.getFormat(),
+            partition.getQueue(),
+            request.getDelayMillis(),
+            InputRows.METADATA_VALUES,
+            new InputRows<>(request.getEnvelopesList(), envelope -> envelope).toRelation(),
+            producerId));
+    pipeline.addStatement(
+        Sql.of(
+            """
+        UPDATE phasegate.producers
+        SET accepted_sequences = accepted_sequences + int8multirange(int8range($1, $2)) WHERE id = $3
+        """,
+            firstSequence,
+            firstSequence + request.getEnvelopesCount(),
+            producerId));
+    try {
+      pipeline.commit();
+    } catch (SQLException e) {
+      throw new PhasegateException(
+          ErrorCode.HISTORY_EXPIRED, SqlErrors.findFailedCondition(e).orElseThrow(() -> e));
+    }
+    return Empty.getDefaultInstance();
+  }
+
+  static ProducerId decodeId(long id) {
+    return id < 0
+        ? ProducerId.newBuilder().setOutboxShard((int) ~id).build()
+        : ProducerId.newBuilder().setAssignedId(id).build();
+  }
+
+  private static long encodeId(ProducerId producer) {
+    if (producer.hasOutboxShard()) {
+      return ~Integer.toUnsignedLong(producer.getOutboxShard());
+    }
+    QueueRules.checkRange("producerId", producer.getAssignedId(), 0, Long.MAX_VALUE);
+    return producer.getAssignedId();
+  }
+}

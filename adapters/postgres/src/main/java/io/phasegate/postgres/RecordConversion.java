@@ -1,0 +1,78 @@
+package io.phasegate.postgres;
+
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.ConvertResponse;
+import io.phasegate.protocol.ConvertedRecord;
+import java.sql.SQLException;
+import java.util.List;
+
+/** Writes one converted batch. journal/postgres-conversion.md has the measurements. */
+final class RecordConversion {
+  /**
+   * Below deadlock_timeout, so a batch releases its row locks before an application's commit fails.
+   */
+  private static final String ROW_LOCK_TIMEOUT = "50ms";
+
+  private static final Sql REPLICATION_LAG_QUERY =
+      Sql.of(
+          """
+      SELECT least(coalesce(extract(epoch FROM max(greatest(flush_lag, replay_lag))), 0) * 1000,
+        2147483647)::integer
+      FROM pg_stat_replication
+      """);
+
+  private RecordConversion() {}
+
+  static ConvertResponse convertRecords(
+      FencedSession session, List<RecordTable> tables, ConvertRequest request) throws SQLException {
+    Pipeline pipeline = session.pipeline();
+    List<ConvertedRecord> records = request.getRecordsList();
+    if (records.isEmpty()) {
+      pipeline.commit();
+      return ConvertResponse.getDefaultInstance();
+    }
+    records.forEach(record -> session.checkWrite(request.getFormat(), record.getEnvelope()));
+    RecordTable table =
+        tables.get(RecordLocator.decode(records.get(0).getLocator(), tables.size()).tableIndex());
+    String[] keys =
+        records.stream()
+            .map(record -> RecordLocator.decode(record.getLocator(), tables.size()).key())
+            .toArray(String[]::new);
+    InputRows<ConvertedRecord> input =
+        table
+            .createInput(records, ConvertedRecord::getEnvelope)
+            .addArray("key", "text", keys)
+            .addArray("tuple_id", "text", ScanTokens.findTupleIds(request.getScanToken(), keys))
+            .addLongs("expected_revision", ConvertedRecord::getExpectedRevision)
+            .addLongs("expected_version", ConvertedRecord::getExpectedVersion);
+    // A conversion that a crash undoes is repeated. VersionCounter flushes the log before it
+    // reports.
+    pipeline.addSetting("synchronous_commit", "off");
+    pipeline.addSetting("lock_timeout", ROW_LOCK_TIMEOUT);
+    List<Integer> lagMillis = pipeline.addQuery(REPLICATION_LAG_QUERY, row -> row.getInt(1));
+    // The key is compared because a vacuum can give the tuple ID to another row with the same
+    // revision. IS TRUE keeps the planner from using the key's index.
+    Sql update =
+        Sql.of(
+            """
+        WITH converted AS (
+          UPDATE $1 t SET ($2) = ($3) FROM $4
+          WHERE t.ctid = u.tuple_id::tid AND ($5 = u.key AND $6) IS TRUE
+            AND t.phasegate_revision = u.expected_revision
+            AND t.phasegate_version = u.expected_version
+          RETURNING 1)
+        SELECT count(*) FROM converted
+        """,
+            table.name(),
+            table.listEnvelopeNames(),
+            table.listEnvelopeValues(),
+            table.decodeInput(input),
+            table.keys().getKeyExpression(),
+            table.filter());
+    int convertedCount = pipeline.commitQuery(update, row -> row.getInt(1)).get(0);
+    return ConvertResponse.newBuilder()
+        .setConvertedCount(convertedCount)
+        .setLagMillis(lagMillis.get(0))
+        .build();
+  }
+}

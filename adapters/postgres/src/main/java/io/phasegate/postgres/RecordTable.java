@@ -1,0 +1,92 @@
+package io.phasegate.postgres;
+
+import io.phasegate.protocol.Envelope;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The versioned records of one format in one SQL table, which statements give the alias {@code t}.
+ *
+ * @param filter selects the format's records
+ * @param discardStatement discards the records that a following WHERE clause selects
+ */
+record RecordTable(
+    Sql name, KeyColumns keys, PayloadColumns payload, Sql filter, Sql discardStatement) {
+  /** The size of the envelope in a row of a shared table or of {@link #selectRecords}. */
+  static final Sql ENVELOPE_BYTES =
+      Sql.of("octet_length(payload) + coalesce(octet_length(phasegate_residuals), 0)");
+
+  /** Returns one of the adapter's own tables, which holds the records of all formats. */
+  static RecordTable createShared(Sql name, KeyColumns keys, String format) {
+    return new RecordTable(
+        name, keys, SinglePayloadColumn.DEFAULT, Sql.of("t.format = $1", format));
+  }
+
+  RecordTable(Sql name, KeyColumns keys, PayloadColumns payload, Sql filter) {
+    this(name, keys, payload, filter, Sql.of("DELETE FROM $1 t", name));
+  }
+
+  RecordTable withDiscardStatement(Sql statement) {
+    return new RecordTable(name, keys, payload, filter, statement);
+  }
+
+  Sql matchKey(String key) {
+    return Sql.of("($1) = ($2) AND $3", keys.listColumns(), keys.bindKey(key), filter);
+  }
+
+  /** Returns the query whose rows {@link StoredRecord#readRow} reads. */
+  Sql selectRecords(Sql condition) {
+    return Sql.of(
+        """
+        SELECT $1 AS key, t.phasegate_revision, t.phasegate_version, $2 AS payload,
+          t.phasegate_residuals, tidsend(t.ctid) AS tuple_id
+        FROM $3 t WHERE $4
+        """,
+        keys.getKeyExpression(),
+        payload.getReadExpression(),
+        name,
+        condition);
+  }
+
+  Optional<StoredRecord> findRecord(Pipeline pipeline, String key) throws SQLException {
+    return pipeline.commitQuery(selectRecords(matchKey(key)), StoredRecord::readRow).stream()
+        .findFirst();
+  }
+
+  /** Returns the names of all columns of an envelope. */
+  Sql listEnvelopeNames() {
+    return Sql.of("$1, $2", InputRows.METADATA_NAMES, payload.listNames());
+  }
+
+  /**
+   * Returns the values of {@link #listEnvelopeNames}, from the relation of {@link #decodeInput}.
+   */
+  Sql listEnvelopeValues() {
+    return Sql.of("$1, $2", InputRows.METADATA_VALUES, payload.listValues());
+  }
+
+  /** Returns the input of a write, after checking that the table can hold each payload. */
+  <T> InputRows<T> createInput(List<T> items, Function<T, Envelope> getEnvelope) {
+    items.forEach(item -> payload.checkPayload(getEnvelope.apply(item)));
+    return new InputRows<>(items, getEnvelope);
+  }
+
+  Sql decodeInput(InputRows<?> input) {
+    return payload.decodeInput(input.toRelation());
+  }
+
+  /** Adds a query with one row per table: its number of heap pages. */
+  static List<Long> addPageCountQuery(Pipeline pipeline, List<RecordTable> tables) {
+    Object names = tables.stream().map(table -> table.name.text()).toArray(String[]::new);
+    return pipeline.addQuery(
+        Sql.of(
+            """
+        SELECT pg_relation_size(name::regclass) / current_setting('block_size')::bigint
+        FROM unnest($1::text[]) WITH ORDINALITY tables(name) ORDER BY ordinality
+        """,
+            names),
+        row -> row.getLong(1));
+  }
+}

@@ -1,0 +1,46 @@
+package io.phasegate.postgres;
+
+import io.phasegate.protocol.Envelope;
+
+/** One column that holds the payload of every version. */
+record SinglePayloadColumn(String name, PayloadType type) implements PayloadColumns {
+  static final SinglePayloadColumn DEFAULT = new SinglePayloadColumn("payload", PayloadType.BYTEA);
+
+  enum PayloadType {
+    BYTEA,
+    JSONB,
+    JSON,
+    TEXT
+  }
+
+  @Override
+  public Sql getReadExpression() {
+    return Sql.of(
+        type == PayloadType.BYTEA
+            ? "coalesce(t.$1, '')"
+            : "coalesce(convert_to(t.$1::text, 'UTF8'), '')",
+        listNames());
+  }
+
+  @Override
+  public Sql listNames() {
+    return Sql.quoteIdentifier(name);
+  }
+
+  @Override
+  public Sql listValues() {
+    return type == PayloadType.BYTEA
+        ? Sql.of("u.payload")
+        : Sql.of("convert_from(u.payload, 'UTF8')::$1", Sql.of(type.name()));
+  }
+
+  @Override
+  public Sql decodeInput(Sql relation) {
+    return relation;
+  }
+
+  @Override
+  public void checkPayload(Envelope envelope) {
+    // The column holds the whole payload, and the server refuses one that is invalid for its type.
+  }
+}

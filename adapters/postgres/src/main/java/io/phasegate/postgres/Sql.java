@@ -1,0 +1,80 @@
+package io.phasegate.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
+
+/** A statement or a part of one: JDBC text and the values of its parameters. */
+record Sql(String text, List<Object> parameters) {
+  private static final int MAX_IDENTIFIER_BYTES = 63;
+
+  /**
+   * Replaces {@code $1} to {@code $9} in {@code template}. An argument that is a {@code Sql} is
+   * inserted, and any other becomes a bound parameter.
+   */
+  static Sql of(String template, Object... arguments) {
+    StringBuilder text = new StringBuilder();
+    List<Object> parameters = new ArrayList<>();
+    int start = 0;
+    for (int index = template.indexOf('$'); index >= 0; index = template.indexOf('$', start)) {
+      text.append(template, start, index);
+      Object argument = arguments[template.charAt(index + 1) - '1'];
+      if (argument instanceof Sql part) {
+        text.append(part.text);
+        parameters.addAll(part.parameters);
+      } else {
+        text.append('?');
+        parameters.add(argument);
+      }
+      start = index + 2;
+    }
+    return new Sql(text.append(template, start, template.length()).toString(), parameters);
+  }
+
+  /** Refuses a name that the server would reject or truncate. */
+  static void checkIdentifier(String name) {
+    if (name.isEmpty()
+        || name.indexOf(0) >= 0
+        || name.getBytes(UTF_8).length > MAX_IDENTIFIER_BYTES) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "identifier=\"%s\" must have 1 to %d bytes and no NUL"
+              .formatted(name, MAX_IDENTIFIER_BYTES));
+    }
+  }
+
+  static Sql quoteIdentifier(String name) {
+    checkIdentifier(name);
+    return new Sql("\"" + name.replace("\"", "\"\"") + "\"", List.of());
+  }
+
+  /** Returns a constant, for DDL, which accepts no parameters. */
+  static Sql formatInteger(long value) {
+    return of(Long.toString(value));
+  }
+
+  static Sql bindIntegers(Collection<Integer> values) {
+    return of("$1::integer[]", (Object) values.stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  static Sql bindLongs(Collection<Long> values) {
+    return of("$1::bigint[]", (Object) values.stream().mapToLong(Long::longValue).toArray());
+  }
+
+  static Sql join(String separator, Stream<Sql> parts) {
+    StringJoiner text = new StringJoiner(separator);
+    List<Object> parameters = new ArrayList<>();
+    parts.forEachOrdered(
+        part -> {
+          text.add(part.text);
+          parameters.addAll(part.parameters);
+        });
+    return new Sql(text.toString(), parameters);
+  }
+}

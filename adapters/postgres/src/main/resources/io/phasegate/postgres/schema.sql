@@ -1,0 +1,178 @@
+CREATE SCHEMA IF NOT EXISTS phasegate;
+
+CREATE TABLE phasegate.schema_version (version integer PRIMARY KEY);
+INSERT INTO phasegate.schema_version VALUES (1);
+
+-- Control state and fence
+
+CREATE TABLE phasegate.control (
+  store text PRIMARY KEY,
+  -- Rises with each change of this row or of phasegate.formats.
+  revision bigint NOT NULL DEFAULT 0,
+  -- A ShardControlState message.
+  state bytea NOT NULL DEFAULT '',
+  -- A FleetState message: the highest fence below which no transaction is in progress.
+  drained_fence bytea NOT NULL DEFAULT ''
+);
+INSERT INTO phasegate.control (store) VALUES ('TABLE'), ('QUEUE');
+
+-- The minimum epochs are sequences, because no snapshot hides the latest value of a sequence.
+CREATE SEQUENCE phasegate.table_fence MINVALUE 0;
+CREATE SEQUENCE phasegate.queue_fence MINVALUE 0;
+
+-- Revision 1 belongs to the rows that existed before the baseline.
+CREATE SEQUENCE phasegate.revisions START 2;
+
+-- Fails if the fence is above max_fence. The lock comes before the comparison, so each transaction
+-- that passes holds a lock for which the next increase of the fence waits.
+CREATE FUNCTION phasegate.lock_epoch(fence regclass, epoch bigint, max_fence bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  locked boolean := pg_try_advisory_xact_lock_shared(fence::oid::integer, epoch::integer);
+  minimum_epoch bigint;
+BEGIN
+  IF fence = 'phasegate.table_fence'::regclass THEN
+    SELECT last_value INTO minimum_epoch FROM phasegate.table_fence;
+  ELSE
+    SELECT last_value INTO minimum_epoch FROM phasegate.queue_fence;
+  END IF;
+  IF NOT locked OR minimum_epoch > max_fence THEN
+    RAISE 'STALE_EPOCH: epoch=% is below minimumEpoch=%', max_fence, minimum_epoch
+      USING ERRCODE = 'PG001';
+  END IF;
+END $$;
+
+-- Aborts the transaction unless the condition holds. The message is the name of the condition.
+CREATE FUNCTION phasegate.require_condition(condition boolean, name text) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF condition THEN
+    RETURN true;
+  END IF;
+  RAISE '%', name USING ERRCODE = 'PG002';
+END $$;
+
+-- The statement trigger of an enforced table.
+CREATE FUNCTION phasegate.check_writer() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+  epoch bigint := nullif(current_setting('phasegate.epoch', true), '');
+BEGIN
+  IF epoch IS NULL THEN
+    RAISE 'STALE_EPOCH: table=% is enforced, and the transaction has no phasegate.epoch',
+      TG_TABLE_NAME USING ERRCODE = 'PG001';
+  END IF;
+  PERFORM phasegate.lock_epoch('phasegate.table_fence', epoch, epoch);
+  RETURN NULL;
+END $$;
+
+-- The row trigger of a table that is not yet enforced. A write without the library gets a new
+-- revision, so that a conditional write of the library notices it.
+CREATE FUNCTION phasegate.track_baseline_write() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NEW.phasegate_version <> TG_ARGV[0]::integer THEN
+    RAISE 'table=% accepts only baselineVersion=% before phasegate enforce, not version=%',
+      TG_TABLE_NAME, TG_ARGV[0], NEW.phasegate_version
+      USING ERRCODE = 'object_not_in_prerequisite_state';
+  END IF;
+  IF coalesce(current_setting('phasegate.epoch', true), '') = '' THEN
+    NEW.phasegate_revision := nextval('phasegate.revisions');
+  END IF;
+  RETURN NEW;
+END $$;
+
+-- Table store
+
+CREATE TABLE phasegate.formats (
+  format text PRIMARY KEY,
+  -- A TableDefinition as JSON.
+  definition text NOT NULL
+);
+
+CREATE TABLE phasegate.invalidations (
+  id bigint PRIMARY KEY,
+  -- A PendingInvalidation message without its ID.
+  cache_keys bytea NOT NULL
+);
+
+CREATE TABLE phasegate.watermarks (
+  source text PRIMARY KEY,
+  settled_below bigint NOT NULL,
+  unsettled_sequences bigint[] NOT NULL
+);
+
+CREATE TABLE phasegate.markers (
+  source text,
+  sequence bigint,
+  step text,
+  -- A StoredMarker message without its result.
+  marker bytea NOT NULL,
+  -- NULL if the marker has no stored result.
+  format text,
+  payload bytea NOT NULL,
+  phasegate_version integer NOT NULL,
+  phasegate_revision bigint NOT NULL DEFAULT 1,
+  phasegate_residuals bytea,
+  phasegate_residual_versions integer[],
+  PRIMARY KEY (source, sequence, step)
+);
+
+-- A row and not a sequence, so that outbox sequences rise in commit order and have no gaps.
+CREATE TABLE phasegate.outbox_counter (id integer PRIMARY KEY, last_sequence bigint NOT NULL);
+INSERT INTO phasegate.outbox_counter VALUES (0, 0);
+
+CREATE TABLE phasegate.outbox (
+  format text,
+  sequence bigint,
+  queue text NOT NULL,
+  delay_millis bigint NOT NULL,
+  payload bytea NOT NULL,
+  phasegate_version integer NOT NULL,
+  phasegate_revision bigint NOT NULL DEFAULT 1,
+  phasegate_residuals bytea,
+  phasegate_residual_versions integer[],
+  PRIMARY KEY (format, sequence)
+);
+
+-- Queue store
+
+CREATE TABLE phasegate.producers (
+  -- Negative for the outbox of a table shard.
+  id bigint GENERATED BY DEFAULT AS IDENTITY PRIMARY KEY,
+  accepted_sequences int8multirange NOT NULL DEFAULT int8multirange()
+);
+
+CREATE TABLE phasegate.partitions (
+  format text,
+  queue text,
+  last_sequence bigint NOT NULL DEFAULT 0,
+  PRIMARY KEY (format, queue)
+);
+
+CREATE TABLE phasegate.messages (
+  producer_id bigint,
+  producer_sequence bigint,
+  -- Orders messages with the same ready_at. These values can commit out of order.
+  insertion_index bigint GENERATED ALWAYS AS IDENTITY,
+  -- The position in the partition. NULL until the first delivery, which follows the commit.
+  sequence bigint,
+  -- NULL for a dead letter.
+  ready_at timestamptz,
+  attempt_count integer NOT NULL DEFAULT 0,
+  delivery_count integer NOT NULL DEFAULT 0,
+  -- The delivery_count of the latest delivery, until it is settled.
+  lease integer,
+  format text NOT NULL,
+  queue text NOT NULL,
+  step_fingerprints integer[] NOT NULL DEFAULT '{}',
+  reason text,
+  payload bytea NOT NULL,
+  phasegate_version integer NOT NULL,
+  phasegate_revision bigint NOT NULL DEFAULT 1,
+  phasegate_residuals bytea,
+  phasegate_residual_versions integer[],
+  PRIMARY KEY (producer_id, producer_sequence)
+);
+CREATE INDEX ON phasegate.messages (format, queue, ready_at, insertion_index)
+  WHERE ready_at IS NOT NULL;
+CREATE UNIQUE INDEX ON phasegate.messages (format, queue, sequence) WHERE sequence IS NOT NULL;

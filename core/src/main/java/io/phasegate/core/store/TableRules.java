@@ -1,0 +1,77 @@
+package io.phasegate.core.store;
+
+import io.phasegate.core.Limits;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.CommitRequest;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.LoadRowsRequest;
+import io.phasegate.protocol.OutboxMessage;
+import io.phasegate.protocol.Row;
+import io.phasegate.protocol.RowWrite;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/** The argument checks that every {@link TableStore} shares. */
+public final class TableRules {
+  /** Bounds the time for which one commit occupies a shard. */
+  private static final int MAX_COMMIT_RECORD_COUNT = 10_000;
+
+  private TableRules() {}
+
+  /** Checks the keys, and passes each record to store, with its format, to {@code writeCheck}. */
+  public static void checkRequest(
+      CommitRequest request, int shardCount, BiConsumer<String, Envelope> writeCheck) {
+    Limits.checkSize(
+        "commitRecordCount",
+        request.getWritesCount() + request.getOutboxMessagesCount(),
+        MAX_COMMIT_RECORD_COUNT);
+    Set<List<String>> writtenRows = new HashSet<>();
+    for (RowWrite write : request.getWritesList()) {
+      checkKey(write.getKey(), request.getShard(), shardCount);
+      if (!writtenRows.add(List.of(write.getFormat(), write.getKey()))) {
+        throw createRepeatedKeyError(write.getFormat(), write.getKey());
+      }
+      if (write.hasPut()) {
+        writeCheck.accept(write.getFormat(), write.getPut());
+      }
+    }
+    if (request.getMarker().hasResult()) {
+      writeCheck.accept(request.getMarker().getResultFormat(), request.getMarker().getResult());
+    }
+    for (OutboxMessage message : request.getOutboxMessagesList()) {
+      writeCheck.accept(message.getFormat(), message.getEnvelope());
+    }
+  }
+
+  /** Checks the keys, and passes each record to store, with its format, to {@code writeCheck}. */
+  public static void checkRequest(
+      LoadRowsRequest request, int shardCount, BiConsumer<String, Envelope> writeCheck) {
+    Set<String> keys = new HashSet<>();
+    for (Row row : request.getRowsList()) {
+      checkKey(row.getKey(), request.getShard(), shardCount);
+      writeCheck.accept(request.getFormat(), row.getEnvelope());
+      if (!keys.add(row.getKey())) {
+        throw createRepeatedKeyError(request.getFormat(), row.getKey());
+      }
+    }
+  }
+
+  private static void checkKey(String key, int shard, int shardCount) {
+    Limits.checkKey(key);
+    int keyShard = Sharding.getShard(key, shardCount);
+    if (keyShard != shard) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "key=" + key + " belongs to shard=" + keyShard + ", not to the request's shard=" + shard);
+    }
+  }
+
+  private static PhasegateException createRepeatedKeyError(String format, String key) {
+    return new PhasegateException(
+        ErrorCode.INVALID_ARGUMENT,
+        "key=" + key + " of format=" + format + " occurs twice in the request");
+  }
+}

@@ -1,0 +1,92 @@
+package io.phasegate.harness.deployment;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.harness.process.Supervisor;
+import io.phasegate.harness.servers.PostgresInstallation;
+import io.phasegate.harness.servers.PostgresServer;
+import io.phasegate.harness.servers.RedisServer;
+import io.phasegate.harness.servers.StoreServer;
+import io.phasegate.harness.setup.ExternalServers;
+import io.phasegate.protocol.StoreKind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The PostgreSQL and Redis servers of one run. */
+public final class ExternalStores implements AutoCloseable {
+  private final Map<String, StoreServer> servers = new LinkedHashMap<>();
+  private final Map<StoreKind, StoreConfig> configs = new EnumMap<>(StoreKind.class);
+  private final ExternalServers setup;
+  private final Supervisor supervisor;
+
+  /**
+   * Keeps the servers' data in {@code workDirectory}, or in the system's temporary directory if
+   * PostgreSQL's user cannot reach that.
+   */
+  public ExternalStores(ExternalServers setup, Path workDirectory) throws IOException {
+    this.setup = setup;
+    supervisor =
+        new Supervisor(
+            PostgresInstallation.isTraversable(workDirectory)
+                ? workDirectory
+                : Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  /** Starts the servers, and returns the configuration of the stores that they provide. */
+  Map<StoreKind, StoreConfig> startServers() throws IOException, InterruptedException {
+    ExternalServers.Postgres postgres = setup.postgres();
+    if (postgres != null) {
+      StoreServer server =
+          PostgresServer.start(
+              supervisor.getDirectory(), supervisor::startProcess, postgres.settings());
+      servers.put(ExternalServers.POSTGRES_NAME, server);
+      StoreConfig config =
+          new StoreConfig(
+              "postgres",
+              1,
+              1,
+              List.of(),
+              postgres.options().deepCopy().put("url", server.getUri()));
+      configs.put(StoreKind.TABLE, config);
+      configs.put(StoreKind.QUEUE, config);
+    }
+    ObjectNode redisOptions = JsonNodeFactory.instance.objectNode();
+    for (String name : setup.listRedisNames()) {
+      StoreServer server =
+          new RedisServer(
+              supervisor.getDirectory().resolve(name), supervisor::startProcess, List.of());
+      servers.put(name, server);
+      redisOptions.withArrayProperty("servers").add(server.getUri());
+    }
+    if (!redisOptions.isEmpty()) {
+      configs.put(StoreKind.CACHE, new StoreConfig("redis", 1, 1, List.of(), redisOptions));
+    }
+    return configs;
+  }
+
+  StoreServer getServer(String name) {
+    return requireNonNull(servers.get(name));
+  }
+
+  /** Returns whether every external store serves without the servers in {@code downNames}. */
+  boolean hasAllQuorums(Collection<String> downNames) {
+    return !downNames.contains(ExternalServers.POSTGRES_NAME)
+        && setup.listRedisNames().stream().filter(downNames::contains).count()
+            <= setup.redisCount() / 2;
+  }
+
+  @Override
+  public void close() {
+    try (supervisor) {
+      servers.values().forEach(StoreServer::close);
+    }
+  }
+}

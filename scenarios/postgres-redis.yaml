@@ -1,0 +1,47 @@
+# The marketplace on PostgreSQL and three Redis servers. A change is rolled back and then completed,
+# while a server of each kind is killed. A process is paused before expand and resumes after contract.
+extends: [paused-process.yaml]
+
+variables:
+  faultInterval: 3s
+
+topology:
+  servers:
+    postgres: {settings: [max_connections=500, shared_buffers=512MB]}
+    redisCount: 3
+
+timeline:
+  - load: {release: v1, threads: $bulkThreads}
+  - deploy: {release: v1}
+  - stage: baseline
+  - sleep: $faultInterval
+  - stage: change
+  - pause: paused
+  - start: {formats: $formats, version: 2}
+  - deploy: {targets: [web, worker], release: v1-v2}
+  - waitForPhase: {formats: $formats, phase: migrated}
+  - rollback: {formats: $formats}
+  - restartServer: {name: redis-2, downtime: 1s}
+  - waitForPhase: {formats: $formats, phase: rolled_back}
+  - sleep: $faultInterval
+
+  - start: {formats: $formats, version: 2}
+  - throttle: {formats: [listing], recordsPerSecond: 500}
+  - waitForPhase: {formats: [listing], phase: migrating}
+  - sleep: $faultInterval
+  - restartServer: {name: postgres, downtime: 1s}
+  - throttle: {formats: [listing], recordsPerSecond: 0}
+  - waitForPhase: {formats: $formats, phase: migrated}
+  - contract: {formats: $formats}
+  - waitForPhase: {formats: $formats, phase: stable}
+  - deploy: {targets: [web, worker], release: v2}
+  - startStaleWrites: paused
+  - resume: paused
+  - sleep: $staleWriteDuration
+  - stage: verification
+  - stop: applications
+  - drain: {release: v2}
+  - verify: {release: v2, threads: $bulkThreads}
+
+expectedMinimums:
+  faultCount: 3
