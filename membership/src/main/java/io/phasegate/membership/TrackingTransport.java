@@ -3,6 +3,7 @@ package io.phasegate.membership;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.NodeConfig;
 import io.phasegate.rpc.Listener;
 import io.phasegate.rpc.ProbeResult;
 import io.phasegate.rpc.RpcChannel;
@@ -10,26 +11,51 @@ import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.rpc.Transport;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A transport that records which store nodes a process has called. An application opens its stores
  * on one, so that a partition of any link that it uses blocks the next step.
+ *
+ * <p>Checking every link would grow with the square of the cluster. A round therefore checks the
+ * most recently used links, and each other link whose latest call has no successful response. That
+ * includes every link that has carried a call since it was cut.
  */
 public final class TrackingTransport implements Transport {
+  private static final int MAX_RECENT_LINK_COUNT = 32;
+
   private final Transport delegate;
-  private final Map<Address, RpcChannel> usedChannels = new ConcurrentHashMap<>();
+  private final boolean tracksCalls;
+  private final AtomicLong callCount = new AtomicLong();
+  private final Map<Address, TrackedChannel> usedChannels = new ConcurrentHashMap<>();
   private final PeerChecker peerChecker;
 
   public TrackingTransport(ClusterConfig cluster, Transport delegate) {
     this.delegate = delegate;
-    this.peerChecker =
-        new PeerChecker(
-            cluster.stores().values().stream().flatMap(store -> store.nodes().stream()).toList(),
-            address -> Optional.ofNullable(usedChannels.get(address)));
+    List<NodeConfig> nodes =
+        cluster.stores().values().stream().flatMap(store -> store.nodes().stream()).toList();
+    this.tracksCalls = nodes.size() > MAX_RECENT_LINK_COUNT;
+    this.peerChecker = new PeerChecker(nodes, this::findChannelToCheck);
+  }
+
+  private Optional<RpcChannel> findChannelToCheck(Address address) {
+    return Optional.ofNullable(usedChannels.get(address))
+        .filter(link -> link.answeredCallNumber.get() < link.lastCallNumber.get() || isRecent(link))
+        .map(link -> link.channel);
+  }
+
+  private boolean isRecent(TrackedChannel link) {
+    long callNumber = link.lastCallNumber.get();
+    return usedChannels.values().stream()
+            .filter(other -> other.lastCallNumber.get() > callNumber)
+            .limit(MAX_RECENT_LINK_COUNT)
+            .count()
+        < MAX_RECENT_LINK_COUNT;
   }
 
   public PeerChecker getPeerChecker() {
@@ -64,6 +90,8 @@ public final class TrackingTransport implements Transport {
   private final class TrackedChannel implements RpcChannel {
     private final Address address;
     private final RpcChannel channel;
+    private final AtomicLong lastCallNumber = new AtomicLong();
+    private final AtomicLong answeredCallNumber = new AtomicLong();
     private volatile boolean used;
 
     TrackedChannel(Address address, RpcChannel channel) {
@@ -74,8 +102,12 @@ public final class TrackingTransport implements Transport {
     @Override
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
         RpcMethod<Q, R> method, Q request, Duration timeout) {
-      recordUse();
-      return channel.call(method, request, timeout);
+      long callNumber = recordUse();
+      CompletableFuture<R> response = channel.call(method, request, timeout);
+      if (tracksCalls) {
+        response.thenRun(() -> answeredCallNumber.accumulateAndGet(callNumber, Math::max));
+      }
+      return response;
     }
 
     @Override
@@ -84,11 +116,17 @@ public final class TrackingTransport implements Transport {
       channel.send(method, message);
     }
 
-    private void recordUse() {
+    private long recordUse() {
       if (!used) {
-        usedChannels.put(address, channel);
+        usedChannels.put(address, this);
         used = true;
       }
+      if (!tracksCalls) {
+        return 0;
+      }
+      long callNumber = callCount.incrementAndGet();
+      lastCallNumber.accumulateAndGet(callNumber, Math::max);
+      return callNumber;
     }
 
     @Override
@@ -98,7 +136,7 @@ public final class TrackingTransport implements Transport {
 
     @Override
     public void close() {
-      usedChannels.remove(address, channel);
+      usedChannels.remove(address, this);
       channel.close();
     }
   }

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
  */
 public final class LeaderClient {
   private static final long MAX_BACKOFF_MILLIS = 50;
+  private static final long BULK_BACKOFF_MILLIS = 500;
   private static final int MAX_OVERLOADED_ATTEMPTS = 4;
 
   private final Environment environment;
@@ -91,6 +92,18 @@ public final class LeaderClient {
       return Math.max(0, deadlineNanos - environment.getMonotonicNanos());
     }
 
+    private Duration computeBackoff(ErrorCode code) {
+      if (code == ErrorCode.OVERLOADED && method.priority() == Priority.BACKGROUND) {
+        // A node receives a whole batch before refusing it, so quick retries would take all its
+        // CPU.
+        long minMillis = BULK_BACKOFF_MILLIS << overloadedCount;
+        return Duration.ofMillis(
+            minMillis + Math.floorMod(environment.nextRandomLong(), minMillis));
+      }
+      return Duration.ofMillis(
+          Math.min(MAX_BACKOFF_MILLIS, (1L << Math.min(failureCount++, 8)) - 1));
+    }
+
     private void handleFailure(int index, PhasegateException failure) {
       outcomeUnknown |= failure.isOutcomeUnknown();
       switch (failure.getCode()) {
@@ -102,8 +115,7 @@ public final class LeaderClient {
       if (failure.getCode() == ErrorCode.TIMEOUT && ++timeoutCount % 2 == 0) {
         attemptTimeoutNanos *= 2;
       }
-      Duration backoff =
-          Duration.ofMillis(Math.min(MAX_BACKOFF_MILLIS, (1L << Math.min(failureCount++, 8)) - 1));
+      Duration backoff = computeBackoff(failure.getCode());
       if (!failure.isRetryable()
           || overloadedCount >= MAX_OVERLOADED_ATTEMPTS
           || getRemainingNanos() <= backoff.toNanos()) {

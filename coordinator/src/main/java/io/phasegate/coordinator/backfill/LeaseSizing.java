@@ -16,7 +16,7 @@ final class LeaseSizing {
   private static final int MIN_BATCH_BYTES = 64 << 10;
   private static final int MAX_BATCH_BYTES = 512 << 10;
   private static final int MIN_REPORT_INTERVAL_MILLIS = 100;
-  private static final int MAX_REPORTS_PER_MILLISECOND = 4;
+  private static final int MAX_REPORTS_PER_MILLISECOND = 2;
 
   private LeaseSizing() {}
 

@@ -45,6 +45,7 @@ public final class Barrier {
   private final BooleanSupplier advanceBlocked;
   private final FenceSender fenceSender;
   private final ShardConfirmer shardConfirmer;
+  private final int shardCount;
   private @Nullable Round round;
   private @Nullable Adoption adoption;
 
@@ -75,6 +76,7 @@ public final class Barrier {
     this.directives = directives;
     this.advanceBlocked = advanceBlocked;
     this.fenceSender = new FenceSender(term, stores);
+    this.shardCount = stores.values().stream().mapToInt(FencedStore::getShardCount).sum();
     this.shardConfirmer = new ShardConfirmer(term, stores);
     this.lastRoundId = term.getState().getTermCount() << Integer.SIZE;
   }
@@ -177,7 +179,7 @@ public final class Barrier {
               .setId(++lastRoundId)
               .setProposedState(proposal.getState())
               .addAllExcludedNodeIds(term.getState().getMembers().findExcludedNodeIds())
-              .setPeerTimeoutMillis((int) timing.getProbeTimeout().toMillis())
+              .setPeerTimeoutMillis((int) timing.getPeerCheckTimeout(shardCount).toMillis())
               .build();
       round = new Round(term, proposal.getId(), message, shardConfirmer.createBroadcast());
     }

@@ -6,6 +6,8 @@ import java.util.List;
 
 /** The intervals that derive from the session timeout. */
 public record SessionTiming(Duration sessionTimeout) {
+  private static final int SHARDS_PER_PROBE_TIMEOUT = 100;
+
   /** Returns the heartbeat interval of an application session. */
   public Duration getHeartbeatInterval() {
     return divideTimeout(5, Duration.ofSeconds(1));
@@ -21,7 +23,12 @@ public record SessionTiming(Duration sessionTimeout) {
     return sessionTimeout.dividedBy(2);
   }
 
-  /** Returns the timeout of a probe or a peer check. */
+  /** One late check repeats a whole round, so the timeout rises with the number of links. */
+  public Duration getPeerCheckTimeout(int shardCount) {
+    return divideTimeout(
+        2, getProbeTimeout().multipliedBy(1 + shardCount / SHARDS_PER_PROBE_TIMEOUT));
+  }
+
   public Duration getProbeTimeout() {
     return divideTimeout(5, Duration.ofSeconds(1));
   }

@@ -2,7 +2,9 @@ package io.phasegate.harness.application;
 
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.queue.ConsumerOptions;
+import io.phasegate.client.queue.MessageBatch;
 import io.phasegate.client.queue.Queue;
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.core.store.TableStore;
@@ -33,8 +35,9 @@ import org.slf4j.LoggerFactory;
 final class LoadTask {
   private static final Logger LOGGER = LoggerFactory.getLogger(LoadTask.class);
   private static final int BATCH_BYTES = 1 << 20;
-  private static final int MAX_ROW_RANGE_BYTES = 16 << 20;
+  private static final int MAX_IN_FLIGHT_BYTES = 16 << 20;
   private static final int MAX_MESSAGE_BATCH_SIZE = 2000;
+  private static final int MAX_SEND_COUNT = 20;
   private static final int CACHE_BATCH_SIZE = 256;
 
   private final Application application;
@@ -75,7 +78,7 @@ final class LoadTask {
   private void loadRows(RecordedDataset<?> dataset) throws InterruptedException {
     TableStore table = application.stores.getTable();
     int rangeSize =
-        (int) Math.min(MAX_ROW_RANGE_BYTES, (long) BATCH_BYTES * table.getShardCount())
+        (int) Math.min(MAX_IN_FLIGHT_BYTES, (long) BATCH_BYTES * table.getShardCount())
             / valueBytes;
     ParallelRanges.processRanges(
         0,
@@ -145,7 +148,10 @@ final class LoadTask {
       throws InterruptedException {
     Queue<T> queue =
         session.client().getQueue(dataset.definition.format(), dataset.definition.name());
-    int batchSize = Math.min(MAX_MESSAGE_BATCH_SIZE, BATCH_BYTES / valueBytes);
+    // The loaders of all slices tend to queue on the slowest partition.
+    int batchBytes =
+        Math.min(BATCH_BYTES, MAX_IN_FLIGHT_BYTES / application.spec.data().slice().count());
+    int batchSize = Math.min(MAX_MESSAGE_BATCH_SIZE, Math.max(1, batchBytes / valueBytes));
     ParallelRanges.processRanges(
         firstOrdinal,
         endOrdinal,
@@ -157,8 +163,21 @@ final class LoadTask {
                   .getKeys(start, end)
                   .mapToObj(key -> dataset.createValue(key, WriteIds.BULK_LOAD))
                   .toList();
-          queue.createBatch(values, delay).send().getOrThrow();
+          sendBatch(queue.createBatch(values, delay));
         });
+  }
+
+  private static void sendBatch(MessageBatch<?> batch) {
+    for (int sendCount = 1; ; sendCount++) {
+      try {
+        batch.send().getOrThrow();
+        return;
+      } catch (PhasegateException e) {
+        if (!e.isRetryable() || sendCount == MAX_SEND_COUNT) {
+          throw e;
+        }
+      }
+    }
   }
 
   private void receiveMessages(

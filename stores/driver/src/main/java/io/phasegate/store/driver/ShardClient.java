@@ -22,6 +22,10 @@ final class ShardClient {
   private static final Duration FOREGROUND_TOTAL_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration BACKGROUND_TOTAL_TIMEOUT = Duration.ofSeconds(30);
 
+  // A large request can queue for seconds on a busy leader, and each copy lengthens that queue.
+  private static final int MIN_BULK_REQUEST_BYTES = 16 << 10;
+  private static final Duration BULK_ATTEMPT_TIMEOUT = Duration.ofSeconds(15);
+
   /** Keeps requests well inside the shard's history. Safety does not depend on this duration. */
   private static final Duration MAX_POSITION_AGE = Duration.ofSeconds(10);
 
@@ -43,9 +47,14 @@ final class ShardClient {
 
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       RpcMethod<Q, R> method, Q request) {
-    return method.priority() == Priority.BACKGROUND
-        ? leader.call(method, request, BACKGROUND_ATTEMPT_TIMEOUT, BACKGROUND_TOTAL_TIMEOUT)
-        : leader.call(method, request, FOREGROUND_ATTEMPT_TIMEOUT, FOREGROUND_TOTAL_TIMEOUT);
+    if (method.priority() != Priority.BACKGROUND) {
+      return leader.call(method, request, FOREGROUND_ATTEMPT_TIMEOUT, FOREGROUND_TOTAL_TIMEOUT);
+    }
+    Duration attemptTimeout =
+        request.getSerializedSize() < MIN_BULK_REQUEST_BYTES
+            ? BACKGROUND_ATTEMPT_TIMEOUT
+            : BULK_ATTEMPT_TIMEOUT;
+    return leader.call(method, request, attemptTimeout, BACKGROUND_TOTAL_TIMEOUT);
   }
 
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(

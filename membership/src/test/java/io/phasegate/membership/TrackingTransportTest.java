@@ -1,0 +1,75 @@
+package io.phasegate.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.ConfirmRound;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.RpcHandlers;
+import io.phasegate.simulator.Simulation;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TrackingTransportTest {
+  private final Simulation simulation = new Simulation(1);
+  private final List<NodeConfig> nodes =
+      IntStream.rangeClosed(1, 99)
+          .mapToObj(number -> "cache-" + number)
+          .map(id -> new NodeConfig(id, new Address(id, 7000), 0))
+          .toList();
+  private int receivedCount;
+
+  @Test
+  void checksRecentLinksAndEveryLinkWithAnUnansweredCall() {
+    RpcHandlers handlers = new RpcHandlers();
+    handlers.registerOneWay(SessionMethods.CHECK_PEER, (peer, request) -> receivedCount++);
+    nodes.forEach(
+        node ->
+            simulation.startProcess(node.id()).createTransport().listen(node.address(), handlers));
+    TrackingTransport transport =
+        new TrackingTransport(createCluster(), simulation.startProcess("web").createTransport());
+    simulation.getNetwork().dropTraffic("web", "cache-1");
+    for (NodeConfig node : nodes) {
+      transport
+          .openChannel(node.address())
+          .call(SessionMethods.CHECK_PEER, Empty.getDefaultInstance(), Duration.ofSeconds(1));
+    }
+    simulation.runFor(Duration.ofSeconds(2));
+    simulation.getNetwork().dropTraffic("web", "cache-99");
+    receivedCount = 0;
+
+    List<String> unreachableNodeIds =
+        simulation.awaitResult(
+            transport
+                .getPeerChecker()
+                .findUnreachableNodes(
+                    ConfirmRound.newBuilder().setId(1).setPeerTimeoutMillis(1000).build(),
+                    CacheReplicaMap.getDefaultInstance()));
+
+    assertThat(unreachableNodeIds).containsExactly("cache-1", "cache-99");
+    assertThat(receivedCount).isEqualTo(31);
+  }
+
+  private ClusterConfig createCluster() {
+    return new ClusterConfig(
+        "test",
+        Path.of("/data"),
+        null,
+        new CoordinatorConfig(List.of(), Duration.ofSeconds(10)),
+        Map.of(
+            StoreKind.CACHE,
+            new StoreConfig(
+                StoreConfig.BUILT_IN, 33, 3, nodes, JsonNodeFactory.instance.objectNode())));
+  }
+}
