@@ -1,6 +1,6 @@
 # The switch delay of 100 changes, with 2,100 sessions and 50 joins and exits a second. Each change
 # waits for one old process, which is then replaced.
-extends: [common/marketplace-cluster.yaml]
+extends: [common/marketplace-cluster.yaml, common/benchmark-jvms.yaml]
 
 variables:
   changeCount: 100
@@ -20,7 +20,7 @@ fleet:
       - {dataset: listings, operation: table_write, ratePerSecond: 200}
       - {dataset: listings, operation: cached_read, ratePerSecond: 1000}
   last:
-    jvmOptions: [-XX:+UseSerialGC, -XX:TieredStopAtLevel=1]
+    jvmOptions: [-XX:+UseSerialGC, -XX:TieredStopAtLevel=1, -XX:-AlwaysPreTouch]
 
 timeline:
   - load: {release: {name: sequence, parameters: {minVersion: 1, maxVersion: 1}}}

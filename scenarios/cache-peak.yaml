@@ -1,5 +1,5 @@
 # 250,000 cache writes a second through a whole change.
-extends: [common/marketplace-cluster.yaml]
+extends: [common/marketplace-cluster.yaml, common/benchmark-jvms.yaml]
 
 variables:
   writesPerSecond: 250000
@@ -14,7 +14,7 @@ fleet:
   web:
     processes: 4
     sessionsPerProcess: 10
-    warmup: 8s
+    warmup: 12s
     jvmOptions: [-Xmx1500m]
     traffic:
       - {dataset: logins, operation: cache_write, ratePerSecond: $writesPerSecond}

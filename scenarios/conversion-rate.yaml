@@ -1,5 +1,5 @@
 # The cost of conversion: 30 million rows, with no foreground load and no throttle.
-extends: [common/marketplace-cluster.yaml]
+extends: [common/marketplace-cluster.yaml, common/benchmark-jvms.yaml]
 
 topology:
   table: {jvmOptions: [-Xmx2g]}

@@ -1,5 +1,5 @@
 # One release changes a table row, a cache entry and a message, at peak traffic.
-extends: [common/marketplace-cluster.yaml]
+extends: [common/marketplace-cluster.yaml, common/benchmark-jvms.yaml]
 
 variables:
   bulkThreads: 12
@@ -21,7 +21,7 @@ fleet:
     processes: 3
     sessionsPerProcess: 200
     sendingSessionsPerProcess: 50
-    warmup: 8s
+    warmup: 14s
     jvmOptions: [-Xmx1500m]
     traffic:
       - {dataset: listings, operation: cached_read, ratePerSecond: $readsPerSecond}
@@ -43,7 +43,7 @@ fleet:
 timeline:
   - load: {release: v1, threads: $bulkThreads, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}
   - deploy: {release: v1}
-  - sleep: 5s
+  - sleep: $windowDuration
   - stage: baseline
   - sleep: $windowDuration
   - stage: change

@@ -76,7 +76,12 @@ final class Leader implements MembershipListener, AutoCloseable {
     backfillControl = new BackfillControl(term, zeroCounts);
     backfill =
         new BackfillService(
-            context.environment(), term, stores.getAll(), state.getBackfill(), backfillControl);
+            context.environment(),
+            term,
+            stores.getAll(),
+            state.getBackfill(),
+            backfillControl,
+            config.minBackfillConcurrency());
     failureRates = new FailureRateMonitor(state.getChanges());
     statusReporter = new StatusReporter(term, roster, detector, barrier, backfill);
     state.getMembers().setListener(this);

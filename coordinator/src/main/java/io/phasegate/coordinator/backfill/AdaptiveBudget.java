@@ -1,5 +1,6 @@
 package io.phasegate.coordinator.backfill;
 
+import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.protocol.LatencyBaselines;
 import io.phasegate.protocol.LatencyReport;
 import java.util.Map;
@@ -12,9 +13,8 @@ import java.util.function.Function;
  * every second.
  */
 final class AdaptiveBudget {
-  static final double MIN_CONCURRENCY = 0.02;
   static final double INITIAL_CONCURRENCY = 0.2;
-  static final double MAX_CONCURRENCY = 8;
+  static final double MAX_CONCURRENCY = CoordinatorConfig.MAX_BACKFILL_CONCURRENCY;
 
   private static final double SLOW_START_FACTOR = 1.5;
   private static final double INCREASE_FACTOR = 1.15;
@@ -29,7 +29,9 @@ final class AdaptiveBudget {
   private static final int WINDOWS_BEFORE_NEW_BASELINE = 10;
 
   private final Map<String, OperationLatency> operations = new TreeMap<>();
-  private double concurrency = INITIAL_CONCURRENCY;
+  private final double minConcurrency;
+  private final double initialConcurrency;
+  private double concurrency;
   private String throttleReason = "";
   private boolean slowStart = true;
   private boolean active;
@@ -39,7 +41,10 @@ final class AdaptiveBudget {
   private int minimumWindowCount;
   private int storeLagMillis;
 
-  AdaptiveBudget(LatencyBaselines baselines) {
+  AdaptiveBudget(LatencyBaselines baselines, double minConcurrency) {
+    this.minConcurrency = minConcurrency;
+    initialConcurrency = Math.max(minConcurrency, INITIAL_CONCURRENCY);
+    concurrency = initialConcurrency;
     baselines
         .getP99MicrosMap()
         .forEach((name, micros) -> getOperation(name).addBaselineWindow(micros));
@@ -88,7 +93,11 @@ final class AdaptiveBudget {
         storeLagMillis > MAX_STORE_LAG_MILLIS
             ? "storeLagMillis=" + storeLagMillis + " exceeded limitMillis=" + MAX_STORE_LAG_MILLIS
             : "";
-    minimumWindowCount = concurrency == MIN_CONCURRENCY ? minimumWindowCount + 1 : 0;
+    // A raised minimum can itself cause the latency, which must then not become the baseline.
+    minimumWindowCount =
+        concurrency <= CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY
+            ? minimumWindowCount + 1
+            : 0;
     boolean isBaseline = idle || minimumWindowCount > WINDOWS_BEFORE_NEW_BASELINE;
     boolean nearTarget = false;
     boolean aboveBaseline = false;
@@ -108,7 +117,7 @@ final class AdaptiveBudget {
       }
     }
     if (idle) {
-      concurrency = loaded ? INITIAL_CONCURRENCY : MAX_CONCURRENCY;
+      concurrency = loaded ? initialConcurrency : MAX_CONCURRENCY;
       slowStart = true;
       justDecreased = false;
     } else if (!overload.isEmpty()) {
@@ -143,7 +152,7 @@ final class AdaptiveBudget {
     if (!justDecreased) {
       concurrency =
           Math.max(
-              MIN_CONCURRENCY, concurrency * DECREASE_FACTOR / (slowStart ? SLOW_START_FACTOR : 1));
+              minConcurrency, concurrency * DECREASE_FACTOR / (slowStart ? SLOW_START_FACTOR : 1));
     }
     justDecreased = !justDecreased;
     slowStart = false;

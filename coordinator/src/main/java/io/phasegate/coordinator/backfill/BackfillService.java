@@ -51,10 +51,11 @@ public final class BackfillService implements AutoCloseable {
       Executor eventLoop,
       Map<StoreKind, ? extends FencedStore> stores,
       BackfillState state,
-      BackfillHost host) {
+      BackfillHost host,
+      double minConcurrency) {
     Executor executor = task -> eventLoop.execute(() -> runUnlessClosed(task));
     this.context = new BackfillContext(environment, executor, new TreeMap<>(stores), state, host);
-    this.budget = new AdaptiveBudget(state.getBaselines());
+    this.budget = new AdaptiveBudget(state.getBaselines(), minConcurrency);
     this.workers = new WorkerQueue(context);
     this.scheduler = new LeaseScheduler(context, workers, budget);
     scheduleRepeatedly(SCHEDULING_INTERVAL, this::scheduleWork);

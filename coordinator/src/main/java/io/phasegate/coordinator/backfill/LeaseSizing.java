@@ -13,7 +13,7 @@ final class LeaseSizing {
   /** A store with fewer shards, such as one database server, gets the budget of this many. */
   private static final int MIN_SHARD_EQUIVALENTS = 4;
 
-  private static final int MIN_BATCH_BYTES = 64 << 10;
+  private static final int MIN_BATCH_BYTES = 192 << 10;
   private static final int MAX_BATCH_BYTES = 512 << 10;
   private static final int MIN_REPORT_INTERVAL_MILLIS = 100;
   private static final int MAX_REPORTS_PER_MILLISECOND = 2;

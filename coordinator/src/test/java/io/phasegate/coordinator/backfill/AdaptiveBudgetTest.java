@@ -2,6 +2,7 @@ package io.phasegate.coordinator.backfill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.protocol.LatencyBaselines;
 import io.phasegate.protocol.LatencyReport;
 import java.util.ArrayList;
@@ -13,8 +14,10 @@ import org.junit.jupiter.api.Test;
 
 class AdaptiveBudgetTest {
   private static final int BASELINE_MICROS = 10_000;
+  private static final double MIN_CONCURRENCY = CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY;
 
-  private AdaptiveBudget budget = new AdaptiveBudget(LatencyBaselines.getDefaultInstance());
+  private AdaptiveBudget budget =
+      new AdaptiveBudget(LatencyBaselines.getDefaultInstance(), MIN_CONCURRENCY);
 
   @BeforeEach
   void measureBaseline() {
@@ -35,7 +38,7 @@ class AdaptiveBudgetTest {
   @Test
   void keepsAMinimumUnderOverloadAndRecovers() {
     runBackfill(20, concurrency -> 10 * BASELINE_MICROS);
-    assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.MIN_CONCURRENCY);
+    assertThat(budget.getConcurrency()).isEqualTo(MIN_CONCURRENCY);
     runBackfill(15, concurrency -> BASELINE_MICROS);
     assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
   }
@@ -57,8 +60,17 @@ class AdaptiveBudgetTest {
   }
 
   @Test
+  void staysAtARaisedMinimumUnderOverload() {
+    budget = new AdaptiveBudget(budget.getBaselines(), 2);
+
+    runBackfill(60, concurrency -> 10 * BASELINE_MICROS);
+
+    assertThat(budget.getConcurrency()).isEqualTo(2);
+  }
+
+  @Test
   void keepsTheBaselineAcrossALeaderChange() {
-    budget = new AdaptiveBudget(budget.getBaselines());
+    budget = new AdaptiveBudget(budget.getBaselines(), MIN_CONCURRENCY);
     runBackfill(5, concurrency -> 2 * BASELINE_MICROS);
     assertThat(budget.getConcurrency()).isLessThan(AdaptiveBudget.INITIAL_CONCURRENCY);
   }

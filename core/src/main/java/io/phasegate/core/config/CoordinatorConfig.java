@@ -10,13 +10,19 @@ import org.jspecify.annotations.Nullable;
  * @param probeEviction whether probe results may exclude a member; false behind TCP proxies
  * @param hookCommand the orchestrator hook as a program and its arguments; empty for none
  * @param hookUrl the orchestrator hook as a URL
+ * @param minBackfillConcurrency the mean number of batches in progress on each shard below which
+ *     foreground latency cannot slow a backfill. The default is low, to protect that latency; raise
+ *     it when the upgrade time matters more (journal/backfill-scheduling.md)
  */
 public record CoordinatorConfig(
     List<NodeConfig> nodes,
     Duration sessionTimeout,
     boolean probeEviction,
     List<String> hookCommand,
-    @Nullable String hookUrl) {
+    @Nullable String hookUrl,
+    double minBackfillConcurrency) {
+  public static final double DEFAULT_MIN_BACKFILL_CONCURRENCY = 0.02;
+  public static final double MAX_BACKFILL_CONCURRENCY = 8;
   public static final Duration DEFAULT_SESSION_TIMEOUT = Duration.ofSeconds(10);
 
   public CoordinatorConfig {
@@ -25,6 +31,11 @@ public record CoordinatorConfig(
   }
 
   public CoordinatorConfig(List<NodeConfig> nodes, Duration sessionTimeout) {
-    this(nodes, sessionTimeout, true, List.of(), null);
+    this(nodes, sessionTimeout, DEFAULT_MIN_BACKFILL_CONCURRENCY);
+  }
+
+  public CoordinatorConfig(
+      List<NodeConfig> nodes, Duration sessionTimeout, double minBackfillConcurrency) {
+    this(nodes, sessionTimeout, true, List.of(), null, minBackfillConcurrency);
   }
 }

@@ -52,6 +52,7 @@ public final class ClusterFile {
                 coordinator.probeEviction(),
                 coordinator.hookCommand(),
                 coordinator.hookUrl(),
+                coordinator.minBackfillConcurrency(),
                 coordinator.nodes()),
             toSection(cluster.stores().get(StoreKind.TABLE)),
             toSection(cluster.stores().get(StoreKind.QUEUE)),
@@ -102,6 +103,7 @@ public final class ClusterFile {
       @Nullable Boolean probeEviction,
       @Nullable List<String> hookCommand,
       @Nullable String hookUrl,
+      @Nullable Double minBackfillConcurrency,
       @Nullable List<NodeConfig> nodes) {
     CoordinatorConfig toConfig() {
       return new CoordinatorConfig(
@@ -109,7 +111,9 @@ public final class ClusterFile {
           requireNonNullElse(sessionTimeout, CoordinatorConfig.DEFAULT_SESSION_TIMEOUT),
           requireNonNullElse(probeEviction, true),
           getItems("hookCommand", hookCommand),
-          hookUrl);
+          hookUrl,
+          requireNonNullElse(
+              minBackfillConcurrency, CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY));
     }
   }
 

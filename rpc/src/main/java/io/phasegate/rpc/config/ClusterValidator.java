@@ -35,6 +35,13 @@ final class ClusterValidator {
             + MIN_SESSION_TIMEOUT.toMillis()
             + "ms");
     checkSetting(
+        coordinator.minBackfillConcurrency() > 0
+            && coordinator.minBackfillConcurrency() <= CoordinatorConfig.MAX_BACKFILL_CONCURRENCY,
+        "coordinator.minBackfillConcurrency="
+            + coordinator.minBackfillConcurrency()
+            + " must be above 0 and at most "
+            + CoordinatorConfig.MAX_BACKFILL_CONCURRENCY);
+    checkSetting(
         coordinator.hookCommand().isEmpty() || coordinator.hookUrl() == null,
         "coordinator.hookCommand and coordinator.hookUrl exclude each other");
     cluster.stores().values().forEach(store -> nodes.addAll(store.nodes()));

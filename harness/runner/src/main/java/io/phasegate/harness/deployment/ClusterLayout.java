@@ -55,7 +55,8 @@ final class ClusterLayout {
         "scenario",
         dataDirectory,
         network.getTlsDirectory().orElse(null),
-        new CoordinatorConfig(coordinators, topology.sessionTimeout()),
+        new CoordinatorConfig(
+            coordinators, topology.sessionTimeout(), topology.minBackfillConcurrency()),
         stores);
   }
 }

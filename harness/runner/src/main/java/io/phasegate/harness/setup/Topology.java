@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record Topology(
     NetworkMode network,
     Duration sessionTimeout,
+    Double minBackfillConcurrency,
     NodeGroup coordinator,
     @Nullable NodeGroup table,
     @Nullable NodeGroup queue,
@@ -29,6 +30,9 @@ public record Topology(
   public Topology {
     network = requireNonNullElse(network, NetworkMode.LOOPBACK);
     sessionTimeout = requireNonNullElse(sessionTimeout, CoordinatorConfig.DEFAULT_SESSION_TIMEOUT);
+    minBackfillConcurrency =
+        requireNonNullElse(
+            minBackfillConcurrency, CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY);
     requireSetting("coordinator", coordinator);
     servers = requireNonNullElse(servers, ExternalServers.NONE);
     if (network != NetworkMode.LOOPBACK && !servers.listNames().isEmpty()) {

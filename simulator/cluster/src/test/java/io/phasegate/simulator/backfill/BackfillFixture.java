@@ -12,6 +12,7 @@ import io.phasegate.coordinator.backfill.BackfillPolicy;
 import io.phasegate.coordinator.backfill.BackfillService;
 import io.phasegate.coordinator.backfill.BackfillState;
 import io.phasegate.core.config.Address;
+import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.EventLoop;
@@ -194,7 +195,14 @@ final class BackfillFixture implements BackfillHost {
   private void startLeader() {
     leader = simulation.startProcess(COORDINATOR.address().host());
     EventLoop loop = leader.createEventLoop("coordinator");
-    service = new BackfillService(leader, loop, Map.of(StoreKind.TABLE, store), state, this);
+    service =
+        new BackfillService(
+            leader,
+            loop,
+            Map.of(StoreKind.TABLE, store),
+            state,
+            this,
+            CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY);
     RpcHandlers handlers = new RpcHandlers();
     BackfillEndpoint.register(handlers, loop, () -> service);
     leader.createTransport().listen(COORDINATOR.address(), handlers);

@@ -1,0 +1,12 @@
+# JVM options for scenarios that measure speed. Nearly every object dies with its request, so a
+# young collection takes a few milliseconds. Heaps are mapped at start-up, with huge pages.
+jvmOptions:
+  - -Xmx1500m
+  - -Xmn700m
+  - -XX:InitialRAMPercentage=100
+  - -XX:+AlwaysPreTouch
+  - -XX:+UseTransparentHugePages
+  - -XX:+UseParallelGC
+  - -XX:ParallelGCThreads=4
+  - -XX:InitialTenuringThreshold=1
+  - -XX:MaxTenuringThreshold=1
