@@ -32,6 +32,7 @@
     <module>examples/marketplace</module>
     <module>harness/runner</module>
     <module>cli</module>
+    <module>harness/audit</module>
   </modules>
 
   <properties>

@@ -24,7 +24,8 @@ session that adopts late only retries once.
 
 **A layout is pinned when its version becomes live.** Pinning at first registration would let a cancelled canary reserve
 a version number for ever. Before expand, only running builds define the layout. A rollback frees a version that was
-never the write version.
+never the write version. This was wrong, because a canary stores residuals before the expand. The layout is now pinned at
+first registration ([independent check](independent-check.md)).
 
 **A service is remembered by the last build to leave, and only while it has no process.** Remembering the last build to
 register was rejected: after a cancelled canary it names the canary, and after an old process restarts late in a rollout

@@ -18,10 +18,22 @@ public final class Limits {
 
   private Limits() {}
 
-  /** Refuses a key that is empty or longer than {@link #MAX_KEY_BYTES} in UTF-8. */
+  /**
+   * Refuses a key that is empty, is not valid Unicode, or is longer than {@link #MAX_KEY_BYTES} in
+   * UTF-8.
+   */
   public static void checkKey(String key) {
     if (key.isEmpty()) {
       throw new PhasegateException(ErrorCode.INVALID_ARGUMENT, "key is empty");
+    }
+    for (int index = 0; index < key.length(); ) {
+      int codePoint = key.codePointAt(index);
+      // UTF-8 encoders replace an unpaired surrogate by '?', which would name another key.
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        throw new PhasegateException(
+            ErrorCode.INVALID_ARGUMENT, "key has an unpaired surrogate at index=" + index);
+      }
+      index += Character.charCount(codePoint);
     }
     // A UTF-16 code unit takes at most 3 bytes, so a short key needs no encoding.
     if (key.length() > MAX_KEY_BYTES / 3) {

@@ -71,7 +71,7 @@ public final class CacheQuorum {
   }
 
   CompletableFuture<Empty> deleteEntry(Attempt attempt, String format, String key) {
-    return retryOperation(
+    return retryWrite(
         () ->
             dropEntry(
                 getGroup(attempt, format, key),
@@ -120,8 +120,12 @@ public final class CacheQuorum {
                     previous != null && format.getVersions().contains(previous.getVersion())
                         ? previous
                         : null));
-    // Replicas apply a write independently, so a refusal by some does not exclude an effect.
-    return retryOperation(write::runRounds)
+    return retryWrite(write::runRounds);
+  }
+
+  /** Replicas apply a write independently, so a refusal by some does not exclude an effect. */
+  private <R> CompletableFuture<R> retryWrite(Supplier<CompletableFuture<R>> write) {
+    return retryOperation(write)
         .exceptionally(
             error -> {
               throw PhasegateException.from(error).withUnknownOutcome();

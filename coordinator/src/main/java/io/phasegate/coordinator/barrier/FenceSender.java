@@ -70,6 +70,11 @@ final class FenceSender {
   }
 
   private CompletableFuture<?> raiseFence(FencedStore store, int shard) {
-    return store.raiseFence(RaiseFenceRequest.newBuilder().setShard(shard).setState(fence).build());
+    long epoch = fence.getEpoch();
+    CompletableFuture<Empty> raised =
+        store.raiseFence(RaiseFenceRequest.newBuilder().setShard(shard).setState(fence).build());
+    return store instanceof CacheStore cache
+        ? raised.thenCompose(unused -> cache.checkFenceRecoverable(shard, epoch))
+        : raised;
   }
 }

@@ -1,7 +1,6 @@
 package io.phasegate.coordinator.state;
 
 import io.phasegate.coordinator.log.Operation;
-import io.phasegate.coordinator.log.VersionRecord;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Layouts;
@@ -65,6 +64,7 @@ public final class Admission {
     registerDefinitions(request, timeMillis);
     if (existingMember.isEmpty()) {
       cancelUnsupportedProposal(build);
+      reserveVersions(build);
       members.registerMember(identity, request.getKind(), build);
     }
   }
@@ -75,6 +75,7 @@ public final class Admission {
     if (members.findMember(sessionId).isEmpty() && !members.isDeregistered(sessionId)) {
       ServiceBuild build = Builds.createBuild(process.getIdentity(), process.getCapabilitiesList());
       cancelUnsupportedProposal(build);
+      reserveVersions(build);
       members.importMember(process.getIdentity(), build);
     }
   }
@@ -101,8 +102,9 @@ public final class Admission {
     for (FormatCapability capability : build.getCapabilitiesList()) {
       for (VersionLayout layout : capability.getVersionsList()) {
         Optional<String> difference =
-            findEstablishedLayout(capability.getFormat(), layout.getVersion())
-                .flatMap(established -> Layouts.findDifference(established, layout));
+            versions
+                .findRecord(capability.getFormat(), layout.getVersion())
+                .flatMap(record -> Layouts.findDifference(record.getLayout(), layout));
         if (difference.isPresent()) {
           return Optional.of(
               "build=%s changes the layout of version=%d of format=%s: %s"
@@ -117,16 +119,12 @@ public final class Admission {
     return Optional.empty();
   }
 
-  /** A version that was never used has a layout only while a process that declares it runs. */
-  private Optional<VersionLayout> findEstablishedLayout(String format, int version) {
-    return versions
-        .findRecord(format, version)
-        .map(VersionRecord::getLayout)
-        .or(
-            () ->
-                members.getRunningBuilds().stream()
-                    .flatMap(build -> Builds.findLayout(build, format, version).stream())
-                    .findFirst());
+  private void reserveVersions(ServiceBuild build) {
+    for (FormatCapability capability : build.getCapabilitiesList()) {
+      capability
+          .getVersionsList()
+          .forEach(layout -> versions.reserveVersion(capability.getFormat(), layout));
+    }
   }
 
   private void registerDefinitions(RegisterRequest request, long timeMillis) {
@@ -153,7 +151,11 @@ public final class Admission {
         "cacheBindingCount",
         (long) committedState.getCacheBindingsCount() + newBindings.size(),
         MAX_BINDING_COUNT);
-    FleetState.Builder state = committedState.toBuilder().addAllCacheBindings(newBindings);
+    FleetState.Builder state = committedState.toBuilder();
+    for (CacheBinding binding : newBindings) {
+      state.getCacheBindingsList().forEach(other -> checkDisjointKeys(binding, other));
+      state.addCacheBindings(binding);
+    }
     for (FormatCapability capability : newFormats) {
       int version = capability.getVersions(0).getVersion();
       state.putFormats(
@@ -168,6 +170,19 @@ public final class Admission {
           binding.getCacheFormat(),
           "registered a cache binding to tableFormat=%s with keyPrefix=\"%s\""
               .formatted(binding.getTableFormat(), binding.getKeyPrefix()));
+    }
+  }
+
+  /** Refuses bindings that could map two rows to one entry, because a hit would return either. */
+  private static void checkDisjointKeys(CacheBinding binding, CacheBinding other) {
+    String prefix = binding.getKeyPrefix();
+    String otherPrefix = other.getKeyPrefix();
+    if (binding.getCacheFormat().equals(other.getCacheFormat())
+        && (prefix.startsWith(otherPrefix) || otherPrefix.startsWith(prefix))) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "keyPrefix=\"%s\" overlaps keyPrefix=\"%s\" in cacheFormat=%s; neither may start with the other"
+              .formatted(prefix, otherPrefix, binding.getCacheFormat()));
     }
   }
 

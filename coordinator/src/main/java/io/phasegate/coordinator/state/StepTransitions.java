@@ -118,7 +118,7 @@ final class StepTransitions {
               previous.getWriteVersion(),
               operation.getVersion(),
               steps.getCommittedEpoch());
-      default -> versions.releaseUnusedVersion(format, operation.getVersion());
+      default -> {}
     }
   }
 

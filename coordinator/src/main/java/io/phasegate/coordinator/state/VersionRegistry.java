@@ -30,25 +30,29 @@ public final class VersionRegistry {
     return findRecord(format, version).orElseThrow();
   }
 
+  /**
+   * Binds a version number to {@code layout} permanently, unless it has a layout. A build stores
+   * residuals of a version before that version is live, and no other layout could merge them.
+   */
+  void reserveVersion(String format, VersionLayout layout) {
+    if (findRecord(format, layout.getVersion()).isEmpty()) {
+      putRecord(VersionRecord.newBuilder().setFormat(format).setLayout(layout));
+    }
+  }
+
   /** Records that {@code epoch} made a version live. */
   void addVersion(String format, VersionLayout layout, long epoch) {
-    boolean written = findRecord(format, layout.getVersion()).isPresent();
+    reserveVersion(format, layout);
     putRecord(
-        VersionRecord.newBuilder()
-            .setFormat(format)
-            .setLayout(layout)
-            .setWritten(written)
+        getRecord(format, layout.getVersion()).toBuilder()
+            .clearDrained()
             .setUnwrittenSinceEpoch(epoch));
   }
 
   /** Records that {@code epoch} changed the write version. */
   void switchVersion(String format, int previousVersion, int version, long epoch) {
     putRecord(getRecord(format, previousVersion).toBuilder().setUnwrittenSinceEpoch(epoch));
-    putRecord(
-        getRecord(format, version).toBuilder()
-            .setWritten(true)
-            .clearUnwrittenSinceEpoch()
-            .clearDrained());
+    putRecord(getRecord(format, version).toBuilder().clearUnwrittenSinceEpoch().clearDrained());
   }
 
   /**
@@ -66,13 +70,6 @@ public final class VersionRegistry {
   void recordZeroCount(ZeroCount count) {
     if (isNewProof(count)) {
       putRecord(getRecord(count.getFormat(), count.getVersion()).toBuilder().setDrained(true));
-    }
-  }
-
-  /** Frees the number of a contracted version for another layout, unless it was ever written. */
-  void releaseUnusedVersion(String format, int version) {
-    if (!getRecord(format, version).getWritten()) {
-      records.remove(new Key(format, version));
     }
   }
 

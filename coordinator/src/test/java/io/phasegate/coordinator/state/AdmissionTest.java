@@ -48,26 +48,25 @@ class AdmissionTest extends StateFixture {
   }
 
   @Test
-  void freesVersionNumberWhenCanaryLeaves() {
+  void keepsLayoutWhenCanaryLeaves() {
     registerSession(OLD_BUILD);
     long canary = registerSession(NEW_BUILD);
     assertThatThrownBy(() -> registerSession(addFieldToNewestVersion(NEW_BUILD)))
         .hasMessageContaining("FINGERPRINT_MISMATCH");
     deregisterSession(canary);
-    assertThat(state.getAdmission().findRefusal(addFieldToNewestVersion(NEW_BUILD))).isEmpty();
+    assertThat(state.getAdmission().findRefusal(addFieldToNewestVersion(NEW_BUILD))).isPresent();
   }
 
   @ParameterizedTest
   @EnumSource(names = {"BEFORE_SWITCH", "BEFORE_BACKFILL"})
-  void keepsLayoutAfterRollbackOnlyIfVersionWasWritten(Hold hold) {
+  void keepsLayoutAfterRollback(Hold hold) {
     long session = registerSession(NEW_BUILD);
     executeCommand(createStart("cart", 2, hold));
     runReadySteps();
     executeCommand(createRollback("cart"));
     drainVersion("cart", 2);
     deregisterSession(session);
-    assertThat(state.getAdmission().findRefusal(addFieldToNewestVersion(NEW_BUILD)).isPresent())
-        .isEqualTo(hold == Hold.BEFORE_BACKFILL);
+    assertThat(state.getAdmission().findRefusal(addFieldToNewestVersion(NEW_BUILD))).isPresent();
   }
 
   @Test

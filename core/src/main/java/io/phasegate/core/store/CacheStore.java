@@ -53,6 +53,15 @@ public interface CacheStore extends FencedStore {
   CompletableFuture<Empty> restoreFence(
       int shard, Supplier<CompletableFuture<FleetState>> fenceReader);
 
+  /**
+   * Completes if no restart can lower the fence of {@code shard} below {@code epoch}, to which it
+   * was raised. Otherwise fails, and may be repeated. The default suits a replica that recovers
+   * only through {@link #restoreFence}.
+   */
+  default CompletableFuture<Empty> checkFenceRecoverable(int shard, long epoch) {
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
+
   /** Returns the entry, unless it is expired or not of a readable version, and a token. Fenced. */
   CompletableFuture<ReadEntryResponse> readEntry(ReadEntryRequest request);
 

@@ -76,6 +76,39 @@ class TableBackfillTest {
   }
 
   @Test
+  @Tag("R11")
+  void keepsUpdateAndDeleteThatCommitBetweenScanAndConversion() {
+    List<String> keys = loadRows(200);
+    Envelope updated =
+        Carts.NEW_BUILD.encode(new Carts.Cart("new"), SWITCHED.getFormatsOrThrow(FORMAT), null);
+    Map<String, Envelope> expected = new HashMap<>();
+    AtomicReference<SimulatedProcess> worker = new AtomicReference<>();
+    worker.set(
+        backfill.startWorker(
+            Carts.createNewBuild(
+                name -> {
+                  if (expected.isEmpty()) {
+                    worker.get().pause();
+                    for (String key : keys) {
+                      boolean delete = expected.size() % 2 == 0;
+                      expected.put(key, delete ? Envelope.getDefaultInstance() : updated);
+                      commitWrite(
+                          2,
+                          delete
+                              ? TableFixtures.createDelete(key)
+                              : TableFixtures.createPut(key, updated));
+                    }
+                    worker.get().resume();
+                  }
+                  return name;
+                })));
+    backfill.completeStep(SWITCHED);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    keys.forEach(key -> assertThat(readRow(2, key)).isEqualTo(expected.get(key)));
+  }
+
+  @Test
   @Tag("R14")
   void quarantinesBadRowsUntilEachIsRepairedDiscardedOrRewritten() {
     List<String> keys = loadRows(500);

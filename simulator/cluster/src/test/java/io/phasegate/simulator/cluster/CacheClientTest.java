@@ -1,6 +1,7 @@
 package io.phasegate.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.cache.ReadThroughCache;
@@ -12,6 +13,8 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetStatus;
+import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.ReplaceCacheReplica;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedNetwork;
@@ -169,6 +172,73 @@ class CacheClientTest extends AccountFixture {
     }
     List<Duration> sorted = latencies.stream().map(simulation::awaitResult).sorted().toList();
     assertThat(sorted.get(sorted.size() - 1)).isLessThan(Duration.ofMillis(6 * 60));
+  }
+
+  @Test
+  void refusesBindingWhoseKeysOverlapAnother() {
+    cluster.startApplication(
+        "first", builder -> builder.format(OLD_BUILD).cacheBinding(OLD_BUILD, OLD_BUILD, "card"));
+
+    // Row "27" under "card" and row "7" under "card2" would share the entry "card27".
+    for (List<String> prefixes : List.of(List.of("card2"), List.of("car"), List.of("a", "ab"))) {
+      assertThatThrownBy(
+              () ->
+                  cluster.startApplication(
+                      "second",
+                      builder -> {
+                        builder.format(OLD_BUILD);
+                        prefixes.forEach(
+                            prefix -> builder.cacheBinding(OLD_BUILD, OLD_BUILD, prefix));
+                      }))
+          .hasMessageContainingAll("INVALID_ARGUMENT", "overlaps");
+    }
+    assertThat(cluster.getStatus().getCommittedState().getCacheBindingsList()).hasSize(1);
+  }
+
+  @Test
+  void reportsUnknownOutcomeOfDeleteThatOneReplicaApplied() {
+    Cache<AccountV1> readerCache = startCache("reader", OLD_BUILD);
+    setEntry(readerCache, new AccountV1(1, ""));
+    simulation.getNetwork().rejectTraffic("writer", "cache-2");
+    Cache<AccountV1> writerCache = startCache("writer", OLD_BUILD);
+    cluster.getNode("cache-3").getProcess().kill();
+    assertThat(getEntry(readerCache)).isPresent();
+
+    WriteResult result = simulation.awaitResult(writerCache.deleteAsync("key"));
+
+    assertThat(getEntry(readerCache)).isEmpty();
+    assertThat(result).isInstanceOf(WriteResult.Unknown.class);
+  }
+
+  @Test
+  void doesNotCountFenceThatReplicaLostInRestart() {
+    List<String> coordinators = List.of("coordinator-1", "coordinator-2", "coordinator-3");
+    Cache<AccountV2> cache = startCache("stale", DUAL_BUILD);
+    cluster.startChange(FORMAT, 2);
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
+    SimulatedNetwork network = simulation.getNetwork();
+    network.partitionHosts(coordinators, List.of("stale", "cache-2", "cache-3"));
+    network.partitionHosts(List.of("stale"), List.of("cache-2"));
+    cluster.rollBackChange(FORMAT);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    // Only cache-1 has the rollback's fence. It recovers the previous one from its peers.
+    network.partitionHosts(coordinators, List.of("cache-1"));
+    cluster.getNode("cache-1").restart();
+    simulation.runUntil(cluster.getNode("cache-1")::isReady, Duration.ofSeconds(5));
+    for (String coordinator : coordinators) {
+      network.restoreTraffic(coordinator, "cache-2");
+      network.restoreTraffic("cache-2", coordinator);
+    }
+    simulation.runFor(Duration.ofSeconds(30));
+
+    FleetStatus status = cluster.getStatus();
+    assertThat(simulation.awaitResult(cache.setAsync("key", new AccountV2(1, ""))))
+        .isInstanceOfSatisfying(
+            WriteResult.Acknowledged.class,
+            write -> assertThat(write.epoch()).isGreaterThanOrEqualTo(status.getCompletedEpoch()));
+    network.healPartitions();
+    cluster.runUntilPhase(FORMAT, Phase.ROLLED_BACK);
   }
 
   private void replaceThirdReplica() {

@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.membership.NodeMember;
@@ -20,7 +21,6 @@ import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
 import io.phasegate.rpc.Priority;
-import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.store.driver.CacheMethods;
 import io.phasegate.store.driver.StoreMethods;
@@ -61,12 +61,18 @@ public final class CacheNode implements NodeService {
     node.registerEntryMethods(new EntryOperations(memory, node.fence));
     node.registerStoreMethods(
         new BackfillOperations(memory, node.fence), new EntryScanner(memory, node.fence));
-    List<RpcChannel> peers =
+    List<NodeConfig> peers =
         config.getReplicas(config.nodes().indexOf(context.node()) / config.replicaCount()).stream()
             .filter(peer -> !peer.equals(context.node()))
-            .map(peer -> node.peerChannels.getChannel(peer.address()))
             .toList();
-    new PeerFenceRecovery(node.backgroundLoop, peers, node.fence).requestFences();
+    PeerFenceRecovery recovery =
+        new PeerFenceRecovery(node.backgroundLoop, peers, node.peerChannels, node.fence);
+    context
+        .handlers()
+        .register(
+            CacheMethods.CHECK_FENCE_RECOVERABLE,
+            (peer, epoch) -> recovery.checkFenceRecoverable(epoch.getValue()));
+    recovery.requestFences();
     return node;
   }
 

@@ -1,13 +1,21 @@
 package io.phasegate.store.cache;
 
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
-import io.phasegate.rpc.RpcChannel;
+import io.phasegate.rpc.ChannelPool;
+import io.phasegate.store.driver.CacheDriver;
 import io.phasegate.store.driver.CacheMethods;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
 
 /** Recovers a restarted replica's fence from its peers, for when the coordinator is unavailable. */
@@ -16,12 +24,15 @@ final class PeerFenceRecovery {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private final EventLoop eventLoop;
-  private final List<RpcChannel> peers;
+  private final List<NodeConfig> peers;
+  private final ChannelPool channels;
   private final ReplicaFence fence;
 
-  PeerFenceRecovery(EventLoop eventLoop, List<RpcChannel> peers, ReplicaFence fence) {
+  PeerFenceRecovery(
+      EventLoop eventLoop, List<NodeConfig> peers, ChannelPool channels, ReplicaFence fence) {
     this.eventLoop = eventLoop;
     this.peers = peers;
+    this.channels = channels;
     this.fence = fence;
   }
 
@@ -34,7 +45,7 @@ final class PeerFenceRecovery {
       return;
     }
     peers.stream()
-        .map(peer -> peer.call(CacheMethods.GET_FENCE, Empty.getDefaultInstance(), CALL_TIMEOUT))
+        .map(peer -> requestFence(peer.address()))
         .reduce(
             (first, second) ->
                 first.thenCombine(
@@ -48,5 +59,52 @@ final class PeerFenceRecovery {
                 eventLoop.schedule(RETRY_DELAY, this::requestFences);
               }
             });
+  }
+
+  /**
+   * Completes if this replica and enough peers for a majority have a fence of at least {@code
+   * epoch}. Acknowledgements alone do not prove that. (1) A stores the fence and acknowledges. (2)
+   * A restarts, and recovers the previous fence from B and C. (3) B acknowledges. A and C would
+   * then accept stale writes. Once two replicas hold the fence at the same time, each recovers it
+   * from the other.
+   */
+  CompletableFuture<Empty> checkFenceRecoverable(long epoch) {
+    FleetState localFence = fence.getFence();
+    checkFenceEpoch(localFence, epoch);
+    CompletableFuture<Empty> result = new CompletableFuture<>();
+    AtomicInteger missingPeerCount = new AtomicInteger((peers.size() + 1) / 2);
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (NodeConfig peer : peers) {
+      calls.add(
+          requestFence(CacheDriver.getReplicaAddress(localFence.getCacheReplicaMap(), peer))
+              .thenAccept(
+                  peerFence -> {
+                    checkFenceEpoch(peerFence, epoch);
+                    if (missingPeerCount.decrementAndGet() == 0) {
+                      result.complete(Empty.getDefaultInstance());
+                    }
+                  }));
+    }
+    CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .handle(
+            (unused, error) ->
+                error == null
+                    ? result.complete(Empty.getDefaultInstance())
+                    : result.completeExceptionally(error));
+    return result;
+  }
+
+  private static void checkFenceEpoch(FleetState replicaFence, long epoch) {
+    if (replicaFence.getEpoch() < epoch) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE,
+          "a cache replica has fenceEpoch=" + replicaFence.getEpoch() + ", below epoch=" + epoch);
+    }
+  }
+
+  private CompletableFuture<FleetState> requestFence(Address address) {
+    return channels
+        .getChannel(address)
+        .call(CacheMethods.GET_FENCE, Empty.getDefaultInstance(), CALL_TIMEOUT);
   }
 }

@@ -1,7 +1,9 @@
 package io.phasegate.store.driver;
 
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.UInt64Value;
 import io.phasegate.core.config.Address;
+import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.protocol.CacheReplicaMap;
@@ -56,11 +58,14 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
     return new Routes(
         replicaMap.getGeneration(),
         config.nodes().stream()
-            .map(
-                node ->
-                    replicaMap.getReplacedAddressesOrDefault(node.id(), node.address().toString()))
-            .map(address -> channelPool.getChannel(Address.parse(address)))
+            .map(node -> channelPool.getChannel(getReplicaAddress(replicaMap, node)))
             .toList());
+  }
+
+  /** Returns the address of {@code node}, or of its replacement if {@code replicaMap} has one. */
+  public static Address getReplicaAddress(CacheReplicaMap replicaMap, NodeConfig node) {
+    return Address.parse(
+        replicaMap.getReplacedAddressesOrDefault(node.id(), node.address().toString()));
   }
 
   @Override
@@ -104,6 +109,11 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
       int shard, Supplier<CompletableFuture<FleetState>> fenceReader) {
     // A built-in replica receives its fence when it registers with the coordinator.
     return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
+
+  @Override
+  public CompletableFuture<Empty> checkFenceRecoverable(int shard, long epoch) {
+    return call(shard, CacheMethods.CHECK_FENCE_RECOVERABLE, UInt64Value.of(epoch));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.phasegate.store.driver;
 
+import com.google.protobuf.UInt64Value;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FillEntryRequest;
 import io.phasegate.protocol.FleetState;
@@ -9,7 +10,9 @@ import io.phasegate.protocol.ReadEntryResponse;
 import io.phasegate.protocol.WriteEntryRequest;
 import io.phasegate.protocol.WriteEntryResponse;
 import io.phasegate.rpc.Priority;
+import io.phasegate.rpc.Role;
 import io.phasegate.rpc.RpcMethod;
+import java.util.Set;
 
 /** The RPC methods of a built-in cache replica. */
 public final class CacheMethods {
@@ -55,6 +58,16 @@ public final class CacheMethods {
           FleetState.parser(),
           Priority.CONTROL,
           StoreMethods.ALL_ROLES);
+
+  /** Succeeds if the replica and a majority of its group have a fence of at least the epoch. */
+  public static final RpcMethod<UInt64Value, Empty> CHECK_FENCE_RECOVERABLE =
+      new RpcMethod<>(
+          555,
+          "cache.checkFenceRecoverable",
+          UInt64Value.parser(),
+          Empty.parser(),
+          Priority.CONTROL,
+          Set.of(Role.COORDINATOR));
 
   private CacheMethods() {}
 }

@@ -1,0 +1,122 @@
+package io.phasegate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.MessageLite;
+import io.phasegate.consensus.RaftMethods;
+import io.phasegate.consensus.protocol.PeerMessage;
+import io.phasegate.consensus.protocol.TrustDiskRequest;
+import io.phasegate.membership.AdminMethods;
+import io.phasegate.node.ClusterNode;
+import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.ContractChange;
+import io.phasegate.protocol.CountVersionsRequest;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.rpc.Priority;
+import io.phasegate.rpc.Role;
+import io.phasegate.rpc.RpcMethod;
+import io.phasegate.rpc.netty.NettyTransport;
+import io.phasegate.store.driver.StoreMethods;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sends privileged requests to a TLS cluster with the certificate of each role. */
+class CertificateRolesTest {
+  private static final RpcMethod<PeerMessage, Empty> DELIVER_RAFT_MESSAGE =
+      new RpcMethod<>(
+          100,
+          "raft.deliverMessage",
+          PeerMessage.parser(),
+          Empty.parser(),
+          Priority.CONTROL,
+          Set.of(Role.values()));
+
+  @AutoClose private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException, InterruptedException {
+    cluster = new TestCluster(directory, 1, "tlsDirectory: tls").startAllNodes();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"table-1", "queue-1", "cache-1"})
+  void onlyCoordinatorRaisesFence(String nodeId) {
+    RaiseFenceRequest request =
+        RaiseFenceRequest.newBuilder().setState(FleetState.newBuilder().setEpoch(1000)).build();
+
+    assertOtherRolesDenied(Role.COORDINATOR, nodeId, StoreMethods.RAISE_FENCE, request);
+    assertThat(getFenceEpoch(nodeId)).isLessThan(1000);
+
+    callNode(Role.COORDINATOR, nodeId, StoreMethods.RAISE_FENCE, request);
+    assertThat(getFenceEpoch(nodeId)).isEqualTo(1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"coordinator-1, COORDINATOR", "table-1, NODE", "queue-1, NODE"})
+  void onlyReplicaOfSameRoleVotes(String nodeId, Role replicaRole) {
+    PeerMessage vote = PeerMessage.newBuilder().setSenderId("other").setVoteGranted(true).build();
+
+    assertOtherRolesDenied(replicaRole, nodeId, DELIVER_RAFT_MESSAGE, vote);
+    assertThatThrownBy(() -> callNode(replicaRole, nodeId, DELIVER_RAFT_MESSAGE, vote))
+        .hasMessageContaining("sender=other");
+  }
+
+  @Test
+  void onlyOperatorContracts() {
+    AdminCommand contract =
+        AdminCommand.newBuilder()
+            .setOperator("test")
+            .setContract(ContractChange.newBuilder().setFormat("cart"))
+            .build();
+
+    assertOtherRolesDenied(Role.OPERATOR, "coordinator-1", AdminMethods.EXECUTE, contract);
+    assertThatThrownBy(
+            () -> callNode(Role.OPERATOR, "coordinator-1", AdminMethods.EXECUTE, contract))
+        .hasMessageContaining("UNKNOWN_FORMAT");
+  }
+
+  @Test
+  void onlyOperatorTrustsDisk() {
+    assertOtherRolesDenied(
+        Role.OPERATOR, "table-1", RaftMethods.TRUST_DISK, TrustDiskRequest.getDefaultInstance());
+  }
+
+  private static long getFenceEpoch(String nodeId) {
+    return callNode(
+            Role.OPERATOR,
+            nodeId,
+            StoreMethods.COUNT_VERSIONS,
+            CountVersionsRequest.getDefaultInstance())
+        .getFenceEpoch();
+  }
+
+  private static <Q extends MessageLite> void assertOtherRolesDenied(
+      Role permittedRole, String nodeId, RpcMethod<Q, ?> method, Q request) {
+    for (Role role : EnumSet.complementOf(EnumSet.of(permittedRole))) {
+      assertThatThrownBy(() -> callNode(role, nodeId, method, request), "role=%s", role)
+          .hasMessageContainingAll("PERMISSION_DENIED", method.name());
+    }
+  }
+
+  private static <Q extends MessageLite, R extends MessageLite> R callNode(
+      Role role, String nodeId, RpcMethod<Q, R> method, Q request) {
+    try (NettyTransport transport = NettyTransport.create(cluster.config, role, 1)) {
+      return transport
+          .openChannel(ClusterNode.getNode(cluster.config, nodeId).config().address())
+          .call(method, request, TestCluster.TIMEOUT)
+          .join();
+    }
+  }
+}

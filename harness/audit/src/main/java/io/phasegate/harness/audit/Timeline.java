@@ -1,0 +1,272 @@
+package io.phasegate.harness.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.phasegate.harness.audit.Event.Kind;
+import io.phasegate.harness.audit.Event.Outcome;
+import io.phasegate.harness.audit.Event.Status;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** An upgrade, a rollback, a second upgrade and a contract, with faults in every stage. */
+final class Timeline {
+  private static final String FORMAT = Build.FORMAT_NAME;
+  private static final Outcome COMPLETED = Outcome.fromVersion(0);
+
+  /** Longer than the cluster's session timeout. */
+  private static final long SILENCE_MILLIS = 7000;
+
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
+
+  private final Path directory;
+  private final Cluster cluster;
+  private final Recorder recorder;
+  private final PartitionProxy proxy = new PartitionProxy();
+  private final Map<String, ChildProcess> applications = new HashMap<>();
+  private final long startNanos = System.nanoTime();
+
+  Timeline(Path launcher, Path directory) throws IOException {
+    this.directory = directory;
+    cluster = new Cluster(launcher, directory);
+    recorder = new Recorder(directory, "operator", Build.DUAL);
+  }
+
+  void runStages() throws IOException, InterruptedException {
+    startOldFleet();
+    runUpgrade();
+    runRollback();
+    runSecondUpgrade();
+    runContract();
+  }
+
+  private void startOldFleet() throws IOException, InterruptedException {
+    printProgress("Starting the cluster and the old build");
+    cluster.initializeFiles(proxy);
+    cluster.startNodes(Cluster.listNodes(1, 2, 3));
+    startApplications(Build.OLD, "old1", "old2");
+    runApplicationCommand("old1", ApplicationMain.Command.SEED_REGISTERS);
+    cluster.saveDisks(Cluster.listNodes(1));
+  }
+
+  private void runUpgrade() throws IOException, InterruptedException {
+    printProgress("Starting the upgrade while the old build runs");
+    Event advance = recorder.startEvent(Kind.UNCONFIRMED_ADVANCE, "", "");
+    startChange();
+    startApplications(Build.DUAL, "dual1", "dual2");
+    finishAdvance(advance, "[1]");
+    killApplication("old1");
+    getApplication("old2").waitForSuccess();
+    waitForPhase("migrating");
+
+    printProgress("Restarting replica 1 of each kind with an old disk, during the backfill");
+    restartWithOldDisks();
+    waitForPhase("migrated");
+    Event settled = recorder.startEvent(Kind.SETTLED_VERSION, "", "");
+
+    printProgress("Pausing replica 3 of each kind and an application");
+    Event pause = pauseApplication("dual2");
+    cluster.signalNodes(Cluster.listNodes(3), "STOP");
+    Thread.sleep(SILENCE_MILLIS);
+    cluster.signalNodes(Cluster.listNodes(3), "CONT");
+    connectIncapableBuild(Build.OLD);
+    getApplication("dual2").sendSignal("CONT");
+    recorder.finishEvent(pause, COMPLETED);
+    connectIncapableBuild(Build.NEW);
+    runApplicationCommand("dual1", ApplicationMain.Command.READ_ALL_ROWS);
+    recorder.finishEvent(settled, Outcome.fromVersion(2));
+  }
+
+  private void runRollback() throws IOException, InterruptedException {
+    printProgress("Rolling back; killing a worker, and restarting replica 2 with an empty disk");
+    cluster.runCommand("rollback", FORMAT);
+    killApplication("dual1");
+    cluster.killNodes(Cluster.listNodes(2));
+    cluster.eraseDisks(Cluster.listNodes(2));
+    cluster.startNodes(Cluster.listNodes(2));
+    waitForPhase("rolled-back");
+    Event settled = recorder.startEvent(Kind.SETTLED_VERSION, "", "");
+    startApplications(Build.OLD, "old3");
+
+    printProgress("Killing the whole coordinator, and starting an application during the outage");
+    cluster.killNodes(Cluster.COORDINATORS);
+    startApplications(Build.OLD, "old4");
+    runApplicationCommand("old4", ApplicationMain.Command.READ_ALL_ROWS);
+    cluster.startNodes(Cluster.COORDINATORS);
+    recorder.finishEvent(settled, Outcome.fromVersion(1));
+  }
+
+  private void runSecondUpgrade() throws IOException, InterruptedException {
+    printProgress("Upgrading again, past a paused old process");
+    pauseApplication("old3");
+    Event advance = recorder.startEvent(Kind.UNCONFIRMED_ADVANCE, "", "");
+    startChange();
+    launchApplication(Build.DUAL, "dual3", cluster.getProxiedClusterFile());
+    runApplicationCommand("dual3", ApplicationMain.Command.START_TRAFFIC);
+    // Once old3 is evicted, only old4 blocks the expand, and a shard admitted that process.
+    Thread.sleep(SILENCE_MILLIS);
+    finishAdvance(advance, "[1]");
+    getApplication("old4").waitForSuccess();
+    waitForPhase("migrating");
+    restartCluster();
+    waitForPhase("migrated");
+  }
+
+  /** Leaves the latest writes on replica 2 only, and lets the two others start first. */
+  private void restartCluster() throws IOException, InterruptedException {
+    printProgress("Killing the whole cluster; a lagging replica and an old disk return first");
+    cluster.killNodes(Cluster.listNodes(3));
+    Thread.sleep(3000);
+    Event outage = recorder.startEvent(Kind.UNHEALTHY, Event.ALL_PROCESSES, "");
+    cluster.killNodes(Cluster.listNodes(1, 2));
+    cluster.restoreDisks(Cluster.listNodes(1));
+    cluster.launchNodes(Cluster.listNodes(1, 3));
+    cluster.waitForNodeOutput(" ready");
+    Thread.sleep(4000);
+    cluster.startNodes(Cluster.listNodes(2));
+    recorder.finishEvent(outage, COMPLETED);
+  }
+
+  private void runContract() throws IOException, InterruptedException {
+    printProgress("Requesting the contract while an application is partitioned");
+    Event settled = recorder.startEvent(Kind.SETTLED_VERSION, "", "");
+    proxy.startPartition();
+    Event advance = recorder.startEvent(Kind.PARTITIONED_ADVANCE, "", "");
+    cluster.runCommand("contract", FORMAT, "--to", "2");
+    Thread.sleep(2 * SILENCE_MILLIS);
+    finishAdvance(advance, "[1,2]");
+    proxy.healPartition();
+    waitForPhase("stable");
+
+    printProgress("Resuming the old process, and restoring disks from before the first upgrade");
+    getApplication("old3").sendSignal("CONT");
+    startApplications(Build.NEW, "new1");
+    killApplication("dual2");
+    restartWithOldDisks();
+    getApplication("dual3").waitForSuccess();
+    getApplication("old3").waitForSuccess();
+
+    printProgress("Draining the queue and reading every row");
+    runApplicationCommand("new1", ApplicationMain.Command.STOP_TRAFFIC);
+    drainQueue();
+    runApplicationCommand("new1", ApplicationMain.Command.READ_ALL_ROWS);
+    getApplication("new1").waitForSuccess();
+    recorder.finishEvent(settled, Outcome.fromVersion(2));
+    cluster.killNodes(Cluster.listNodes(1, 2, 3));
+  }
+
+  /**
+   * Waits until every message has had its step. After the timeout, the checker names the others.
+   */
+  private void drainQueue() throws IOException, InterruptedException {
+    Event drain = recorder.startEvent(Kind.DRAIN, "", "");
+    Set<String> pendingTokens;
+    do {
+      Thread.sleep(3000);
+      History history = Recorder.readHistory(directory);
+      pendingTokens = history.getMessageTokens();
+      history.selectSuccesses(Kind.STEP).stream().map(Event::token).forEach(pendingTokens::remove);
+    } while (!pendingTokens.isEmpty()
+        && System.nanoTime() - drain.startNanos() < DRAIN_TIMEOUT.toNanos());
+    recorder.finishEvent(drain, COMPLETED);
+  }
+
+  private void restartWithOldDisks() throws IOException, InterruptedException {
+    cluster.killNodes(Cluster.listNodes(1));
+    cluster.restoreDisks(Cluster.listNodes(1));
+    cluster.startNodes(Cluster.listNodes(1));
+  }
+
+  /** The throttle makes the backfill last long enough for faults to interrupt it. */
+  private void startChange() throws IOException, InterruptedException {
+    cluster.runCommand("start", FORMAT, "--to", "2");
+    cluster.runCommand("throttle", FORMAT, "--rate", "150");
+  }
+
+  private void waitForPhase(String phase) throws IOException, InterruptedException {
+    cluster.runCommand("wait", FORMAT, "--until", phase);
+    printProgress("Reached phase=" + phase);
+  }
+
+  private void finishAdvance(Event advance, String initialVersions)
+      throws IOException, InterruptedException {
+    String status = cluster.runCommand("status", "--json");
+    String liveVersions =
+        new ObjectMapper()
+            .readTree(status.substring(status.indexOf('{')))
+            .requiredAt("/committedState/formats/" + FORMAT + "/liveVersions")
+            .toString();
+    recorder.finishEvent(
+        advance,
+        Outcome.fromStatus(
+            liveVersions.equals(initialVersions) ? Status.REFUSED : Status.OK, status));
+  }
+
+  private void connectIncapableBuild(Build build) throws IOException, InterruptedException {
+    String name = "incapable" + build;
+    Event connect = recorder.startEvent(Kind.INCAPABLE_CONNECT, name, "");
+    launchApplication(build, name, cluster.getClusterFile());
+    boolean admitted = getApplication(name).waitForOutputOrExit(ApplicationMain.CONNECTED);
+    if (!admitted) {
+      getApplication(name).waitForOutput("NOT_ADMITTED");
+    }
+    recorder.finishEvent(connect, Outcome.fromStatus(admitted ? Status.OK : Status.REFUSED, ""));
+  }
+
+  private void startApplications(Build build, String... names)
+      throws IOException, InterruptedException {
+    for (String name : names) {
+      launchApplication(build, name, cluster.getClusterFile());
+    }
+    for (String name : names) {
+      runApplicationCommand(name, ApplicationMain.Command.START_TRAFFIC);
+    }
+  }
+
+  private void launchApplication(Build build, String name, Path clusterFile) throws IOException {
+    List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/java"));
+    command.addAll(ChildProcess.JVM_OPTIONS);
+    Collections.addAll(
+        command,
+        "-cp",
+        System.getProperty("java.class.path"),
+        ApplicationMain.class.getName(),
+        clusterFile.toString(),
+        name,
+        build.name());
+    applications.put(name, new ChildProcess(directory, name, command));
+  }
+
+  private void runApplicationCommand(String name, ApplicationMain.Command command)
+      throws IOException, InterruptedException {
+    getApplication(name).sendLine(command.name());
+    getApplication(name).waitForOutput(command.getReply());
+  }
+
+  private Event pauseApplication(String name) throws IOException, InterruptedException {
+    Event pause = recorder.startEvent(Kind.UNHEALTHY, name, "");
+    getApplication(name).sendSignal("STOP");
+    return pause;
+  }
+
+  private void killApplication(String name) throws IOException, InterruptedException {
+    recorder.startEvent(Kind.UNHEALTHY, name, "");
+    getApplication(name).killProcess();
+  }
+
+  private ChildProcess getApplication(String name) {
+    return requireNonNull(applications.get(name));
+  }
+
+  private void printProgress(String text) {
+    System.out.printf(
+        "%4d s  %s%n", Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(), text);
+  }
+}
