@@ -95,8 +95,9 @@ class TableClientTest extends AccountFixture {
     CompletableFuture<WriteResult> last =
         application.table.updateAsync("key", AccountFixture::incrementBalance);
 
-    assertThat(List.of(simulation.awaitResult(first), simulation.awaitResult(last)))
-        .hasOnlyElementsOfType(WriteResult.Acknowledged.class);
+    // Only a write that is replaced within its commit gets a revision that no row has.
+    assertThat(simulation.awaitResult(first).getOrThrow()).isEqualTo(Long.MAX_VALUE);
+    assertThat(simulation.awaitResult(last).getOrThrow()).isLessThan(Long.MAX_VALUE);
     assertRefused(simulation.awaitResult(failing), ErrorCode.INVALID_ARGUMENT);
     assertThat(application.get("key").orElseThrow().balance()).isEqualTo(2);
   }
