@@ -33,6 +33,8 @@ Seed numbers refer to the code of that time.
 | 2 | Seed 1157; 1 of 1,500 | P1. A cache replica that held an entry of a contracted version returned it to a `set` for merging | Writes name their readable versions, also on Redis | `CacheConformance.replacesEntryThatWriterCannotDecode...` |
 | 3 | Seeds 10478, 13720 | P6. With traffic dropped only from the leader to a session, its heartbeats kept it unsuspected. Adoption timed out as for a hung operation, and the step completed | The timeout covers only sessions that reported receiving the epoch | `VerdictTest.stepDoesNotCompleteWhile...` |
 | 4 | Seeds 10198, 10870 | P2. A contract needed a count of zero from a majority of cache replicas. The slowest replica dropped its unconverted entries; after two contracts, or one restart and one contract, cache-only entries were misses | The count waits for every replica that is not evicted and has answered within 13 s | `BarrierTest.contractWaitsForEntriesOnOneCacheReplica...` |
+| 5 | Seed 20942 | P6. After fix 3, such a session learned the epoch from a store's refusal and reported its adoption | A session reports only epochs that the coordinator sent it | The test of 3 |
+| 6 | Seed 21327 | P8. A heartbeat that was in flight when an evicted old build refused a fence replaced `NOT_ADMITTED` with `UNKNOWN_SESSION` in every result | Only a failed registration sets the refusal | `VerdictTest.lateHeartbeatResponse...` |
 
 Fix 4 has a cost. A silent replica that is not evicted, such as an unreachable node or a stopped Redis server, delays
 `MIGRATED` and the end of a rollback by 13 s. Waiting without a limit would let one replica block a rollback.
@@ -42,8 +44,19 @@ Fix 4 has a cost. A silent replica that is not evicted, such as an unreachable n
 - The initial state of a key counted as replacing itself.
 - The ledger format had version 1, which the P1 checker took for version 1 of the other formats.
 - A node that cannot sync its log at start-up exits. That is correct, so the run now restarts it, as a supervisor would.
+- A `put` that was combined with a later one is acknowledged with the revision `Long.MAX_VALUE`, which the checker took
+  for the newest write. It now orders such a write by time alone.
+- Seed 25: after a corrupt log, a leader sent term 0 for the base of its log. `AppendValidator` treats base terms as
+  inexact by design, so `ReplicationChecker` now checks only positions above the base. Open, and reasoned only: a follower
+  that reports a match at exactly that index, then restarts from an old image with an uncommitted entry of the inexact
+  term there, would accept the leader's next entries on top of it.
 
 ## Wrong guess
 
 Repairing a replica under its old ID was expected to fail first. It has two fault kinds and a checker of its own, and
 no seed has found a defect in it.
+
+## Cost
+
+A seed has about 85,000 events and 15 simulated seconds. 1,500 seeds took 0.5 CPU-seconds each, compilation included,
+on a machine loaded to five times its cores; the aim was 0.3. The profile is flat: no method has more than 5%.

@@ -46,7 +46,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- SafeguardTest runs each copy of the code too briefly to repay optimized compilation. -->
-          <argLine>-Xmx1500m -XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m</argLine>
+          <argLine>-Xmx1500m -XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -Dorg.slf4j.simpleLogger.defaultLogLevel=off</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -6,10 +6,14 @@ import static io.phasegate.coordinator.TestRequests.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.membership.SessionMethods;
+import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.Blocker;
 import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.EvictMembers;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.HistoryRequest;
 import io.phasegate.protocol.Phase;
 import io.phasegate.simulator.SimulatedProcess;
@@ -70,6 +74,10 @@ class VerdictTest extends FleetFixture {
 
     executeCommand(createStart(FORMAT, 2));
     simulation.runFor(LONG_WAIT);
+    // The session then learns of the epoch from a store's refusal.
+    simulation.awaitResult(
+        applications.get(0).session.handleFence(getStatus().getCommittedState()));
+    simulation.runFor(LONG_WAIT);
 
     assertThat(getStatus().getCommittedState().getFormatsOrThrow(FORMAT).getLiveVersionsList())
         .containsExactly(1, 2);
@@ -77,6 +85,25 @@ class VerdictTest extends FleetFixture {
     assertThat(getChangeStatus().getBlockersList())
         .extracting(Blocker::getHost)
         .contains(process.getHost());
+  }
+
+  @Test
+  void lateHeartbeatResponseDoesNotReplaceRefusalOfIncapableBuild() {
+    SimulatedApplication old = startApplication("old", OLD_BUILD);
+    executeCommand(AdminCommand.newBuilder().setEvict(EvictMembers.newBuilder().setHost("old")));
+    COORDINATOR_HOSTS.forEach(host -> nodeProcesses.get(host).pause());
+    FleetState fence =
+        old.state.toBuilder()
+            .setEpoch(old.state.getEpoch() + 1)
+            .putFormats(
+                FORMAT, FormatState.newBuilder().addLiveVersions(2).setWriteVersion(2).build())
+            .build();
+    simulation.awaitResult(old.session.handleFence(fence));
+
+    COORDINATOR_HOSTS.forEach(host -> nodeProcesses.get(host).resume());
+    simulation.runFor(LONG_WAIT);
+
+    assertThat(old.refusal.getCode()).isEqualTo(ErrorCode.NOT_ADMITTED);
   }
 
   @Test

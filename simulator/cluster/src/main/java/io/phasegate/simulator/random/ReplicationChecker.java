@@ -60,7 +60,10 @@ final class ReplicationChecker implements Checker {
               .formatted(message.getTerm(), id, leaderId, message.getSenderId()));
     }
     AppendRequest request = message.getAppendRequest();
-    checkEntry(group, message, request.getPrevious().getIndex(), request.getPrevious().getTerm());
+    // The base of a log is no entry, and its term is inexact after the log was corrupt.
+    if (request.getPrevious().getIndex() > request.getBaseIndex()) {
+      checkEntry(group, message, request.getPrevious().getIndex(), request.getPrevious().getTerm());
+    }
     request
         .getEntriesList()
         .forEach(entry -> checkEntry(group, message, entry.getIndex(), entry.getTerm()));

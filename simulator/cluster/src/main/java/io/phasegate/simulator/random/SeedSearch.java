@@ -2,8 +2,8 @@ package io.phasegate.simulator.random;
 
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongFunction;
@@ -12,6 +12,8 @@ import java.util.stream.LongStream;
 /** Runs a range of seeds in parallel, and prints the failing seeds and the coverage counts. */
 public final class SeedSearch {
   private static final String USAGE = "usage: SeedSearch FIRST_SEED SEED_COUNT [THREAD_COUNT]";
+
+  private static final int PROGRESS_INTERVAL = 500;
 
   private SeedSearch() {}
 
@@ -33,19 +35,10 @@ public final class SeedSearch {
         .putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", seedCount == 1 ? "info" : "off");
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.io.microraft", "off");
 
+    Map<String, Long> totals = new ConcurrentSkipListMap<>();
     List<RunResult> results =
-        runSeeds(
-            firstSeed,
-            seedCount,
-            threadCount,
-            seed -> {
-              RunResult result = RandomRun.runSeed(seed);
-              result
-                  .violation()
-                  .ifPresent(violation -> System.out.println("seed=" + seed + " " + violation));
-              return result;
-            });
-    sumCoverage(results).forEach((name, count) -> System.out.println(name + "=" + count));
+        runSeeds(firstSeed, seedCount, threadCount, seed -> runAndReportSeed(seed, totals));
+    totals.forEach((name, count) -> System.out.println(name + "=" + count));
     List<Long> failingSeeds =
         results.stream()
             .filter(result -> result.violation().isPresent())
@@ -72,11 +65,16 @@ public final class SeedSearch {
     }
   }
 
-  static Map<String, Long> sumCoverage(List<RunResult> results) {
-    Map<String, Long> totals = new TreeMap<>();
-    results.forEach(
-        result -> result.coverage().forEach((name, count) -> totals.merge(name, count, Long::sum)));
-    return totals;
+  /** Moves the result's coverage to {@code totals}, so that a long range needs little memory. */
+  private static RunResult runAndReportSeed(long seed, Map<String, Long> totals) {
+    RunResult result = RandomRun.runSeed(seed);
+    result.violation().ifPresent(violation -> System.out.println("seed=" + seed + " " + violation));
+    result.coverage().forEach((name, count) -> totals.merge(name, count, Long::sum));
+    long finishedSeedCount = totals.merge("simulation.seeds", 1L, Long::sum);
+    if (finishedSeedCount % PROGRESS_INTERVAL == 0) {
+      System.out.println("finishedSeedCount=" + finishedSeedCount);
+    }
+    return new RunResult(seed, result.violation(), result.traceHash(), Map.of());
   }
 
   static String combineTraceHashes(List<RunResult> results) {

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -36,13 +37,16 @@ class RandomRunTest {
 
   @Test
   void seedsCoverEveryFaultAndStep() {
-    Map<String, Long> coverage = SeedSearch.sumCoverage(results);
+    Set<String> coverage =
+        results.stream()
+            .flatMap(result -> result.coverage().keySet().stream())
+            .collect(Collectors.toSet());
 
     for (FaultInjector.Kind kind : FaultInjector.Kind.values()) {
-      assertThat(coverage).containsKey("faults." + kind);
+      assertThat(coverage).contains("faults." + kind);
     }
     assertThat(coverage)
-        .containsKeys(
+        .contains(
             "steps.completed.CONTRACT",
             "steps.completed.ROLLBACK_CONTRACT",
             "steps.abandoned",
