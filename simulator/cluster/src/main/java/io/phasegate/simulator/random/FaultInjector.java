@@ -5,6 +5,7 @@ import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.cluster.SimulatedCluster;
 import io.phasegate.simulator.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -24,6 +25,7 @@ final class FaultInjector {
     FORGOTTEN_ACKNOWLEDGEMENTS,
     NODE_PAUSE,
     APPLICATION_PAUSE,
+    OLD_BUILD_PAUSE,
     SLOW_PROCESS,
     CLOCK_JUMP,
     PARTITION,
@@ -99,6 +101,7 @@ final class FaultInjector {
       case FORGOTTEN_ACKNOWLEDGEMENTS -> nodes.forgetAcknowledgements(leader);
       case NODE_PAUSE -> pauseProcess(node.getProcess());
       case APPLICATION_PAUSE -> pauseProcess(application);
+      case OLD_BUILD_PAUSE -> pauseOldestBuild();
       case SLOW_PROCESS -> slowProcess(process);
       case CLOCK_JUMP -> shiftClock(process);
       case PARTITION -> network.partitionHost(process.getHost(), /* isOneWay= */ false);
@@ -126,11 +129,29 @@ final class FaultInjector {
   }
 
   private void pauseProcess(SimulatedProcess process) {
+    active.addFault(startPause(process));
+  }
+
+  /** Pauses a process until the faults end, so that it can resume after a contract. */
+  private void pauseOldestBuild() {
+    deployment.getApplications().stream()
+        .min(Comparator.comparingInt(application -> application.build.newestVersion()))
+        .map(application -> application.participant.process)
+        .filter(process -> !process.isPaused())
+        .ifPresent(process -> active.addFault(Duration.ofMinutes(10), startPause(process)));
+  }
+
+  /** Returns the action that resumes {@code process}. */
+  private Runnable startPause(SimulatedProcess process) {
     Participant participant = checkers.fleet.getParticipant(process);
     run.recordEvent("processes.paused", participant);
     participant.everPaused = true;
     process.pause();
-    active.addHostFault(process.getHost(), process::resume);
+    checkers.health.addFault(process.getHost());
+    return () -> {
+      checkers.health.removeFault(process.getHost());
+      process.resume();
+    };
   }
 
   private void slowProcess(SimulatedProcess process) {
