@@ -33,7 +33,7 @@ it would hold a change that nothing blocks.
 
 ## First measurements
 
-One run each, on 32 cores that other builds and benchmarks were using, so these are upper bounds and no comparison. All
+One run each, on 32 cores under unrelated load, so these are upper bounds and no comparison. All
 Phasegate runs have 50 joins and exits a second and 2,000 in-memory shards. The switch is timed until its step is
 complete, which is later than the last writer's adoption.
 

@@ -45,7 +45,7 @@ megabytes on the shard's loop, where foreground writes wait. Its effect on laten
 
 ## Wrong guess: sequential writes are not rewritten
 
-I expected compaction to move the new version's files down unchanged. The profile showed 41% of node CPU in
+Compaction was expected to move the new version's files down unchanged. The profile showed 41% of node CPU in
 flushes and compactions. Every flush also holds the progress key, tombstones and foreground writes, so it
 overlaps the whole shard. A replay of one shard's conversion (2.5 million rows, 140 bytes each compressed)
 against RocksDB alone gave:

@@ -9,6 +9,7 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FleetStatus;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.QueueStatus;
 import io.phasegate.protocol.ServiceBuild;
 import io.phasegate.protocol.VersionLayout;
 import java.util.ArrayList;
@@ -42,6 +43,8 @@ final class StatusText {
     }
     addSection(lines, "Blocking every advance", formatBlockers(status.getBlockersList()));
     addSection(lines, "Builds", formatBuilds(status.getBuildsList()));
+    addSection(
+        lines, "Queues", status.getQueuesList().stream().map(StatusText::formatQueue).toList());
     addSection(
         lines,
         "Foreground p99",
@@ -174,6 +177,16 @@ final class StatusText {
               .collect(Collectors.joining(" ")));
     }
     return builds.isEmpty() ? List.of() : table.formatLines();
+  }
+
+  private static String formatQueue(QueueStatus queue) {
+    return "%s %s: %,d pending, %,d dead letters%s"
+        .formatted(
+            queue.getFormat(),
+            queue.getQueue(),
+            queue.getPendingCount(),
+            queue.getDeadLetterCount(),
+            queue.getDecodable() ? "" : "; no running build can decode this format");
   }
 
   private static String formatCapability(FormatCapability capability) {

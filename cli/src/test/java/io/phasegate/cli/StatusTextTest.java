@@ -7,10 +7,27 @@ import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ChangeStatus;
 import io.phasegate.protocol.FleetStatus;
 import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.QueueStatus;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class StatusTextTest {
+  @Test
+  @Tag("R7")
+  void namesQueueThatNoRunningBuildCanDecode() {
+    FleetStatus status =
+        FleetStatus.newBuilder()
+            .addQueues(
+                QueueStatus.newBuilder().setFormat("order").setQueue("checkout").setPendingCount(2))
+            .build();
+
+    assertThat(StatusText.formatStatus(status, ""))
+        .contains(
+            "  order checkout: 2 pending, 0 dead letters; no running build can decode this format");
+  }
+
   @ParameterizedTest
   @CsvSource({"MIGRATING, 25, 2m30s", "ROLLING_BACK, 75, 50s"})
   void computesProgressInTheDirectionOfTheBackfill(

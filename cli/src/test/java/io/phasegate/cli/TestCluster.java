@@ -9,6 +9,7 @@ import io.phasegate.client.Phasegate;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.store.Stores;
+import io.phasegate.harness.servers.FreePorts;
 import io.phasegate.node.ClusterInitializer;
 import io.phasegate.node.ClusterNode;
 import io.phasegate.node.Node;
@@ -21,8 +22,6 @@ import io.phasegate.store.driver.StoreConnector;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,7 +53,6 @@ final class TestCluster implements AutoCloseable {
 
   /** Writes a cluster file, to which {@code settings} are appended, and starts no node. */
   TestCluster(Path directory, int coordinatorCount, String settings) throws IOException {
-    List<ServerSocket> sockets = new ArrayList<>();
     clusterFile =
         Files.writeString(
             directory.resolve("cluster.yaml"),
@@ -68,14 +66,11 @@ final class TestCluster implements AutoCloseable {
             %s
             """
                 .formatted(
-                    formatNodes("coordinator", coordinatorCount, sockets),
-                    formatNodes("table", 1, sockets),
-                    formatNodes("queue", 1, sockets),
-                    formatNodes("cache", 1, sockets),
+                    formatNodes("coordinator", coordinatorCount),
+                    formatNodes("table", 1),
+                    formatNodes("queue", 1),
+                    formatNodes("cache", 1),
                     settings));
-    for (ServerSocket socket : sockets) {
-      socket.close();
-    }
     config = ClusterFile.load(clusterFile);
     ClusterInitializer.initializeNodes(config, ClusterNode.listNodes(config));
   }
@@ -161,20 +156,13 @@ final class TestCluster implements AutoCloseable {
     nodes.clear();
   }
 
-  private static List<String> formatNodes(String kind, int nodeCount, List<ServerSocket> sockets)
-      throws IOException {
+  private static List<String> formatNodes(String kind, int nodeCount) throws IOException {
     List<String> nodes = new ArrayList<>();
     for (int number = 1; number <= nodeCount; number++) {
       nodes.add(
           "{id: %s-%d, address: '127.0.0.1:%d', httpPort: %d}"
-              .formatted(kind, number, reservePort(sockets), reservePort(sockets)));
+              .formatted(kind, number, FreePorts.allocatePort(), FreePorts.allocatePort()));
     }
     return nodes;
-  }
-
-  private static int reservePort(List<ServerSocket> sockets) throws IOException {
-    ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-    sockets.add(socket);
-    return socket.getLocalPort();
   }
 }

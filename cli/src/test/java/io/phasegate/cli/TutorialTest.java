@@ -2,9 +2,8 @@ package io.phasegate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.harness.servers.FreePorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,16 +62,13 @@ class TutorialTest {
   }
 
   private void writeClusterFileWithFreePorts() throws IOException {
-    try (ServerSocket coordinator = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        ServerSocket table = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      Files.writeString(
-          directory.resolve("cluster.yaml"),
-          """
+    Files.writeString(
+        directory.resolve("cluster.yaml"),
+        """
           coordinator: {nodes: [{id: coordinator, address: "127.0.0.1:%d"}]}
           table: {nodes: [{id: table, address: "127.0.0.1:%d"}]}
           """
-              .formatted(coordinator.getLocalPort(), table.getLocalPort()));
-    }
+            .formatted(FreePorts.allocatePort(), FreePorts.allocatePort()));
   }
 
   private String runScript(String script) throws IOException, InterruptedException {

@@ -4,6 +4,7 @@ import io.phasegate.consensus.log.GroupLog;
 import io.phasegate.consensus.protocol.GroupRequest;
 import io.phasegate.consensus.protocol.PeerMessage;
 import io.phasegate.consensus.protocol.ReplicaReport;
+import io.phasegate.core.runtime.Futures;
 import io.phasegate.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,7 +60,7 @@ final class RestartRecovery {
     }
     Map<String, CompletableFuture<ReplicaReport>> calls = new LinkedHashMap<>();
     group.getPeerIds().forEach(id -> calls.put(id, callPeer(id, RaftMethods.GET_REPORT)));
-    CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
+    Futures.whenAllComplete(calls.values())
         .whenCompleteAsync((unused, error) -> evaluateSurvey(calls), group.loop());
   }
 

@@ -7,14 +7,13 @@ import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.runtime.Disk;
+import io.phasegate.harness.servers.FreePorts;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.Transport;
 import io.phasegate.rpc.netty.NettyTransport;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,10 +53,8 @@ final class SocketClusterTest {
   @Test
   void keepsValuesWhileEveryMachineIsReplacedAndThroughFullRestart() throws Exception {
     for (int index = 0; index < 3; index++) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        configs.add(
-            new NodeConfig("node" + index, new Address("127.0.0.1", socket.getLocalPort()), 0));
-      }
+      configs.add(
+          new NodeConfig("node" + index, new Address("127.0.0.1", FreePorts.allocatePort()), 0));
       RaftHost.bootstrapNode(disk, directory.resolve("node" + index));
     }
     startMissingNodes();

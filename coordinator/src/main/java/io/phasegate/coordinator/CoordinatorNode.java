@@ -55,12 +55,7 @@ public final class CoordinatorNode implements NodeService {
 
   /** Starts a replica on the system's disk. Closing it closes {@code stores}. */
   public static NodeService start(NodeContext context, Stores stores) {
-    return start(context, stores, new SystemDisk());
-  }
-
-  /** Starts a replica on {@code disk}, with the orchestrator hook of the cluster file. */
-  public static NodeService start(NodeContext context, Stores stores, Disk disk) {
-    return start(context, stores, disk, RaftOptions.DEFAULT, term -> {});
+    return start(context, stores, new SystemDisk(), RaftOptions.DEFAULT, term -> {});
   }
 
   /** Starts a replica that calls {@code termListener} each time it becomes the leader. */

@@ -14,6 +14,7 @@ import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.state.Member;
 import io.phasegate.coordinator.state.MembershipListener;
 import io.phasegate.coordinator.status.FailureRateMonitor;
+import io.phasegate.coordinator.status.QueueMonitor;
 import io.phasegate.coordinator.status.StaleWriterLog;
 import io.phasegate.coordinator.status.StatusReporter;
 import io.phasegate.coordinator.term.LeaderTerm;
@@ -47,6 +48,7 @@ final class Leader implements MembershipListener, AutoCloseable {
   private final BackfillService backfill;
   private final FailureRateMonitor failureRates;
   private final StaleWriterLog staleWriters = new StaleWriterLog();
+  private final QueueMonitor queues;
   private final StatusReporter statusReporter;
 
   Leader(NodeContext context, LeaderTerm term, Stores stores, OrchestratorHook hook) {
@@ -83,6 +85,7 @@ final class Leader implements MembershipListener, AutoCloseable {
             backfillControl,
             config.minBackfillConcurrency());
     failureRates = new FailureRateMonitor(state.getChanges());
+    queues = new QueueMonitor(term, stores);
     statusReporter = new StatusReporter(term, roster, detector, barrier, backfill);
     state.getMembers().setListener(this);
     term.setEvaluator(this::evaluateState);
@@ -129,6 +132,7 @@ final class Leader implements MembershipListener, AutoCloseable {
         .createStatus(request.getFormat())
         .setLeaderNodeId(nodeId)
         .addAllStaleWriters(staleWriters.listWriters())
+        .addAllQueues(queues.listQueues(request.getFormat()))
         .build();
   }
 

@@ -12,6 +12,7 @@ import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.store.Stores;
+import io.phasegate.harness.servers.FreePorts;
 import io.phasegate.membership.AdminClient;
 import io.phasegate.membership.MemberListener;
 import io.phasegate.membership.MemberSession;
@@ -30,8 +31,6 @@ import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.config.ClusterFile;
 import io.phasegate.rpc.netty.NettyTransport;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,10 +85,8 @@ public final class BarrierBenchmark {
       throws IOException, InterruptedException {
     List<NodeConfig> nodes = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        nodes.add(
-            new NodeConfig("coordinator-" + index, new Address(HOST, socket.getLocalPort()), 0));
-      }
+      nodes.add(
+          new NodeConfig("coordinator-" + index, new Address(HOST, FreePorts.allocatePort()), 0));
     }
     Path clusterFile = directory.resolve("cluster.yaml");
     ClusterFile.save(

@@ -2,6 +2,7 @@ package io.phasegate.membership;
 
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.runtime.Futures;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ConfirmRound;
 import io.phasegate.protocol.Empty;
@@ -56,7 +57,7 @@ public final class PeerChecker {
                   channel.call(SessionMethods.CHECK_PEER, Empty.getDefaultInstance(), timeout))
           .ifPresent(check -> checks.put(node.id(), check));
     }
-    return CompletableFuture.allOf(checks.values().toArray(CompletableFuture<?>[]::new))
+    return Futures.whenAllComplete(checks.values())
         .handle(
             (unused, error) ->
                 checks.entrySet().stream()

@@ -5,6 +5,7 @@ import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.CacheReplicaMap;
@@ -44,10 +45,10 @@ public final class CacheQuorum {
    * replica map that is newer than that of {@code state}.
    */
   public CompletableFuture<Empty> invalidate(FleetState state, List<CacheKey> keys) {
-    return CompletableFuture.allOf(
+    return Futures.whenAllComplete(
             keys.stream()
                 .map(key -> retryOperation(() -> invalidateKey(state.getCacheReplicaMap(), key)))
-                .toArray(CompletableFuture<?>[]::new))
+                .toList())
         .thenApply(unused -> Empty.getDefaultInstance());
   }
 

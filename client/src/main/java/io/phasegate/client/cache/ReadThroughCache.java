@@ -6,9 +6,9 @@ import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Futures;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.CacheEntry;
-import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.GetRowResponse;
 import java.time.Duration;
@@ -111,9 +111,8 @@ public final class ReadThroughCache<T> {
           new Lookup<>(decoder.decodeHit(attempt, read, hit), true));
     }
     if (readCount < MAX_READ_COUNT && read.isFillInProgress()) {
-      CompletableFuture<Empty> delay = new CompletableFuture<>();
-      runner.getEnvironment().schedule(FILL_WAIT, () -> delay.complete(Empty.getDefaultInstance()));
-      return delay.thenCompose(unused -> readEntry(attempt, rowKey, readCount + 1));
+      return Futures.createDelay(runner.getEnvironment(), FILL_WAIT)
+          .thenCompose(unused -> readEntry(attempt, rowKey, readCount + 1));
     }
     return readRow(attempt, rowKey, read);
   }

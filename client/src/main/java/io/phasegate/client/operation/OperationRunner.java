@@ -22,6 +22,7 @@ public final class OperationRunner {
   private final EpochTracker epochs;
   private final FenceHandler fenceHandler;
   private final ClientMetrics metrics;
+  private final DeadlineTracker deadlines;
   private final ReferenceCount openOperations = new ReferenceCount();
 
   public OperationRunner(
@@ -33,6 +34,7 @@ public final class OperationRunner {
     this.epochs = epochs;
     this.fenceHandler = fenceHandler;
     this.metrics = metrics;
+    this.deadlines = new DeadlineTracker(environment);
   }
 
   /**
@@ -47,10 +49,30 @@ public final class OperationRunner {
     return trackOperation(new Execution<>(operation)::start);
   }
 
-  /** Like {@link #run(Function)}, and records the latency as foreground latency of {@code type}. */
+  /** Like {@link #run(Function)}, with a {@link Deadline} for which each attempt counts as sent. */
+  public <R> CompletableFuture<R> runWithDeadline(
+      Function<Attempt, CompletableFuture<R>> operation) {
+    return enforceDeadline(
+        deadline ->
+            run(
+                attempt -> {
+                  deadline.recordSend();
+                  return operation.apply(attempt);
+                }));
+  }
+
+  /** Starts {@code operation}, and fails with TIMEOUT unless it ends before its deadline. */
+  public <R> CompletableFuture<R> enforceDeadline(
+      Function<Deadline, CompletableFuture<R>> operation) {
+    return deadlines.enforceDeadline(operation);
+  }
+
+  /**
+   * Like {@link #runWithDeadline}, and records the latency as foreground latency of {@code type}.
+   */
   public <R> CompletableFuture<R> run(
       OperationType type, Function<Attempt, CompletableFuture<R>> operation) {
-    return metrics.measureLatency(type, () -> run(operation));
+    return metrics.measureLatency(type, () -> runWithDeadline(operation));
   }
 
   /** Starts {@code operation}, which must not throw, and makes {@link #closeAsync} wait for it. */

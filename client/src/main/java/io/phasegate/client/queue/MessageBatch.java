@@ -62,7 +62,7 @@ public final class MessageBatch<T> {
     CompletableFuture<WriteResult> sent =
         values.size() == 1
             ? runner.run(OperationType.QUEUE_ENQUEUE, this::sendAttempt)
-            : runner.run(this::sendAttempt);
+            : runner.runWithDeadline(this::sendAttempt);
     return sent.exceptionally(this::toResult);
   }
 

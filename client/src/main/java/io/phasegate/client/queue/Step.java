@@ -4,6 +4,7 @@ import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
+import io.phasegate.core.runtime.Futures;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
@@ -150,7 +151,7 @@ final class Step<R> {
                   unused -> relay.removeEntry(followUp.queue().getFormat().getName(), sequence))
               .exceptionally(error -> Empty.getDefaultInstance()));
     }
-    return CompletableFuture.allOf(relays.toArray(CompletableFuture<?>[]::new));
+    return Futures.whenAllComplete(relays);
   }
 
   private CompletableFuture<Void> waitAfterConflict(long startNanos) {
@@ -160,14 +161,10 @@ final class Step<R> {
           "step=%s of messageId=%s reached conflictCount=%d"
               .formatted(markerId.getStep(), delivery.getMessageId(), conflictCount));
     }
-    CompletableFuture<Void> elapsed = new CompletableFuture<>();
-    client
+    return client
         .getCommitter()
-        .scheduleConflictRetry(
-            runner.getEnvironment().getMonotonicNanos() - startNanos,
-            conflictCount,
-            () -> elapsed.complete(null));
-    return elapsed;
+        .startConflictBackoff(
+            runner.getEnvironment().getMonotonicNanos() - startNanos, conflictCount);
   }
 
   private List<Integer> getResultVersions() {

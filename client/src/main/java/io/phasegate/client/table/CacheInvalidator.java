@@ -71,8 +71,7 @@ public final class CacheInvalidator {
         .handle(
             (unused, error) -> {
               if (error != null) {
-                // The row is written, so this is no refusal; but a reader may still get the old
-                // value.
+                // Not a refusal: the row is written, but a reader may still get the old value.
                 throw PhasegateException.from(error).withUnknownOutcome();
               }
               if (committed) {

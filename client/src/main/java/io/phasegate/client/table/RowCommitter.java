@@ -1,11 +1,13 @@
 package io.phasegate.client.table;
 
 import io.phasegate.client.operation.Attempt;
+import io.phasegate.client.operation.Deadline;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** The one path by which tables and message handlers write rows. Thread-safe. */
 public final class RowCommitter {
@@ -46,23 +49,37 @@ public final class RowCommitter {
       int shard,
       List<RowMutation> mutations,
       BiConsumer<Attempt, CommitRequest.Builder> extension) {
-    return new Commit(shard, mutations, extension).start().thenApply(Exchange::response);
+    return runner.enforceDeadline(
+        deadline ->
+            new Commit(
+                    shard,
+                    mutations,
+                    extension.andThen((attempt, request) -> deadline.recordSend()))
+                .start()
+                .thenApply(Exchange::response));
   }
 
   /** Commits {@code mutations} as one foreground write. The future never fails. */
   public CompletableFuture<WriteResult> writeRows(List<RowMutation> mutations) {
+    return runForegroundWrite(deadline -> commitRows(mutations, deadline::recordSend));
+  }
+
+  /** Runs {@code write} with a deadline, and records its latency. The future never fails. */
+  CompletableFuture<WriteResult> runForegroundWrite(
+      Function<Deadline, CompletableFuture<WriteResult>> write) {
     return runner
         .getMetrics()
-        .measureLatency(OperationType.TABLE_WRITE, () -> commitRows(mutations));
+        .measureLatency(OperationType.TABLE_WRITE, () -> runner.enforceDeadline(write))
+        .exceptionally(WriteResult::fromError);
   }
 
   /**
-   * Runs {@code retry} after a random backoff. A key admits one winner per exchange, so the backoff
-   * is measured in exchanges. After one immediate retry it shrinks, so that the writer that has
-   * waited longest is the most likely to win. Later it grows, which bounds the load of very many
-   * writers (journal/client-hot-keys.md).
+   * Completes after a random backoff. A key admits one winner per exchange, so the backoff is
+   * measured in exchanges. After one immediate retry it shrinks, so that the writer that has waited
+   * longest is the most likely to win. Later it grows, which bounds the load of very many writers
+   * (journal/client-hot-keys.md).
    */
-  public void scheduleConflictRetry(long exchangeNanos, int conflictCount, Runnable retry) {
+  public CompletableFuture<Void> startConflictBackoff(long exchangeNanos, int conflictCount) {
     int exchangeCount =
         conflictCount == 0
             ? 0
@@ -70,16 +87,18 @@ public final class RowCommitter {
                 MIN_BACKOFF_CONFLICT_COUNT / conflictCount,
                 conflictCount - MIN_BACKOFF_CONFLICT_COUNT);
     long boundNanos = Math.min(MAX_BACKOFF_NANOS, exchangeNanos * exchangeCount);
-    environment.schedule(
-        Duration.ofNanos(Math.floorMod(environment.nextRandomLong(), boundNanos + 1)), retry);
+    return Futures.createDelay(
+        environment, Duration.ofNanos(Math.floorMod(environment.nextRandomLong(), boundNanos + 1)));
   }
 
-  CompletableFuture<WriteResult> commitRows(List<RowMutation> mutations) {
+  /** {@code beforeSend} precedes each commit request, and refuses the write by throwing. */
+  CompletableFuture<WriteResult> commitRows(List<RowMutation> mutations, Runnable beforeSend) {
     if (mutations.isEmpty()) {
       return CompletableFuture.completedFuture(
           new WriteResult.Refused(ErrorCode.INVALID_ARGUMENT, "mutations is empty"));
     }
-    return new Commit(table.getShard(mutations.get(0).key), mutations, (attempt, request) -> {})
+    return new Commit(
+            table.getShard(mutations.get(0).key), mutations, (attempt, request) -> beforeSend.run())
         .start()
         .handle(
             (exchange, error) ->
@@ -138,12 +157,12 @@ public final class RowCommitter {
               .map(mutation -> new RowEncoder(table, runner.getMetrics(), attempt, mutation))
               .map(encoder -> encoder.createWrite(conflictCount))
               .toList();
-      return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))
+      return Futures.collectResults(writes)
           .thenApply(
-              unused -> {
+              encodedWrites -> {
                 CommitRequest.Builder request =
                     CommitRequest.newBuilder().setHeader(attempt.header()).setShard(shard);
-                writes.forEach(write -> request.addWrites(write.join()));
+                encodedWrites.forEach(request::addWrites);
                 CacheInvalidator.addInvalidations(attempt.state(), request);
                 extension.accept(attempt, request);
                 return request.build();
@@ -174,7 +193,7 @@ public final class RowCommitter {
 
     private void retryExchange(long exchangeNanos) {
       if (++conflictCount < MAX_CONFLICT_COUNT) {
-        scheduleConflictRetry(exchangeNanos, conflictCount - 1, this::runExchange);
+        startConflictBackoff(exchangeNanos, conflictCount - 1).thenRun(this::runExchange);
       } else {
         decided.completeExceptionally(
             new PhasegateException(

@@ -74,8 +74,7 @@ record RowEncoder(TableStore table, ClientMetrics metrics, Attempt attempt, RowM
       RowWrite.Builder write, RowMutation.Write action, GetRowResponse row) {
     if (write.hasExpectedRevision()) {
       if (write.getExpectedRevision() != row.getRevision()) {
-        // The commit is still sent, because an existing inbox marker takes precedence over
-        // CONFLICT.
+        // The commit is still sent, because an inbox marker takes precedence over CONFLICT.
         return write.setExpectedRevision(UNASSIGNED_REVISION);
       }
     } else if (!action.readsValue() && (!row.hasEnvelope() || isReplaceable(row.getEnvelope()))) {

@@ -103,9 +103,7 @@ public final class Table<T> {
 
   private CompletableFuture<WriteResult> submitWrite(
       UpdateCombiner combiner, String key, RowMutation.Encoder encoder) {
-    return runner
-        .getMetrics()
-        .measureLatency(OperationType.TABLE_WRITE, () -> combiner.submitUpdate(key, encoder));
+    return committer.runForegroundWrite(deadline -> combiner.submitUpdate(key, encoder, deadline));
   }
 
   /** Removes the row with the fields of all versions. An absent row is not an error. */

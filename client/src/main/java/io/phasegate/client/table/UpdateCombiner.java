@@ -1,6 +1,7 @@
 package io.phasegate.client.table;
 
 import io.phasegate.client.operation.ClientMetrics;
+import io.phasegate.client.operation.Deadline;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
@@ -38,9 +39,10 @@ final class UpdateCombiner {
     this.format = format;
   }
 
-  CompletableFuture<WriteResult> submitUpdate(String key, RowMutation.Encoder encoder) {
+  CompletableFuture<WriteResult> submitUpdate(
+      String key, RowMutation.Encoder encoder, Deadline deadline) {
     Objects.requireNonNull(key, "key is null");
-    Update update = new Update(encoder);
+    Update update = new Update(encoder, deadline);
     synchronized (this) {
       Queue<Update> waiting = waitingUpdates.get(key);
       if (waiting != null) {
@@ -85,7 +87,8 @@ final class UpdateCombiner {
       addWaitingUpdates();
       committer
           .commitRows(
-              List.of(new RowMutation(format, key, new RowMutation.Write(this, readsValue))))
+              List.of(new RowMutation(format, key, new RowMutation.Write(this, readsValue))),
+              () -> {})
           .thenAccept(this::completeUpdates);
     }
 
@@ -96,7 +99,9 @@ final class UpdateCombiner {
       }
     }
 
-    /** Skips an update that fails, so that it does not affect the others. */
+    /**
+     * Skips an update that fails or is past its deadline, so that it does not affect the others.
+     */
     @Override
     public Envelope encodeRow(
         FormatState state, @Nullable Envelope previous, ClientMetrics metrics) {
@@ -105,6 +110,7 @@ final class UpdateCombiner {
       for (Update update : updates) {
         try {
           update.refusal = null;
+          update.deadline.recordSend();
           updated = update.encoder.encodeRow(state, updated == null ? previous : updated, metrics);
           lastApplied = update;
         } catch (PhasegateException refusal) {
@@ -145,11 +151,13 @@ final class UpdateCombiner {
 
   private static final class Update {
     final RowMutation.Encoder encoder;
+    final Deadline deadline;
     final CompletableFuture<WriteResult> result = new CompletableFuture<>();
     @Nullable PhasegateException refusal;
 
-    Update(RowMutation.Encoder encoder) {
+    Update(RowMutation.Encoder encoder, Deadline deadline) {
       this.encoder = encoder;
+      this.deadline = deadline;
     }
   }
 }

@@ -89,6 +89,30 @@ class OperationRunnerTest {
   }
 
   @Test
+  void endsEachOperationAtItsOwnDeadlineAndHoldsItsEpochUntilTheResponse() {
+    CompletableFuture<WriteResult> response = new CompletableFuture<>();
+    CompletableFuture<WriteResult> first =
+        runner.run(OperationType.CACHE_WRITE, attempt -> response);
+    simulation.runFor(Duration.ofSeconds(20));
+    CompletableFuture<WriteResult> second =
+        runner.run(OperationType.CACHE_WRITE, attempt -> response);
+
+    simulation.runFor(Duration.ofSeconds(41));
+    assertThat(first.exceptionally(WriteResult::fromError).getNow(null))
+        .isInstanceOfSatisfying(
+            WriteResult.Unknown.class,
+            unknown -> assertThat(unknown.code()).isEqualTo(ErrorCode.TIMEOUT));
+    assertThat(second).isNotDone();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(second).isCompletedExceptionally();
+
+    CompletableFuture<Void> adopted = epochs.adoptState(createState(1));
+    assertThat(adopted).isNotDone();
+    response.complete(new WriteResult.Acknowledged(1, 0, 1));
+    assertThat(adopted).isCompleted();
+  }
+
+  @Test
   void refusalAfterPartialEffectHasUnknownOutcome() {
     FenceHandler refuseSession =
         fence -> {

@@ -27,7 +27,6 @@ public final class Directives {
     this.detector = detector;
     this.applicationTemplate =
         Directive.newBuilder()
-            .setSessionTimeoutMillis((int) timing.sessionTimeout().toMillis())
             .setHeartbeatIntervalMillis((int) timing.getHeartbeatInterval().toMillis())
             .build();
     this.nodeTemplate =

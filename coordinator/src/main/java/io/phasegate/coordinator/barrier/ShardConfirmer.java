@@ -5,6 +5,7 @@ import io.phasegate.coordinator.log.Proposal;
 import io.phasegate.coordinator.state.Steps;
 import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.Empty;
@@ -96,9 +97,9 @@ final class ShardConfirmer {
   }
 
   private CompletableFuture<?> importProcesses(List<UnregisteredProcess> processes) {
-    return CompletableFuture.allOf(
+    return Futures.whenAllComplete(
         processes.stream()
             .map(process -> term.appendCommand(LogCommand.newBuilder().setImportProcess(process)))
-            .toArray(CompletableFuture<?>[]::new));
+            .toList());
   }
 }

@@ -181,7 +181,6 @@ public final class CoordinatorState {
               fleetCommands.evictMembers(command.getEvict(), logCommand.getEvictedNodeIdsList());
           case RETIRE_SERVICE -> fleetCommands.retireService(command.getRetireService());
           case RECORD_BUILD -> fleetCommands.recordBuild(command.getRecordBuild());
-          case AUDIT_NOTE -> AdminResults.createChanged(command.getAuditNote());
           case REPLACE_CACHE_REPLICA ->
               fleetCommands.replaceCacheReplica(command.getReplaceCacheReplica());
           case ACTION_NOT_SET ->

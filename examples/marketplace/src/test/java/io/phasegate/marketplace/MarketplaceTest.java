@@ -15,6 +15,7 @@ import io.phasegate.harness.checker.Promise;
 import io.phasegate.harness.checker.Report;
 import io.phasegate.harness.history.HarnessClock;
 import io.phasegate.harness.history.HarnessJson;
+import io.phasegate.harness.servers.FreePorts;
 import io.phasegate.harness.spec.ApplicationSpec;
 import io.phasegate.harness.spec.DataSpec;
 import io.phasegate.harness.spec.KeySlice;
@@ -28,8 +29,6 @@ import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.config.ClusterFile;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -204,8 +203,6 @@ class MarketplaceTest {
   }
 
   private static List<NodeConfig> createNodes(String nodeId) throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return List.of(new NodeConfig(nodeId, new Address("127.0.0.1", socket.getLocalPort()), 0));
-    }
+    return List.of(new NodeConfig(nodeId, new Address("127.0.0.1", FreePorts.allocatePort()), 0));
   }
 }

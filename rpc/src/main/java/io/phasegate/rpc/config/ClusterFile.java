@@ -91,8 +91,8 @@ public final class ClusterFile {
       }
       return new ClusterConfig(
           requireNonNullElse(name, "phasegate"),
-          file.resolveSibling(requireNonNullElse(dataDirectory, "data")).normalize(),
-          tlsDirectory == null ? null : file.resolveSibling(tlsDirectory).normalize(),
+          resolvePath(file, "dataDirectory", requireNonNullElse(dataDirectory, "data")),
+          tlsDirectory == null ? null : resolvePath(file, "tlsDirectory", tlsDirectory),
           requireSetting("coordinator", coordinator).toConfig(),
           stores);
     }
@@ -139,6 +139,14 @@ public final class ClusterFile {
           storeNodes,
           requireNonNullElse(options, JsonNodeFactory.instance.objectNode()));
     }
+  }
+
+  private static Path resolvePath(Path file, String name, String path) {
+    if (path.startsWith("~")) {
+      throw new IllegalArgumentException(
+          name + "=" + path + " starts with ~, which is not expanded; write the absolute path");
+    }
+    return file.resolveSibling(path).normalize();
   }
 
   private static <T> List<T> getItems(String name, @Nullable List<T> items) {

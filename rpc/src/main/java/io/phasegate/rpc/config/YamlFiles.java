@@ -13,12 +13,15 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.databind.util.StdConverter;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.Durations;
@@ -30,6 +33,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +49,6 @@ public final class YamlFiles {
       YAMLMapper.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .defaultPropertyInclusion(
               JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
@@ -63,10 +68,13 @@ public final class YamlFiles {
    */
   public static <T> T readFile(Path file, Class<T> type) {
     try (Reader reader = new UnicodeReader(Files.newInputStream(file));
-        JsonParser parser = MAPPER.createParser(reader)) {
+        JsonParser parser = new StrictYamlParser((YAMLParser) MAPPER.createParser(reader))) {
       T value = parser.nextToken() == null ? null : MAPPER.readValue(parser, type);
       if (value == null) {
         throw createError(file, "the file has no settings");
+      }
+      if (parser.nextToken() != null) {
+        throw createError(file, "the file has a second YAML document; remove the --- separator");
       }
       return value;
     } catch (JsonProcessingException e) {
@@ -123,6 +131,9 @@ public final class YamlFiles {
                   : "of type " + type.getSimpleName());
     } else if (error.getCause() instanceof IllegalArgumentException cause) {
       problem = String.valueOf(cause.getMessage());
+    } else if (error instanceof MismatchedInputException mismatch
+        && mismatch.getTargetType() != null) {
+      problem = describeExpectedShape(mismatch.getTargetType()).orElse(problem);
     }
     if (error instanceof JsonMappingException mapping && !mapping.getPath().isEmpty()) {
       String setting =
@@ -136,6 +147,16 @@ public final class YamlFiles {
       return setting.substring(1) + ": " + problem;
     }
     return problem;
+  }
+
+  private static Optional<String> describeExpectedShape(Class<?> type) {
+    if (Collection.class.isAssignableFrom(type)) {
+      return Optional.of("expected a list");
+    }
+    if (type.isRecord() || type == ObjectNode.class || Map.class.isAssignableFrom(type)) {
+      return Optional.of("expected settings of the form \"name: value\", with an ASCII space");
+    }
+    return type == String.class ? Optional.of("expected a single value") : Optional.empty();
   }
 
   private static <T> JsonDeserializer<T> createDeserializer(Function<String, T> parseText) {

@@ -67,6 +67,10 @@ class ClusterFileTest {
       shards: 6      | shard: 6       | table.shard: unknown setting
       shards: 6      | shards: many   | table.shards: value="many"
       shards: 6      | shards: 0      | table.shards=0
+      shards: 6      | shards: 012    | line 6: value=012 is octal
+      shards: 6      | options: [a]   | table.options: expected settings
+      id: t2         | id: *other     | alias=*other is not supported
+      sessionTimeout | hookCommand    | coordinator.hookCommand: expected a list
       shards: 6      | replicas: 5    | fewer than replicas=5
       90s            | 90             | coordinator.sessionTimeout: duration="90"
       id: t2         | id: t1         | id=t1 is used twice
@@ -81,6 +85,14 @@ class ClusterFileTest {
         .isInstanceOf(PhasegateException.class)
         .hasMessageContaining("cluster.yaml")
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void refusesHomeAbbreviationAndSecondDocument() {
+    assertThatThrownBy(() -> loadText(VALID + "dataDirectory: ~/data"))
+        .hasMessageContaining("dataDirectory=~/data");
+    assertThatThrownBy(() -> loadText(VALID + "---\nname: other"))
+        .hasMessageContaining("second YAML document");
   }
 
   @Test

@@ -37,6 +37,8 @@ public final class Scenario {
 
       jvmOptions = requireNonNullElse(jvmOptions, List.of());
       expectedMinimums = requireNonNullElse(expectedMinimums, Map.of());
+      expectedMinimums.forEach(
+          (name, minimum) -> requireSetting("a value for expectedMinimums." + name, minimum));
     }
   }
 

@@ -91,6 +91,7 @@ class ScenarioTest {
       textBlock =
           """
       sead: 1                                           | sead: unknown setting
+      expectedMinimums: {faultCount: ~}                 | expectedMinimums.faultCount is required
       fleet: {web: {processes: 0}}                      | fleet.web: processes=0 must be between 1
       fleet: {table: {}}                                | fleet group=table must
       fleet: {web: {sendingSessionsPerProcess: 2}}      | sendingSessionCount=2 must be between

@@ -20,7 +20,7 @@ public final class PostgresServer implements StoreServer {
   private final Path dataDirectory;
   private final ProcessStarter starter;
   private final ProcessBuilder command;
-  private final int port = FreePorts.findFreePort();
+  private final int port = FreePorts.allocatePort();
   private Process process;
 
   private PostgresServer(

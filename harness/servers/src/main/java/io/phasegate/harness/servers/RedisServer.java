@@ -25,7 +25,7 @@ public final class RedisServer implements StoreServer {
 
   private final ProcessBuilder builder;
   private final ProcessStarter starter;
-  private final int port = FreePorts.findFreePort();
+  private final int port = FreePorts.allocatePort();
   private Process process;
 
   /** Starts a server in {@code directory} on a free port, and waits until it answers. */

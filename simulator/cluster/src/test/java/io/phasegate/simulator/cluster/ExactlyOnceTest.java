@@ -17,6 +17,7 @@ import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.OutboxMessage;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.PromoteChange;
+import io.phasegate.protocol.QueueStatus;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
@@ -72,14 +73,23 @@ class ExactlyOnceTest extends QueueFixture {
     cluster.startChange(FORMAT, 2);
     cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
     worker.enqueuePayments(List.of(PAYMENT));
+    worker.stop();
 
     oldWorker.process.resume();
     simulation.runFor(Duration.ofSeconds(30));
 
     assertThat(countRecords(StoreKind.QUEUE, FORMAT)).isEqualTo(Map.of(2, 1L));
+    Supplier<List<QueueStatus>> queues =
+        () -> simulation.awaitResult(cluster.getAdmin().getStatus(FORMAT)).getQueuesList();
+    QueueStatus.Builder expected =
+        QueueStatus.newBuilder().setFormat(FORMAT).setQueue("payments").setPendingCount(1);
+    assertThat(queues.get()).containsExactly(expected.setDecodable(false).build());
+
+    Worker<Payment> newWorker = new Worker<>(DUAL_BUILD);
+    assertThat(queues.get()).containsExactly(expected.setDecodable(true).build());
     assertThat(
-            worker
-                .handleNextMessage(worker.payments, OPTIONS, QueueFixture::acknowledgeMessage)
+            newWorker
+                .handleNextMessage(newWorker.payments, OPTIONS, QueueFixture::acknowledgeMessage)
                 .getAttemptCount())
         .isEqualTo(1);
   }

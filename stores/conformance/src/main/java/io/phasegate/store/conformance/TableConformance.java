@@ -8,7 +8,6 @@ import static io.phasegate.store.conformance.TableFixtures.createDelete;
 import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.phasegate.protocol.AdvanceWatermarksRequest;
 import io.phasegate.protocol.AdvanceWatermarksResponse;
 import io.phasegate.protocol.CacheKey;
@@ -46,8 +45,7 @@ public abstract class TableConformance extends TableRowConformance {
   @Test
   void returnsStoredMarkerInsteadOfRepeatingStep() {
     raiseFence(1, 1, 1);
-    InboxMarker marker =
-        createMarker(5).toBuilder().setAttachment(ByteString.copyFromUtf8("steps")).build();
+    InboxMarker marker = createMarker(5);
     assertThat(commit(createStep(5).setMarker(marker).addInvalidations(CACHE_KEY)).getOutcome())
         .isEqualTo(Outcome.COMMITTED);
 

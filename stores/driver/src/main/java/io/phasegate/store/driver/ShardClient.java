@@ -100,8 +100,7 @@ final class ShardClient {
         .exceptionally(
             error -> {
               // The shard looks for an earlier attempt before it checks the fence, and the fence
-              // only
-              // rises. So STALE_EPOCH proves that no attempt took effect, and that none will.
+              // only rises. So STALE_EPOCH proves that no attempt took effect, and that none will.
               PhasegateException failure = PhasegateException.from(error);
               throw failure.getCode() == ErrorCode.STALE_EPOCH
                   ? convertToRefusal(failure)

@@ -9,6 +9,7 @@ import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
+import io.phasegate.harness.servers.FreePorts;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
@@ -18,8 +19,6 @@ import io.phasegate.rpc.config.ClusterFile;
 import io.phasegate.rpc.netty.NettyTransport;
 import io.phasegate.store.table.TableNode;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -128,9 +127,6 @@ final class BenchmarkCluster implements AutoCloseable {
   }
 
   private static NodeConfig createNode(String id) throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new NodeConfig(
-          id, new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort()), 0);
-    }
+    return new NodeConfig(id, new Address("127.0.0.1", FreePorts.allocatePort()), 0);
   }
 }

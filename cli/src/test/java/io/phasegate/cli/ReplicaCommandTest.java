@@ -1,0 +1,68 @@
+package io.phasegate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.consensus.SystemDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicaCommandTest {
+  @TempDir private Path directory;
+
+  @Test
+  void restoresGroupFromTheOnlyRemainingDisk() throws IOException, InterruptedException {
+    try (TestCluster cluster = new TestCluster(directory, 3, "").startAllNodes()) {
+      cluster.connectClient("web", Ratings.OLD_FORMAT).close();
+      assertThat(cluster.runSuccessfully("replica trust-disk table-1 --accept-data-loss"))
+          .startsWith("No change");
+      // Only the leader is certain to hold every committed entry.
+      String survivorId =
+          cluster.runCommand("status --json").parseJson().path("leaderNodeId").asText();
+      String emptiedId = survivorId.equals("coordinator-1") ? "coordinator-2" : "coordinator-1";
+      cluster.stopNodes();
+      Path dataDirectory = cluster.config.dataDirectory();
+      new SystemDisk().deleteRecursively(dataDirectory.resolve(emptiedId));
+      cluster.startNode(survivorId);
+      cluster.startNode(emptiedId);
+      assertThat(cluster.runCommand("status --timeout 2s").exitCode())
+          .isNotEqualTo(ExitCode.SUCCESS);
+
+      for (String nodeId : List.of(emptiedId, survivorId)) {
+        cluster.runSuccessfully(
+            "replica trust-disk " + nodeId + " --reason disks-lost --accept-data-loss");
+      }
+
+      assertThat(cluster.runSuccessfully("status")).contains("rating: writes v1");
+      assertThat(dataDirectory.resolve(emptiedId).resolve("raft/audit.log"))
+          .content()
+          .contains("disks-lost");
+    }
+  }
+
+  @Test
+  void refusesCacheNodeUnknownNodeAndUnconfirmedRisk() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1, "")) {
+      assertThat(
+              cluster
+                  .runCommand("replica trust-disk table-1")
+                  .expectExitCode(ExitCode.REFUSED)
+                  .errors())
+          .contains("--accept-data-loss");
+      assertThat(
+              cluster
+                  .runCommand("replica trust-disk cache-1 --accept-data-loss")
+                  .expectExitCode(ExitCode.USAGE)
+                  .errors())
+          .contains("nodeId=cache-1");
+      assertThat(
+              cluster
+                  .runCommand("replica trust-disk table-9 --accept-data-loss")
+                  .expectExitCode(ExitCode.USAGE)
+                  .errors())
+          .contains("table-9");
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.phasegate.coordinator.status;
+
+import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.core.store.QueueStore;
+import io.phasegate.core.store.Stores;
+import io.phasegate.protocol.DescribeQueuesRequest;
+import io.phasegate.protocol.PartitionStatus;
+import io.phasegate.protocol.QueuePartition;
+import io.phasegate.protocol.QueueStatus;
+import io.phasegate.protocol.StoreKind;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Polls the queue shards in rotation for their message counts. Confined to the coordinator's loop.
+ */
+public final class QueueMonitor {
+  private static final long MIN_ROUND_MILLIS = 10_000;
+
+  /** Limits the polls of a large queue store to 50 a second. */
+  private static final long MIN_POLL_SPACING_MILLIS = 20;
+
+  private final LeaderTerm term;
+  private final Map<Integer, List<PartitionStatus>> partitionsByShard = new TreeMap<>();
+
+  public QueueMonitor(LeaderTerm term, Stores stores) {
+    this.term = term;
+    if (stores.getAll().get(StoreKind.QUEUE) instanceof QueueStore store) {
+      schedulePoll(store, 0);
+    }
+  }
+
+  /** Returns the queues of {@code format}, or of all formats if it is empty. */
+  public List<QueueStatus> listQueues(String format) {
+    Map<QueuePartition, QueueStatus.Builder> totalsByQueue =
+        new TreeMap<>(
+            Comparator.comparing(QueuePartition::getFormat)
+                .thenComparing(QueuePartition::getQueue));
+    for (List<PartitionStatus> partitions : partitionsByShard.values()) {
+      for (PartitionStatus status : partitions) {
+        QueueStatus.Builder total =
+            totalsByQueue.computeIfAbsent(status.getPartition(), this::describeQueue);
+        total.setPendingCount(total.getPendingCount() + status.getPendingCount());
+        total.setDeadLetterCount(total.getDeadLetterCount() + status.getDeadLetterCount());
+      }
+    }
+    return totalsByQueue.values().stream()
+        .filter(queue -> format.isEmpty() || format.equals(queue.getFormat()))
+        .map(QueueStatus.Builder::build)
+        .toList();
+  }
+
+  private QueueStatus.Builder describeQueue(QueuePartition partition) {
+    // Admission ensures that a running build which has a format has all of its live versions.
+    boolean decodable =
+        term.getState().getMembers().getRunningBuilds().stream()
+            .flatMap(build -> build.getCapabilitiesList().stream())
+            .anyMatch(capability -> capability.getFormat().equals(partition.getFormat()));
+    return QueueStatus.newBuilder()
+        .setFormat(partition.getFormat())
+        .setQueue(partition.getQueue())
+        .setDecodable(decodable);
+  }
+
+  private void schedulePoll(QueueStore store, int shard) {
+    int shardCount = store.getShardCount();
+    term.schedule(
+        Duration.ofMillis(Math.max(MIN_POLL_SPACING_MILLIS, MIN_ROUND_MILLIS / shardCount)),
+        () -> {
+          schedulePoll(store, (shard + 1) % shardCount);
+          store
+              .describeQueues(DescribeQueuesRequest.newBuilder().setShard(shard).build())
+              .thenAcceptAsync(response -> recordCounts(shard, response.getPartitionsList()), term);
+        });
+  }
+
+  private void recordCounts(int shard, List<PartitionStatus> partitions) {
+    partitionsByShard.put(
+        shard,
+        partitions.stream()
+            .map(status -> status.toBuilder().clearUnsettledSequences().build())
+            .toList());
+  }
+}
