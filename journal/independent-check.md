@@ -1,0 +1,91 @@
+# Independent check
+
+The authors of the system also wrote its checker, so both could share a wrong assumption. An engineer who wrote neither
+listed the promises, built a second checker from the documents (`harness/audit/run`), and reviewed the safety-critical code.
+The fault runs found no safety violation. The review found five bugs that the runs could not reach.
+
+## Promises and method
+
+Three builds share one format: old, dual and new-only. Each version has a field that the other lacks, and the shared field
+is renamed and nested. Every write sends a unique token. Each call is recorded before it is sent and after it returns.
+Keys are skewed, half of the messages are delayed by up to 25 s, and one handler in eight fails after its commit.
+
+| Promise | Check |
+|---|---|
+| P1 | No read fails to convert, or returns a version that its build lacks |
+| P2; linearizable `get`, `update` and `putIfRevision` | Writers append tokens to 200 rows. For each field, a read is a prefix of the longest value, in real-time order, with every acknowledged token and none twice |
+| P2; `put` keeps hidden fields; `delete` removes them | For each field of 1,000 rows, a read returns a write that no acknowledged write had replaced. A message arrives with its sender's fields |
+| P3, follow-ups included | Each message's token and its follow-up's token are in the final read exactly once |
+| P4; zero old records at `MIGRATED` and `ROLLED_BACK` | From then on, no write is acknowledged and no row is read in the other version. An old process resumes after the contract |
+| `Refused` has no effect | No read or delivery has a refused token |
+| P5, and the same for cache-only entries | A hit lacks no acknowledged write |
+| P6 | A contract does not commit during a partition of about three session timeouts between an application and the coordinator |
+| P7; admission | No expand while an old build runs, also one that a shard admitted during an outage. Old and new-only builds are refused while both versions are live |
+| P8 | No error, except in a killed or paused process, or while the whole cluster is down |
+
+`Timeline` has the faults. In the hardest, replica 3 of each group lags, replica 1 gets an old disk, and both start before
+replica 2, which alone has the latest writes.
+
+## Runs
+
+The machine had 32 cores and a load average of 110 to 220. A run used about 11 minutes of CPU time, and 2.7 GB in one sample.
+
+| Run | Time | Calls | Result |
+|---|---|---|---|
+| Before the fixes | 490 s | 33,000 | P1 to P7 hold; two P8 reports, see below |
+| After the fixes | 318 s | 61,000 | Passed |
+| Main, from a new clone | 420 s with the build | 64,000 | Passed |
+| Main at 8519a7c | 288 s with the build | 52,000 | Passed |
+| A restart rule that ignores one silent peer | 367 s | | Failed as it must: 26,348 violations of P2 and 50,088 of P5 |
+
+Both P8 reports were a `MessageSettledException` in a handler that had outlasted its visibility timeout. The Javadoc states
+that outcome; `docs/queue.md` did not, and now does. The recorder now counts it as a committed step, so every later read must
+have its token.
+
+For three minutes of the first run, a table read took 2 s while a cache read took 0.13 s. No call timed out, and throughput
+returned as the load fell. The probable cause of that ratio is that a driver abandons and repeats an attempt after 400 ms,
+which adds work to a starved node. This was not confirmed.
+
+## Bugs found by review
+
+Each has a regression test that failed before its fix, in `IdentifierCollisionTest` or `CacheClientTest`.
+
+| Bug | Effect | Fix |
+|---|---|---|
+| A cancelled canary's version number was free again, although its writes had stored residuals | A build with a revised layout was admitted, and could not read those rows (P1, P8) | The layout is reserved at first registration |
+| Cache key prefixes could overlap | Row `27` under `card` and row `7` under `card2` shared an entry | Refused at registration |
+| A cache replica acknowledged a fence, restarted, and recovered the previous fence from its peers before a second replica acknowledged | The step completed, and a majority still acknowledged a stale `set` (P4) | A replica counts only after it sees the fence on a majority |
+| A cache `delete` that reached one replica could return `Refused` | The entry was gone despite the refusal | It returns `Unknown`, like `set` |
+| A key with an unpaired surrogate was encoded with `?` | It overwrote another key's row | Refused |
+
+Two admission tests asserted the first bug, and now assert the opposite. A fingerprint in each residual was rejected:
+it enlarges every record, and a build could only discard the fields that it cannot merge.
+
+For the third, sending each fence twice was rejected, because two restarts defeat it. A fence on disk was rejected, because
+an old disk defeats it. The fix adds two round trips to a step, which was not measured.
+
+The review found nothing in the barrier, the zero count, deduplication, record pages, inbox watermarks, the outbox, the
+residual merge or the restart rule.
+
+## Tests that their authors changed
+
+| Test | Verdict |
+|---|---|
+| Backfill throttle | Still strict. The total may be 6% below or 3.2% above the limit, which is one batch per lease; it is 2.8% above. The 3 s rate is 555 for a limit of 500, with a tolerance of 16% |
+| R11 | Not strict. It proves termination, but a counter in the store showed that no write fell between a scan and its conversion. A new test forces that race for updates and deletes |
+| A failing update among combined ones | The new assertion no longer proved that the updates shared a commit. It does again |
+
+The earlier versions of the two backfill tests were never committed, so they were judged as they are.
+
+`CertificateRolesTest` is new. On a TLS cluster, only the coordinator's certificate raises a fence, only a replica's votes,
+and only the operator's contracts or trusts a disk. An application can still deregister another session whose ID it knows,
+which `docs/configuration.md` now states.
+
+## Not checked
+
+- Runs: power loss (SIGKILL keeps the page cache), partitions between nodes, three live versions, multi-step handlers, dead
+  letters, quarantine, cache replica replacement, PostgreSQL and Redis.
+- Scale: at a few hundred calls a second and a throttled backfill, a run does not aim at snapshot transfer, cache eviction
+  or the conversion of whole pages.
+- P6 and P7 are sampled at five points of the timeline, not checked continuously.
+- Review: the adapters, the failure detector, and the residuals of lists and Protobuf messages beyond the merge itself.
