@@ -5,6 +5,7 @@ variables:
   writesPerSecond: 250000
 
 topology:
+  minBackfillConcurrency: 2
   cache: {jvmOptions: [-Xmx6g], options: {maxMebibytes: 4096}}
 
 data:

@@ -10,7 +10,9 @@ variables:
   messagesPerSecond: 700
 
 topology:
-  table: {jvmOptions: [-Xmx2g]}
+  # With the default, the p99 limit keeps the backfill far below its target rate (docs/benchmarks.md).
+  minBackfillConcurrency: 3
+  table: {jvmOptions: [-Xmx4g]}
   cache: {jvmOptions: [-Xmx6g], options: {maxMebibytes: 4096}}
 
 data:

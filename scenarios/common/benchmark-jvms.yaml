@@ -4,6 +4,7 @@ jvmOptions:
   - -Xmx1500m
   - -Xmn700m
   - -XX:InitialRAMPercentage=100
+  - -XX:MetaspaceSize=256m
   - -XX:+AlwaysPreTouch
   - -XX:+UseTransparentHugePages
   - -XX:+UseParallelGC

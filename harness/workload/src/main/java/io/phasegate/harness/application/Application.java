@@ -31,6 +31,8 @@ final class Application implements Closeable {
   /** The load that one I/O thread carries with most of its time to spare. */
   private static final int OPERATIONS_PER_SECOND_PER_IO_THREAD = 15_000;
 
+  private static final int BACKFILL_THREADS_PER_IO_THREAD = 4;
+
   final ApplicationSpec spec;
   final Recorder recorder;
   final List<RecordedDataset<?>> datasets = new ArrayList<>();
@@ -156,7 +158,9 @@ final class Application implements Closeable {
   private static int getThreadCount(Task task) {
     if (task instanceof Task.Serve serve) {
       double rate = serve.traffic().stream().mapToDouble(Task.Traffic::ratePerSecond).sum();
-      return 1 + (int) (rate / OPERATIONS_PER_SECOND_PER_IO_THREAD);
+      return 1
+          + (int) (rate / OPERATIONS_PER_SECOND_PER_IO_THREAD)
+          + serve.backfillThreadCount() / BACKFILL_THREADS_PER_IO_THREAD;
     }
     if (task instanceof Task.Load load) {
       return load.threadCount();
