@@ -26,3 +26,11 @@ creation of the control hash draws a random incarnation, so no eviction policy h
 Counters would drift, because eviction and expiry remove keys without running a function. Counting
 uses `SCAN`, whose full iteration returns every key that exists throughout it. After the fence no
 old-version entry can appear, so zero is exact.
+
+## A backlog that never drained
+
+The first full `postgres-redis` run, on an overloaded machine, failed after one server was killed
+during a rollback: cache calls took 10 to 30 s for three minutes, with 8,198 errors. The likely cause,
+from the code and not from a profile: a client could have 100,000 commands pending, one conversion
+batch sent thousands, and the server still ran commands that had timed out and been retried. The limit
+is now 2,048, and a scan returns about 128 records. In the next run that rollback finished.

@@ -25,6 +25,9 @@ final class EntryScans {
   /** Bounds the time of a scan that finds few entries. */
   private static final int MAX_PAGE_COUNT = 64;
 
+  /** Each record is converted by its own command, and foreground commands wait behind them. */
+  private static final int MAX_RECORD_COUNT = 128;
+
   private EntryScans() {}
 
   private record ListedEntry(
@@ -130,7 +133,9 @@ final class EntryScans {
                               page.nextCursor() == 0
                                   ? ByteString.EMPTY
                                   : encodeCursor(page.nextCursor()));
-                          return page.nextCursor() == 0 || pageCount == MAX_PAGE_COUNT
+                          return page.nextCursor() == 0
+                                  || pageCount == MAX_PAGE_COUNT
+                                  || response.getRecordsCount() >= MAX_RECORD_COUNT
                               ? CompletableFuture.completedFuture(response.build())
                               : scanPages(replica, request, response, responseBytes, pageCount + 1);
                         }));

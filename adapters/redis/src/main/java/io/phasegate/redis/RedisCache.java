@@ -55,7 +55,13 @@ import java.util.stream.Collectors;
 /** One replica group of independent Redis or Valkey servers. */
 final class RedisCache implements CacheStore {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
-  private static final int MAX_PENDING_COMMAND_COUNT = 100_000;
+
+  /**
+   * A server also runs the commands that have timed out. With more pending than it runs within the
+   * timeout, every retry would time out as well, and it would never catch up.
+   */
+  private static final int MAX_PENDING_COMMAND_COUNT = 2_048;
+
   private static final Empty EMPTY = Empty.getDefaultInstance();
 
   private final RedisClient client;
