@@ -63,8 +63,9 @@ timeline:
 
   # The second change, with faults. Inject each when host 0 prints that it waits for it.
   - stage: verification
+  - $beforeRollout
   - deploy: {release: v2-v3, targets: [worker, converter]}
-  - deploy: {release: v2-v3, targets: web, batchSize: $applicationHosts}
+  - deploy: {release: v2-v3, targets: web, batchSize: $webBatchSize}
   - partition: {from: "zone:c", to: all}
   - sleep: 10s
   - start: {formats: [order], version: 3}

@@ -2,7 +2,8 @@
 extends: [../common/one-core-machines.yaml]
 
 variables:
-  applicationHosts: 30
+  beforeRollout: {sleep: 0s}
+  webBatchSize: 30
   cacheWritesPerSecond: 6000
   readsPerSecond: 1200
   tableWritesPerSecond: 500

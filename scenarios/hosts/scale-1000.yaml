@@ -2,9 +2,11 @@
 extends: [../common/one-core-machines.yaml]
 
 variables:
-  applicationHosts: 300
-  cacheWritesPerSecond: 60000
-  readsPerSecond: 12000
+  # A rolling replacement of seven JVMs on one core takes over four minutes.
+  beforeRollout: {stop: [web, worker, converter]}
+  webBatchSize: 600
+  cacheWritesPerSecond: 50000
+  readsPerSecond: 10000
   tableWritesPerSecond: 5000
   messagesPerSecond: 700
   churnPerSecond: 50
@@ -15,9 +17,9 @@ topology:
   cache: {nodes: 186}
 
 data:
-  records: {listings: 4000000000, logins: 6000000, orders: 30000000}
+  records: {listings: 1000000000, logins: 6000000, orders: 30000000}
 
 fleet:
-  web: {processes: 600}
-  worker: {processes: 1500}
-  converter: {processes: 121}
+  web: {processes: 600, warmup: 70s}
+  worker: {processes: 1500, sessionsPerProcess: 1, churnPerSecond: 0}
+  converter: {processes: 121, sessionsPerProcess: 3, churnPerSecond: $churnPerSecond}

@@ -2,7 +2,8 @@
 extends: [../common/one-core-machines.yaml]
 
 variables:
-  applicationHosts: 8
+  beforeRollout: {sleep: 0s}
+  webBatchSize: 8
   cacheWritesPerSecond: 1600
   readsPerSecond: 320
   tableWritesPerSecond: 133

@@ -30,8 +30,10 @@ class ScenarioCommandTest {
     }
   }
 
-  static List<Path> listFullScenarios() throws IOException {
-    return listScenarios(SCENARIO_DIRECTORY);
+  static Stream<Path> listFullScenarios() throws IOException {
+    return Stream.concat(
+        listScenarios(SCENARIO_DIRECTORY).stream(),
+        listScenarios(SCENARIO_DIRECTORY.resolve("hosts")).stream());
   }
 
   static Stream<Path> listSmallScenarios() throws IOException {

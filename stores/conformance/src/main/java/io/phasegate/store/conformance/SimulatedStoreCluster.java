@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 
 /** Three nodes of a table or queue on a simulated network, with no coordinator running. */
 public final class SimulatedStoreCluster implements AutoCloseable {
-  private static final int NODE_COUNT = 3;
+  private static final int REPLICA_COUNT = 3;
 
   private final Simulation simulation;
   private final StoreConfig store;
@@ -51,12 +51,12 @@ public final class SimulatedStoreCluster implements AutoCloseable {
     this.simulation = simulation;
     this.nodeFactory = nodeFactory;
     List<NodeConfig> nodes =
-        IntStream.range(0, NODE_COUNT).mapToObj(index -> createNode("store-" + index)).toList();
+        IntStream.range(0, REPLICA_COUNT).mapToObj(index -> createNode("store-" + index)).toList();
     store =
         new StoreConfig(
             StoreConfig.BUILT_IN,
             shardCount,
-            NODE_COUNT,
+            REPLICA_COUNT,
             nodes,
             JsonNodeFactory.instance.objectNode());
     CoordinatorConfig coordinator =
