@@ -34,3 +34,8 @@ during a rollback: cache calls took 10 to 30 s for three minutes, with 8,198 err
 from the code and not from a profile: a client could have 100,000 commands pending, one conversion
 batch sent thousands, and the server still ran commands that had timed out and been retried. The limit
 is now 2,048, and a scan returns about 128 records. In the next run that rollback finished.
+
+That run still failed, with 6,184 errors and 350 misses. Its cache p99 was 18 s before any fault: at a
+load average of 150, each Redis server got a fifth of a core. With CPU priority, the same scenario had
+no miss and one error, which was a separate bug: a closed queue consumer reported the failure of its
+last wait to the error listener.

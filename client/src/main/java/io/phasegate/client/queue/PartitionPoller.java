@@ -75,6 +75,10 @@ final class PartitionPoller {
                 .build())
         .whenComplete(
             (response, error) -> {
+              if (permits.isClosed()) {
+                // Closing does not wait for this call, which fails once the store is closed too.
+                return;
+              }
               if (error != null) {
                 receiver.reportFailure(error);
                 environment.schedule(FAILURE_BACKOFF, this::visitNextPartition);

@@ -36,6 +36,20 @@ class QueueConsumerTest extends QueueFixture {
   }
 
   @Test
+  void reportsNoErrorAfterClosing() {
+    List<Throwable> errors = new ArrayList<>();
+    QueueConsumer consumer =
+        worker.payments.consume(OPTIONS.withErrorListener(errors::add), message -> {});
+    simulation.runFor(Duration.ofMillis(100));
+    simulation.awaitResult(consumer.closeAsync());
+
+    cluster.getNodes().forEach(node -> node.getProcess().kill());
+    simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(errors).isEmpty();
+  }
+
+  @Test
   void servesEveryPartitionWhileAnotherHasBacklog() {
     worker.enqueuePayments(Collections.nCopies(1_000, PAYMENT));
     worker.enqueuePayments(List.of(new Payment("bob", 1, "")));
