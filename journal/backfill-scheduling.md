@@ -46,3 +46,14 @@ change has only been tested against a latency model.
 Holding the session's epoch during conversion would let a slow converter delay every step's Adopt stage. The worker
 instead encodes for the lease's versions, and sends the batch only with the epoch of a state that has exactly those
 versions. With that check removed, the rollback test stores version 2 rows after they were counted as zero.
+
+## The budget under the marketplace's load
+
+On an idle 32-core machine the budget fell to its minimum within seconds of the switch, and the table converted 3,000 to
+5,000 rows/s while the cache read p99 was 1.7 s (94aa769, G1). So the backfill's rate was not the cause of that latency.
+Three changes, none measured alone:
+
+- One window above the target holds the budget, and only two in a row lower it.
+- After 10 s at the minimum, the current latency becomes the baseline. This permits a p99 above the original limit.
+- `minBackfillConcurrency` lets an operator choose upgrade time over latency. `marketplace` sets it, because there the
+  rollout alone already exceeds the limit. docs/benchmarks.md has what it costs.

@@ -1,8 +1,13 @@
 # The baseline
 
-The tag `baseline` is commit 7c9c910. The runs below shared the 32 cores with other work, at load averages of 50 to
-280, and each ran once. They show what works, not how fast: measure the tag again, alternating with the candidate,
-before quoting a ratio.
+The tag `baseline` is commit 977a546, the first on which `marketplace` completed at full size. It already has the changes
+of thread-wakeups.md, without which an idle machine did not sustain the foreground load. `marketplace`, `conversion-rate`,
+`barrier-latency`, `cache-peak` and `rollback-time` all passed on it; docs/benchmarks.md has the figures. The runs
+overrode `topology.minBackfillConcurrency`: 2 for `marketplace` and `cache-peak`, and 3 for `rollback-time`.
+
+## Earlier attempts
+
+These runs shared the 32 cores with other work, at load averages of 50 to 280, and each ran once.
 
 | Scenario | Commit | Result |
 |---|---|---|
