@@ -47,9 +47,27 @@ Fix 4 has a cost. A silent replica that is not evicted, such as an unreachable n
 - A `put` that was combined with a later one is acknowledged with the revision `Long.MAX_VALUE`, which the checker took
   for the newest write. It now orders such a write by time alone.
 - Seed 25: after a corrupt log, a leader sent term 0 for the base of its log. `AppendValidator` treats base terms as
-  inexact by design, so `ReplicationChecker` now checks only positions above the base. Open, and reasoned only: a follower
-  that reports a match at exactly that index, then restarts from an old image with an uncommitted entry of the inexact
-  term there, would accept the leader's next entries on top of it.
+  inexact by design, so `ReplicationChecker` now checks only positions above the base. That led to the defect below.
+
+## An inexact base term could confirm an uncommitted entry
+
+A follower reports a match at exactly the leader's base index, then restarts from an old image that has an uncommitted
+entry of the leader's inexact base term there. It took that entry for the leader's and committed it.
+`RestartTest.followerDoesNotCommitEntryThatMatchesOnlyLeadersBaseTerm` sends such a request to a running follower, which
+before the fix applied a value that the group had discarded. The test builds the request itself; no seed has diverged.
+
+Whether a leader can send that request is reasoned only:
+
+- Term 0, as in seed 25, is harmless: no entry has it.
+- A term that is too low, after a corrupt log, is at the index of an entry with commands. A leader has one entry in
+  flight, so the entry that replaces its uncommitted one is a new leader's first, which has none. Pipelining would end that.
+- A term that is too high, kept from an uncommitted entry when a snapshot is installed, is excluded by no invariant that we
+  found. The snapshot must end at exactly the index of a failed leader's first entry.
+
+**Fix.** `AppendValidator` reports a mismatch when `previous` is the leader's base and is above the follower's commit
+index. Making base terms exact would need the term in every state machine's storage. The cost is that a follower whose
+log ends at the leader's base, with that entry correct but not known to be committed, copies a snapshot. Seeds 0 to 299 of
+`RandomFaultTest` pass; in them the rule refused 39 requests that matched before.
 
 ## Wrong guess
 

@@ -8,6 +8,9 @@ import io.phasegate.consensus.protocol.PeerMessage;
 
 /** Checks a leader's request against the follower's committed entries. */
 final class AppendValidator {
+  /** Matches no entry, because the first term is 1. */
+  private static final int UNKNOWN_TERM = 0;
+
   private AppendValidator() {}
 
   /**
@@ -26,9 +29,12 @@ final class AppendValidator {
     long commitIndex = log.getCommitIndex();
     if (previous.getIndex() == commitIndex && previous.getTerm() != log.getTerm(commitIndex)) {
       // A committed entry always matches; the base term of one of the two logs is inexact.
-      return message.toBuilder()
-          .setAppendRequest(request.toBuilder().setPrevious(log.getPosition(commitIndex)))
-          .build();
+      return replacePreviousTerm(message, log.getTerm(commitIndex));
+    }
+    if (previous.getIndex() > commitIndex && previous.getIndex() == request.getBaseIndex()) {
+      // The leader's base term may be inexact, so it cannot confirm an uncommitted entry. After the
+      // mismatch, the leader compares the entry above its base, or the follower copies a snapshot.
+      return replacePreviousTerm(message, UNKNOWN_TERM);
     }
     return message;
   }
@@ -45,6 +51,12 @@ final class AppendValidator {
     }
     log.saveState(log.getState().toBuilder().setBaseTerm(request.getEntries(0).getTerm()));
     return true;
+  }
+
+  private static PeerMessage replacePreviousTerm(PeerMessage message, int term) {
+    PeerMessage.Builder builder = message.toBuilder();
+    builder.getAppendRequestBuilder().getPreviousBuilder().setTerm(term);
+    return builder.build();
   }
 
   private static void checkCommittedTerm(GroupLog log, long index, int leaderTerm) {

@@ -3,8 +3,11 @@ package io.phasegate.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.consensus.protocol.AppendRequest;
+import io.phasegate.consensus.protocol.GroupRequest;
 import io.phasegate.consensus.protocol.LogPosition;
 import io.phasegate.consensus.protocol.PeerMessage;
+import io.phasegate.consensus.protocol.ReplicaReport;
 import io.phasegate.consensus.protocol.TrustDiskRequest;
 import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.Transport;
@@ -159,6 +162,37 @@ final class RestartTest {
     cluster.verifyGroups();
   }
 
+  /** The test sends the request of a leader with an inexact base term and a stale match index. */
+  @Test
+  void followerDoesNotCommitEntryThatMatchesOnlyLeadersBaseTerm() {
+    SimulatedCluster cluster = new SimulatedCluster(3, RaftOptions.DEFAULT);
+    cluster.commitValues(3);
+    cluster.isolateNode(A);
+    cluster.appendValue(A);
+    cluster.waitUntil(() -> !cluster.getGroup(A).isLeader());
+    cluster.commitValues(2);
+    LogPosition uncommittedPosition = fetchReport(cluster, A).getPosition();
+    ReplicaReport leader = fetchReport(cluster, cluster.waitForLeader());
+    PeerMessage heartbeat =
+        PeerMessage.newBuilder()
+            .setSenderId(leader.getNodeId())
+            .setTerm(leader.getTerm())
+            .setAppendRequest(
+                AppendRequest.newBuilder()
+                    .setPrevious(uncommittedPosition)
+                    .setBaseIndex(uncommittedPosition.getIndex())
+                    .setCommitIndex(leader.getPosition().getIndex()))
+            .build();
+
+    openChannel(cluster, A).send(RaftMethods.DELIVER_MESSAGE, heartbeat);
+    cluster.runForSeconds(1);
+
+    assertThat(fetchReport(cluster, A).getTerm()).isEqualTo(leader.getTerm());
+    assertThat(cluster.nodes.get(A).states.get(0).values).containsExactly(0L, 1L, 2L);
+    cluster.simulation.getNetwork().healPartitions();
+    cluster.verifyGroups();
+  }
+
   @Test
   void emptyMajorityWaitsForOperatorThenCopiesFromSurvivor() {
     SimulatedCluster cluster = new SimulatedCluster(3, RaftOptions.DEFAULT);
@@ -249,6 +283,13 @@ final class RestartTest {
   private static RpcChannel openChannel(SimulatedCluster cluster, int node) {
     Transport transport = cluster.simulation.startProcess("operator").createTransport();
     return transport.openChannel(cluster.configs.get(node).address());
+  }
+
+  private static ReplicaReport fetchReport(SimulatedCluster cluster, int node) {
+    String peerId = cluster.configs.get(node == A ? B : A).id();
+    GroupRequest request = GroupRequest.newBuilder().setSenderId(peerId).build();
+    return cluster.simulation.awaitResult(
+        openChannel(cluster, node).call(RaftMethods.GET_REPORT, request, SimulatedCluster.TIMEOUT));
   }
 
   private static List<Integer> trustDisk(SimulatedCluster cluster, int node, String reason) {
