@@ -1,7 +1,6 @@
 package io.phasegate.node.http;
 
 import io.javalin.http.Context;
-import io.netty.buffer.ByteBufAllocator;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.protocol.ErrorCode;
@@ -45,7 +44,7 @@ final class HttpSecurity {
     return new SslContextFactory.Server() {
       @Override
       public SSLEngine newSSLEngine(String host, int port) {
-        return credentials.createServerHandler(ByteBufAllocator.DEFAULT).engine();
+        return credentials.createServerEngine();
       }
     };
   }

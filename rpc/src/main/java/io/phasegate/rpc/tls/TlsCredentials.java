@@ -12,6 +12,7 @@ import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -73,6 +74,11 @@ public final class TlsCredentials {
 
   public SslHandler createServerHandler(ByteBufAllocator allocator) {
     return serverContext.newHandler(allocator);
+  }
+
+  /** Creates a server engine for use outside the transport, such as by the HTTP server. */
+  public SSLEngine createServerEngine() {
+    return createServerHandler(ByteBufAllocator.DEFAULT).engine();
   }
 
   /** Returns the role in the verified certificate of the other end of {@code session}. */
