@@ -41,9 +41,6 @@ limit in bytes, encoding checks, a key comparison and the final count.
 
 Not yet tried: a `bytea` payload, a fill factor that allows heap-only updates, and more connections.
 
-## Open failure
+## The full scenario
 
-`scenarios/postgres-redis.yaml` at full size failed its one run (8 shared cores, C1 compiler only, load
-average 150). After a Redis server was killed during the rollback, reads and writes of cache-only `login`
-entries took 10 to 30 s, and the checker reported 18 violations of P2 and 8,198 of P8. The formats on
-PostgreSQL had rolled back after 6 s. The cause is not yet known. The small variant passes.
+Its first three runs failed; [redis-fence.md](redis-fence.md) has the causes. The fourth passed.

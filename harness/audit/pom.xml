@@ -10,6 +10,11 @@
   <artifactId>phasegate-harness-audit</artifactId>
   <description>A black-box check of the guarantees that shares no code with the scenario harness.</description>
 
+  <properties>
+    <!-- This module has no public class. -->
+    <maven.javadoc.skip>true</maven.javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.phasegate</groupId>
