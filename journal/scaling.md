@@ -65,6 +65,8 @@ The run failed: P8 21,080 and P2 83, with none of the other promises broken.
   that reached two replicas, of which the reader could not reach one. That is not confirmed: the histories stayed on the machines.
 - The 229 hosts that stopped early did not verify their slices, so 54% of the keys were not sampled at the end. The queue was not drained.
 - `machineCount` is 995, because five machines had lost power and left no result. Host names in the report are replaced by indexes.
+- `faultCount` is 2,222, but 13 faults were declared. The rest is a harness bug: a host that leaves the timeline early logs every
+  application as killed when the run ends.
 
 ## What still grows with the square
 
