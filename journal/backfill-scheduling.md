@@ -57,3 +57,5 @@ Three changes, none measured alone:
 - After 10 s at the minimum, the current latency becomes the baseline. This permits a p99 above the original limit.
 - `minBackfillConcurrency` lets an operator choose upgrade time over latency. `marketplace` sets it, because there the
   rollout alone already exceeds the limit. docs/benchmarks.md has what it costs.
+
+The first two did not solve the problem. With both, the table stayed at about 11,000 rows/s for the 40 s that one run lasted.

@@ -63,3 +63,5 @@ connections in every round, and a low-pause collector.
 One run of `scenarios/barrier-latency.yaml`, at a load average between about 50 and 130, had a switch delay with a minimum
 of 124 ms, a median of 227 ms and a p99 of 677 ms over 100 changes, against the target of 250 ms. It had 0 violations and
 0 application errors.
+
+On an idle machine both targets were met with no change to the barrier itself. docs/benchmarks.md has the figures.

@@ -47,3 +47,10 @@ the G1 run was not repeated.
   arrive on different I/O threads.
 - A reader that misses a hot key reads the cache twice, reads the table and fills each replica, even if another
   reader's fill is in progress.
+
+## The worker's I/O threads
+
+`conversion-rate` used 11 of 32 cores, and its worker had one I/O thread. The guess that this thread was the limit was
+mostly wrong: five threads, together with a 4 GiB heap on table nodes, gained 11%, and cost about 10% more CPU a row.
+Raising `marketplace`'s least budget from 2 to 3 shortened the queue's conversion from 39 to 26 s, but the table's took
+126 s instead of 109 s. That run had a busy host, so whether 3 is better than 2 is unknown.
