@@ -89,3 +89,9 @@ which `docs/configuration.md` now states.
   or the conversion of whole pages.
 - P6 and P7 are sampled at five points of the timeline, not checked continuously.
 - Review: the adapters, the failure detector, and the residuals of lists and Protobuf messages beyond the merge itself.
+
+## Repeat on the assembled system
+
+The first repeat was incomplete: its paused application died before the timeline resumed it. The shell that had started the
+audit in the background exited at that second, and the kernel hangs up a stopped process whose group becomes orphaned; a
+two-process experiment reproduced that. In the foreground, on 08136cc, the audit passed with no violation.

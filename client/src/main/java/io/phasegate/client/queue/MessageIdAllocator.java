@@ -35,6 +35,13 @@ final class MessageIdAllocator {
   }
 
   synchronized CompletableFuture<IdRange> allocateIds(int messageCount) {
+    // An earlier caller's request may have used up its timeout during a fault that has now ended.
+    boolean requestPending = producer != null && !producer.isDone();
+    CompletableFuture<IdRange> ids = reserveIds(messageCount);
+    return requestPending ? ids.exceptionallyCompose(error -> reserveIds(messageCount)) : ids;
+  }
+
+  private synchronized CompletableFuture<IdRange> reserveIds(int messageCount) {
     long nowNanos = environment.getMonotonicNanos();
     if (producer == null
         || producer.isCompletedExceptionally()

@@ -89,9 +89,12 @@ public final class Fleet {
 
   /** Stops the running processes of the instances cleanly. */
   public void stopInstances(List<String> names) throws InterruptedException {
-    List<Instance> selected =
+    stopSelectedInstances(
         getInstancesInState(
-            names, Instance.State.STOPPED, Instance.State.RUNNING, Instance.State.KILLED);
+            names, Instance.State.STOPPED, Instance.State.RUNNING, Instance.State.KILLED));
+  }
+
+  private static void stopSelectedInstances(List<Instance> selected) throws InterruptedException {
     List<ManagedProcess> processes = getRunningProcesses(selected);
     selected.forEach(instance -> instance.state = Instance.State.STOPPED);
     stopProcesses(processes);
@@ -99,7 +102,8 @@ public final class Fleet {
 
   /** Stops the application processes that are not paused. */
   public void stopRunningApplications() throws InterruptedException {
-    stopProcesses(getRunningProcesses(findInstances(instance -> !instance.isNode())));
+    stopSelectedInstances(
+        findInstances(instance -> !instance.isNode() && instance.state == Instance.State.RUNNING));
   }
 
   private static List<ManagedProcess> getRunningProcesses(List<Instance> selected) {

@@ -36,6 +36,22 @@ class QueueConsumerTest extends QueueFixture {
   }
 
   @Test
+  void enqueueDoesNotInheritTimeoutOfEarlierEnqueue() {
+    simulation
+        .getNetwork()
+        .partitionHosts(
+            List.of(worker.process.getHost()), List.of("queue-1", "queue-2", "queue-3"));
+    CompletableFuture<WriteResult> earlier = worker.payments.enqueueAsync(PAYMENT);
+    simulation.runFor(Duration.ofSeconds(10));
+    CompletableFuture<WriteResult> later = worker.payments.enqueueAsync(PAYMENT);
+    assertThat(simulation.awaitResult(earlier)).isNotInstanceOf(WriteResult.Acknowledged.class);
+
+    simulation.getNetwork().healPartitions();
+
+    assertThat(simulation.awaitResult(later)).isInstanceOf(WriteResult.Acknowledged.class);
+  }
+
+  @Test
   void reportsNoErrorAfterClosing() {
     List<Throwable> errors = new ArrayList<>();
     QueueConsumer consumer =
