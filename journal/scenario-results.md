@@ -25,6 +25,6 @@ with `phasegate throttle --unlimited`.
 - **`paused-process-10-minutes`, first run:** timeouts and repeated elections. The machine ran out of memory during it and
   froze for 15 s.
 
-Starvation explains why these runs were slow, but the system probably made it worse. `LeaderClient` abandons an attempt
+Starvation is the likely cause, and the system probably made it worse. `LeaderClient` abandons an attempt
 after its timeout, discards the late response and sends the request again, which adds load to a leader that is only slow.
 Not yet tried: keep the first attempt open and accept whichever response arrives first.

@@ -78,3 +78,9 @@ no seed has found a defect in it.
 
 A seed has about 85,000 events and 15 simulated seconds. 1,500 seeds took 0.5 CPU-seconds each, compilation included,
 on a machine loaded to five times its cores; the aim was 0.3. The profile is flat: no method has more than 5%.
+
+## The long search
+
+Of the intended 100,000 seeds, 18,500 finished; the rest need about 11 CPU hours. One failed. Seed 3085 broke P8: an enqueue
+joined a request for a producer that an earlier enqueue had begun, and failed at once with that request's timeout. It now
+opens a producer of its own. `QueueConsumerTest.enqueueDoesNotInheritTimeoutOfEarlierEnqueue` failed before the fix.
