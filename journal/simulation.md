@@ -81,6 +81,6 @@ on a machine loaded to five times its cores; the aim was 0.3. The profile is fla
 
 ## The long search
 
-Of the intended 100,000 seeds, 18,500 finished; the rest need about 11 CPU hours. One failed. Seed 3085 broke P8: an enqueue
+Of the intended 100,000 seeds, 28,500 finished, on code from before the last fixes; the rest need about 10 CPU hours. One failed. Seed 3085 broke P8: an enqueue
 joined a request for a producer that an earlier enqueue had begun, and failed at once with that request's timeout. It now
 opens a producer of its own. `QueueConsumerTest.enqueueDoesNotInheritTimeoutOfEarlierEnqueue` failed before the fix.
