@@ -81,6 +81,11 @@ on a machine loaded to five times its cores; the aim was 0.3. The profile is fla
 
 ## The long search
 
-Of the intended 100,000 seeds, 28,500 finished, on code from before the last fixes; the rest need about 10 CPU hours. One failed. Seed 3085 broke P8: an enqueue
+Of the intended 100,000 seeds, 28,500 finished, on code from before the last fixes; the rest need about 10 CPU hours. Two failed. Seed 3085 broke P8: an enqueue
 joined a request for a producer that an earlier enqueue had begun, and failed at once with that request's timeout. It now
 opens a producer of its own. `QueueConsumerTest.enqueueDoesNotInheritTimeoutOfEarlierEnqueue` failed before the fix.
+
+Seed 27958 broke P5, in a change from version 1 to 3. A table-backed entry of version 1 was converted on a read after the
+contract. Version 2 was below the oldest live version, so its residual was dropped before the conversion passed through it, and
+the cached copy lost a field. The row was intact. Such residuals now stay until the conversion consumes them;
+`SkippedVersionTest` covers it.

@@ -126,7 +126,7 @@ public final class Format<T> {
     int storedIndex = getIndex(envelope.getVersion(), ErrorCode.UNREADABLE_VERSION);
     try {
       Object value = decodePayload(storedIndex, envelope);
-      Residuals residuals = new Residuals(envelope.getResidualsList(), envelope.getVersion());
+      Residuals residuals = new Residuals(envelope, envelope.getVersion());
       for (int index = storedIndex; index < getNewestIndex(); index++) {
         value = residuals.convertAndMerge(upConversions.get(index), value);
       }
@@ -151,7 +151,7 @@ public final class Format<T> {
             : getIndex(previous.getVersion(), ErrorCode.UNREADABLE_VERSION);
     Residuals residuals =
         new Residuals(
-            previous == null ? List.of() : previous.getResidualsList(),
+            Objects.requireNonNullElse(previous, Envelope.getDefaultInstance()),
             getOldestLiveVersion(state));
     ByteString payload;
     try {
@@ -175,7 +175,7 @@ public final class Format<T> {
   public Envelope convert(Envelope envelope, FormatState state) {
     int storedIndex = getIndex(envelope.getVersion(), ErrorCode.UNREADABLE_VERSION);
     int writeIndex = getIndex(state.getWriteVersion(), ErrorCode.NOT_ADMITTED);
-    Residuals residuals = new Residuals(envelope.getResidualsList(), getOldestLiveVersion(state));
+    Residuals residuals = new Residuals(envelope, getOldestLiveVersion(state));
     ByteString payload = envelope.getPayload();
     if (storedIndex != writeIndex) {
       try {

@@ -1,5 +1,6 @@
 package io.phasegate.core.format;
 
+import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.Residual;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,11 +13,14 @@ final class Residuals {
   private final List<Residual> residuals = new ArrayList<>();
   private final int oldestLiveVersion;
 
-  /** Omits the residuals of versions below {@code oldestLiveVersion}, which are contracted. */
-  Residuals(List<Residual> stored, int oldestLiveVersion) {
+  /**
+   * Omits the residuals of versions below {@code oldestLiveVersion}, unless converting {@code
+   * stored} passes through them. A cache entry can outlive the contract of its version.
+   */
+  Residuals(Envelope stored, int oldestLiveVersion) {
     this.oldestLiveVersion = oldestLiveVersion;
-    for (Residual residual : stored) {
-      if (residual.getVersion() >= oldestLiveVersion) {
+    for (Residual residual : stored.getResidualsList()) {
+      if (residual.getVersion() >= Math.min(oldestLiveVersion, stored.getVersion())) {
         residuals.add(residual);
       }
     }
