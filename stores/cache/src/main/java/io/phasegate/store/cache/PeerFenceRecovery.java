@@ -4,6 +4,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.core.runtime.Futures;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
@@ -73,7 +74,7 @@ final class PeerFenceRecovery {
     checkFenceEpoch(localFence, epoch);
     CompletableFuture<Empty> result = new CompletableFuture<>();
     AtomicInteger missingPeerCount = new AtomicInteger((peers.size() + 1) / 2);
-    List<CompletableFuture<?>> calls = new ArrayList<>();
+    List<CompletableFuture<Void>> calls = new ArrayList<>();
     for (NodeConfig peer : peers) {
       calls.add(
           requestFence(CacheDriver.getReplicaAddress(localFence.getCacheReplicaMap(), peer))
@@ -85,7 +86,7 @@ final class PeerFenceRecovery {
                     }
                   }));
     }
-    CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+    Futures.collectResults(calls)
         .handle(
             (unused, error) ->
                 error == null
