@@ -53,7 +53,7 @@ final class TestCluster implements AutoCloseable {
 
   /** Writes a cluster file, to which {@code settings} are appended, and starts no node. */
   TestCluster(Path directory, int coordinatorCount, String settings) throws IOException {
-    clusterFile =
+    this(
         Files.writeString(
             directory.resolve("cluster.yaml"),
             """
@@ -70,7 +70,12 @@ final class TestCluster implements AutoCloseable {
                     formatNodes("table", 1),
                     formatNodes("queue", 1),
                     formatNodes("cache", 1),
-                    settings));
+                    settings)));
+  }
+
+  /** Initializes the nodes of {@code clusterFile}, and starts none. */
+  TestCluster(Path clusterFile) throws IOException {
+    this.clusterFile = clusterFile;
     config = ClusterFile.load(clusterFile);
     ClusterInitializer.initializeNodes(config, ClusterNode.listNodes(config));
   }
@@ -156,7 +161,7 @@ final class TestCluster implements AutoCloseable {
     nodes.clear();
   }
 
-  private static List<String> formatNodes(String kind, int nodeCount) throws IOException {
+  static List<String> formatNodes(String kind, int nodeCount) throws IOException {
     List<String> nodes = new ArrayList<>();
     for (int number = 1; number <= nodeCount; number++) {
       nodes.add(

@@ -1,5 +1,6 @@
 package io.phasegate.client.backfill;
 
+import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.protocol.ConvertedRecord;
@@ -110,11 +111,26 @@ final class BatchConversion {
     return true;
   }
 
+  /** Describes a record whose converted form the store has refused. */
+  static QuarantinedRecord describeRefusal(ConvertedRecord record, PhasegateException refusal) {
+    return describeFailure(
+        record.getLocator(),
+        record.getExpectedRevision(),
+        record.getExpectedVersion(),
+        String.valueOf(refusal.getMessage()));
+  }
+
   private static QuarantinedRecord describeFailure(ScannedRecord record, String reason) {
+    return describeFailure(
+        record.getLocator(), record.getRevision(), record.getEnvelope().getVersion(), reason);
+  }
+
+  private static QuarantinedRecord describeFailure(
+      ByteString locator, long revision, int version, String reason) {
     return QuarantinedRecord.newBuilder()
-        .setLocator(record.getLocator())
-        .setRevision(record.getRevision())
-        .setVersion(record.getEnvelope().getVersion())
+        .setLocator(locator)
+        .setRevision(revision)
+        .setVersion(version)
         .setReason(reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)))
         .build();
   }

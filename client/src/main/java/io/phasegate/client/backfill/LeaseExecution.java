@@ -4,18 +4,15 @@ import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.Locators;
 import io.phasegate.membership.backfill.BackfillMethods;
-import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.LeaseReport;
 import io.phasegate.protocol.LeaseTerms;
-import io.phasegate.protocol.QuarantinedRecord;
 import io.phasegate.protocol.RangeLease;
 import io.phasegate.protocol.ScanResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -122,11 +119,7 @@ final class LeaseExecution {
         context
             .converters()
             .convertBatch(shard.createConversion(scan))
-            .thenCompose(
-                converted ->
-                    shard
-                        .writeRecords(scanToken, converted.records())
-                        .thenApply(response -> new BatchResult(response, converted.failures())));
+            .thenCompose(converted -> shard.writeBatch(scanToken, converted));
     long scanDelayNanos = 0;
     if (terms.getMaxRecordsPerSecond() > 0 && scan.getRecordsCount() > 0) {
       meanRecordBytes = scan.getSerializedSize() / scan.getRecordsCount();
@@ -192,6 +185,4 @@ final class LeaseExecution {
             },
             context.executor());
   }
-
-  private record BatchResult(ConvertResponse response, List<QuarantinedRecord> failures) {}
 }

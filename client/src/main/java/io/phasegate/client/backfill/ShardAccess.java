@@ -73,26 +73,54 @@ final class ShardAccess {
     return new BatchConversion(format, lease.getExpectedState(), records);
   }
 
-  /** Stores {@code records}, in several requests if conversion has made them too large for one. */
-  CompletableFuture<ConvertResponse> writeRecords(
+  /** Stores the converted records of a batch. */
+  CompletableFuture<BatchResult> writeBatch(ByteString scanToken, BatchConversion.Result batch) {
+    return writeRecords(scanToken, batch.records())
+        .thenApply(BatchResult.ofFailures(batch.failures())::combineWith);
+  }
+
+  /**
+   * Halves {@code records} if conversion has made them too large for one request, or until it has
+   * isolated each record that the store cannot hold.
+   */
+  private CompletableFuture<BatchResult> writeRecords(
       ByteString scanToken, List<ConvertedRecord> records) {
     if (records.isEmpty()) {
-      return CompletableFuture.completedFuture(ConvertResponse.getDefaultInstance());
+      return CompletableFuture.completedFuture(BatchResult.ofFailures(List.of()));
     }
     if (records.stream().mapToLong(ConvertedRecord::getSerializedSize).sum()
         > Limits.MAX_BATCH_BYTES / 2) {
-      int middle = records.size() / 2;
-      return writeRecords(scanToken, records.subList(0, middle))
-          .thenCompose(
-              first ->
-                  writeRecords(scanToken, records.subList(middle, records.size()))
-                      .thenApply(
-                          second ->
-                              second.toBuilder()
-                                  .setConvertedCount(
-                                      first.getConvertedCount() + second.getConvertedCount())
-                                  .build()));
+      return writeHalves(scanToken, records);
     }
+    return sendRecords(scanToken, records)
+        .thenApply(response -> new BatchResult(response, List.of()))
+        .exceptionallyCompose(
+            error -> {
+              PhasegateException failure = PhasegateException.from(error);
+              if (failure.getCode() != ErrorCode.INVALID_ARGUMENT
+                  && failure.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+                throw failure;
+              }
+              return records.size() > 1
+                  ? writeHalves(scanToken, records)
+                  : CompletableFuture.completedFuture(
+                      BatchResult.ofFailures(
+                          List.of(BatchConversion.describeRefusal(records.get(0), failure))));
+            });
+  }
+
+  private CompletableFuture<BatchResult> writeHalves(
+      ByteString scanToken, List<ConvertedRecord> records) {
+    int middle = records.size() / 2;
+    return writeRecords(scanToken, records.subList(0, middle))
+        .thenCompose(
+            first ->
+                writeRecords(scanToken, records.subList(middle, records.size()))
+                    .thenApply(first::combineWith));
+  }
+
+  private CompletableFuture<ConvertResponse> sendRecords(
+      ByteString scanToken, List<ConvertedRecord> records) {
     return runner.run(
         attempt ->
             store.convertRecords(

@@ -73,7 +73,9 @@ public interface FencedStore extends AutoCloseable {
 
   /**
    * Replaces each record that still has its expected revision and version, and skips the others.
-   * Fenced like any write. Keeps the revision, message ID, order, attempt count and TTL.
+   * Fenced like any write. Keeps the revision, message ID, order, attempt count and TTL. Fails with
+   * INVALID_ARGUMENT or LIMIT_EXCEEDED, and changes nothing, if the store cannot hold one of the
+   * records.
    */
   CompletableFuture<ConvertResponse> convertRecords(ConvertRequest request);
 
