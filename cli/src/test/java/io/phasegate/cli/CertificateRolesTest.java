@@ -2,19 +2,27 @@ package io.phasegate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.MessageLite;
 import io.phasegate.consensus.RaftMethods;
 import io.phasegate.consensus.protocol.PeerMessage;
 import io.phasegate.consensus.protocol.TrustDiskRequest;
+import io.phasegate.harness.servers.FreePorts;
 import io.phasegate.membership.AdminMethods;
+import io.phasegate.membership.SessionMethods;
 import io.phasegate.node.ClusterNode;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.ContractChange;
 import io.phasegate.protocol.CountVersionsRequest;
+import io.phasegate.protocol.DeregisterRequest;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.Heartbeat;
+import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.protocol.MemberKind;
 import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.RpcMethod;
@@ -91,6 +99,42 @@ class CertificateRolesTest {
   void onlyOperatorTrustsDisk() {
     assertOtherRolesDenied(
         Role.OPERATOR, "table-1", RaftMethods.TRUST_DISK, TrustDiskRequest.getDefaultInstance());
+  }
+
+  @Test
+  void refusesRequestsForSessionOfAnotherMember() throws IOException {
+    String sessionText =
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(
+                () ->
+                    cluster.runCommand("members --json").parseJson().findPath("sessionId").asText(),
+                text -> !text.isEmpty());
+    long sessionId = Long.parseUnsignedLong(sessionText, 16);
+
+    assertSecretRequired(
+        SessionMethods.DEREGISTER, DeregisterRequest.newBuilder().setSessionId(sessionId).build());
+    assertSecretRequired(
+        SessionMethods.HEARTBEAT,
+        Heartbeat.newBuilder().setSessionId(sessionId).setSessionSecret(sessionId).build());
+    assertSecretRequired(
+        SessionMethods.REGISTER,
+        RegisterRequest.newBuilder()
+            .setKind(MemberKind.APPLICATION)
+            .setIdentity(
+                MemberIdentity.newBuilder()
+                    .setSessionId(sessionId)
+                    .setService("web")
+                    .setHost("127.0.0.1")
+                    .setProbePort(FreePorts.allocatePort()))
+            .build());
+    assertThat(cluster.runSuccessfully("members --json")).contains(sessionText);
+  }
+
+  private static <Q extends MessageLite> void assertSecretRequired(
+      RpcMethod<Q, ?> method, Q request) {
+    assertThatThrownBy(() -> callNode(Role.APPLICATION, "coordinator-1", method, request))
+        .hasMessageContainingAll("PERMISSION_DENIED", "sessionSecret");
   }
 
   private static long getFenceEpoch(String nodeId) {

@@ -23,7 +23,7 @@ import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.Stores;
-import io.phasegate.membership.MemberSession;
+import io.phasegate.membership.SessionSecrets;
 import io.phasegate.membership.TrackingTransport;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.CacheKey;
@@ -372,8 +372,7 @@ public final class Phasegate implements AutoCloseable {
       ClusterConfig config = requireNonNull(cluster);
       ClientResources resources = new ClientResources(config, environment, transport, stores);
       try {
-        RegisterRequest registration =
-            createRegistration(config, MemberSession.generateSessionId(resources.environment));
+        RegisterRequest registration = createRegistration(config, resources.environment);
         ClientSession session =
             new ClientSession(config, resources, registration, meterRegistry, stateListener);
         if (backfill) {
@@ -390,17 +389,19 @@ public final class Phasegate implements AutoCloseable {
       }
     }
 
-    private RegisterRequest createRegistration(ClusterConfig config, long sessionId) {
-      MemberIdentity.Builder member = identity.clone().setSessionId(sessionId);
+    private RegisterRequest createRegistration(
+        ClusterConfig config, Environment sessionEnvironment) {
+      RegisterRequest.Builder registration =
+          SessionSecrets.createRegistration(sessionEnvironment, identity);
+      MemberIdentity.Builder member = registration.getIdentityBuilder();
       if (member.getHost().isEmpty()) {
         member.setHost(LocalHost.findSourceAddress(config.coordinator().nodes()));
       }
       if (member.getInstance().isEmpty()) {
-        member.setInstance(Long.toHexString(sessionId));
+        member.setInstance(Long.toHexString(member.getSessionId()));
       }
-      return RegisterRequest.newBuilder()
+      return registration
           .setKind(MemberKind.APPLICATION)
-          .setIdentity(member)
           .addAllCapabilities(formats.values().stream().map(Format::getCapability).toList())
           .addAllCacheBindings(cacheBindings)
           .build();

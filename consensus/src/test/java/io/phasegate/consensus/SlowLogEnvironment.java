@@ -33,6 +33,11 @@ record SlowLogEnvironment(SimulatedProcess process, Supplier<Duration> syncDelay
   }
 
   @Override
+  public long nextSecureRandomLong() {
+    return process.nextSecureRandomLong();
+  }
+
+  @Override
   public Cancellable schedule(Duration delay, Runnable task) {
     return process.schedule(delay, task);
   }

@@ -9,8 +9,10 @@ import io.phasegate.coordinator.status.DeploymentCheck;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.membership.AdminMethods;
 import io.phasegate.membership.SessionMethods;
+import io.phasegate.membership.SessionSecrets;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.AdminResult;
+import io.phasegate.protocol.DeregisterRequest;
 import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
@@ -36,10 +38,16 @@ final class CoordinatorEndpoint {
     handlers.register(SessionMethods.REGISTER, this::registerMember);
     handlers.register(
         SessionMethods.HEARTBEAT,
-        (peer, heartbeat) -> replica.callLeader(leader -> leader.handleHeartbeat(peer, heartbeat)));
+        (peer, heartbeat) -> {
+          SessionSecrets.checkSecret(heartbeat.getSessionId(), heartbeat.getSessionSecret());
+          return replica.callLeader(leader -> leader.handleHeartbeat(peer, heartbeat));
+        });
     handlers.registerOneWay(
         SessionMethods.REPORT,
-        (peer, heartbeat) -> replica.callLeader(leader -> leader.recordHeartbeat(peer, heartbeat)));
+        (peer, heartbeat) -> {
+          SessionSecrets.checkSecret(heartbeat.getSessionId(), heartbeat.getSessionSecret());
+          replica.callLeader(leader -> leader.recordHeartbeat(peer, heartbeat));
+        });
     handlers.registerOneWay(
         SessionMethods.REPORT_PROBE,
         (peer, report) ->
@@ -48,13 +56,7 @@ final class CoordinatorEndpoint {
                   leader.handleProbeReport(report);
                   return Empty.getDefaultInstance();
                 }));
-    handlers.register(
-        SessionMethods.DEREGISTER,
-        (peer, request) ->
-            replica
-                .appendCommand(
-                    LogCommand.newBuilder().setDeregisterSessionId(request.getSessionId()))
-                .thenApply(result -> Empty.getDefaultInstance()));
+    handlers.register(SessionMethods.DEREGISTER, (peer, request) -> deregisterMember(request));
 
     handlers.register(AdminMethods.EXECUTE, (peer, command) -> executeCommand(command));
     handlers.register(
@@ -77,6 +79,7 @@ final class CoordinatorEndpoint {
 
   private CompletableFuture<Directive> registerMember(Peer peer, RegisterRequest request) {
     RequestChecks.checkRegistration(request);
+    SessionSecrets.checkSecret(request.getIdentity().getSessionId(), request.getSessionSecret());
     if (request.getKind() == MemberKind.NODE
         && !peer.hasRole(Role.NODE)
         && !peer.hasRole(Role.COORDINATOR)) {
@@ -85,9 +88,17 @@ final class CoordinatorEndpoint {
           "kind=NODE requires a certificate with role NODE or COORDINATOR");
     }
     return replica
-        .appendCommand(LogCommand.newBuilder().setRegister(request))
+        .appendCommand(
+            LogCommand.newBuilder().setRegister(request.toBuilder().clearSessionSecret()))
         .thenCompose(
             result -> replica.callLeader(leader -> leader.handleRegistration(peer, request)));
+  }
+
+  private CompletableFuture<Empty> deregisterMember(DeregisterRequest request) {
+    SessionSecrets.checkSecret(request.getSessionId(), request.getSessionSecret());
+    return replica
+        .appendCommand(LogCommand.newBuilder().setDeregisterSessionId(request.getSessionId()))
+        .thenApply(result -> Empty.getDefaultInstance());
   }
 
   private CompletableFuture<AdminResult> executeCommand(AdminCommand command) {

@@ -222,8 +222,7 @@ public final class BarrierBenchmark {
             environment,
             transport,
             cluster.coordinator(),
-            createRegisterRequest(
-                MemberSession.generateSessionId(environment), build, new Address(HOST, 0)),
+            createRegisterRequest(environment, build, new Address(HOST, 0)),
             transport.getPeerChecker(),
             observer);
     session.start();

@@ -33,10 +33,7 @@ final class SimulatedApplication implements MemberListener {
     this.process = process;
     transport = new TrackingTransport(cluster, process.createTransport());
     RegisterRequest registration =
-        createRegisterRequest(
-            MemberSession.generateSessionId(process),
-            build,
-            new Address(process.getHost(), probePort));
+        createRegisterRequest(process, build, new Address(process.getHost(), probePort));
     session =
         new MemberSession(
             process,

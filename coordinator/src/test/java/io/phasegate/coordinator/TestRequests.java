@@ -1,6 +1,8 @@
 package io.phasegate.coordinator;
 
 import io.phasegate.core.config.Address;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.membership.SessionSecrets;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.ContractChange;
 import io.phasegate.protocol.EvictMembers;
@@ -50,6 +52,16 @@ public final class TestRequests {
                 .setHost(probeAddress.host())
                 .setProbePort(probeAddress.port()))
         .addAllCapabilities(build.getCapabilitiesList())
+        .build();
+  }
+
+  /** Returns the registration of a new session with a secret. */
+  static RegisterRequest createRegisterRequest(
+      Environment environment, ServiceBuild build, Address probeAddress) {
+    RegisterRequest.Builder session =
+        SessionSecrets.createRegistration(environment, MemberIdentity.newBuilder());
+    return session
+        .mergeFrom(createRegisterRequest(session.getIdentity().getSessionId(), build, probeAddress))
         .build();
   }
 

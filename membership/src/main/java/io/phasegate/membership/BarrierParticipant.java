@@ -33,7 +33,9 @@ final class BarrierParticipant {
     this.listener = listener;
     this.executor = executor;
     this.progressListener = progressListener;
-    progress.setSessionId(registration.getIdentity().getSessionId());
+    progress
+        .setSessionId(registration.getIdentity().getSessionId())
+        .setSessionSecret(registration.getSessionSecret());
   }
 
   long getKnownEpoch() {

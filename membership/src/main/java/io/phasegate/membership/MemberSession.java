@@ -93,11 +93,6 @@ public final class MemberSession {
     link.addDisconnectListener(() -> executor.execute(() -> scheduleCall(link.drawBackoff())));
   }
 
-  /** Returns a random session ID, which is never zero. */
-  public static long generateSessionId(Environment environment) {
-    return environment.nextRandomLong() | 1;
-  }
-
   /** Starts to register. The listener receives the result. */
   public void start() {
     executor.execute(this::callCoordinator);
@@ -319,7 +314,10 @@ public final class MemberSession {
   private void sendDeregistration(long deadlineNanos) {
     link.call(
             SessionMethods.DEREGISTER,
-            DeregisterRequest.newBuilder().setSessionId(getIdentity().getSessionId()).build())
+            DeregisterRequest.newBuilder()
+                .setSessionId(getIdentity().getSessionId())
+                .setSessionSecret(registration.getSessionSecret())
+                .build())
         .whenCompleteAsync(
             (response, error) -> {
               if (error != null && environment.getMonotonicNanos() - deadlineNanos < 0) {

@@ -7,7 +7,6 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.MemberKind;
-import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.NodeContext;
@@ -43,15 +42,14 @@ public final class NodeMember implements AutoCloseable {
             context.environment(),
             context.transport(),
             context.cluster().coordinator(),
-            RegisterRequest.newBuilder()
-                .setKind(MemberKind.NODE)
-                .setIdentity(
+            SessionSecrets.createRegistration(
+                    context.environment(),
                     MemberIdentity.newBuilder()
-                        .setSessionId(MemberSession.generateSessionId(context.environment()))
                         .setService("phasegate-" + kindName)
                         .setBuild(BUILD)
                         .setHost(node.address().host())
                         .setInstance(node.id()))
+                .setKind(MemberKind.NODE)
                 .build(),
             new PeerChecker(
                 replicas.stream().filter(peer -> !peer.id().equals(node.id())).toList(),

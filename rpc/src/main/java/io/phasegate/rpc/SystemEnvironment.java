@@ -24,8 +24,9 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
   private static final ThreadLocal<@Nullable Pool> CURRENT_POOL = new ThreadLocal<>();
 
-  // Session IDs must differ between processes that start at the same instant.
-  private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+  private final SecureRandom secureRandom = new SecureRandom();
+  // Request IDs must differ between processes that start at the same instant.
+  private final SplittableRandom random = new SplittableRandom(secureRandom.nextLong());
   private final EventLoop timer = createEventLoop("timer");
 
   @Override
@@ -41,6 +42,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public synchronized long nextRandomLong() {
     return random.nextLong();
+  }
+
+  @Override
+  public long nextSecureRandomLong() {
+    return secureRandom.nextLong();
   }
 
   @Override

@@ -13,6 +13,12 @@ public interface Environment {
 
   long nextRandomLong();
 
+  /**
+   * Returns a value that cannot be predicted from other values. Slower than {@link
+   * #nextRandomLong}.
+   */
+  long nextSecureRandomLong();
+
   /** Runs {@code task} after {@code delay} on a shared timer thread. The task must not block. */
   Cancellable schedule(Duration delay, Runnable task);
 

@@ -112,6 +112,11 @@ public final class SimulatedProcess implements Environment {
   }
 
   @Override
+  public long nextSecureRandomLong() {
+    return nextRandomLong();
+  }
+
+  @Override
   public Cancellable schedule(Duration delay, Runnable task) {
     CancellableTask cancellableTask = new CancellableTask(task);
     simulation.schedule(delay, () -> runTask(cancellableTask));

@@ -32,6 +32,11 @@ final class OffsetClockEnvironment implements Environment {
   }
 
   @Override
+  public long nextSecureRandomLong() {
+    return system.nextSecureRandomLong();
+  }
+
+  @Override
   public Cancellable schedule(Duration delay, Runnable task) {
     return system.schedule(delay, task);
   }
