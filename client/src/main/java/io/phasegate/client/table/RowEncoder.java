@@ -1,5 +1,6 @@
 package io.phasegate.client.table;
 
+import com.google.protobuf.ByteString;
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.operation.ClientMetrics;
 import io.phasegate.core.Limits;
@@ -17,22 +18,28 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Turns a mutation into a store write, under the weakest condition that loses no stored field. A
- * put that needs nothing from the stored row is conditional only on the row's versions, so
- * concurrent puts of a hot key do not conflict.
+ * put that needs nothing from the stored row is conditional only on the row's versions, and one
+ * that keeps hidden fields only on those fields, so concurrent puts of a hot key do not conflict.
+ *
+ * @param onlyMutation whether the commit has no other row. Otherwise it makes no reservation,
+ *     because two commits could wait for each other's.
  */
-record RowEncoder(TableStore table, ClientMetrics metrics, Attempt attempt, RowMutation mutation) {
+record RowEncoder(
+    TableStore table,
+    ClientMetrics metrics,
+    Attempt attempt,
+    RowMutation mutation,
+    boolean onlyMutation) {
   static final long UNASSIGNED_REVISION = Long.MAX_VALUE;
 
-  static CompletableFuture<GetRowResponse> readRow(
-      TableStore table, Attempt attempt, Format<?> format, String key) {
+  static GetRowRequest createReadRequest(Attempt attempt, Format<?> format, String key) {
     Limits.checkKey(key);
-    return table.getRow(
-        GetRowRequest.newBuilder()
-            .setHeader(attempt.header())
-            .setFormat(format.getName())
-            .setKey(key)
-            .addAllReadableVersions(format.getVersions())
-            .build());
+    return GetRowRequest.newBuilder()
+        .setHeader(attempt.header())
+        .setFormat(format.getName())
+        .setKey(key)
+        .addAllReadableVersions(format.getVersions())
+        .build();
   }
 
   /** Returns the write for a commit that follows {@code conflictCount} failed ones. */
@@ -45,45 +52,79 @@ record RowEncoder(TableStore table, ClientMetrics metrics, Attempt attempt, RowM
       write.setDelete(Empty.getDefaultInstance());
     } else if (mutation.action instanceof RowMutation.Write action) {
       if (action.readsValue() || conflictCount > 0 || mutation.format.isReadRequired(getState())) {
-        return readPreviousRow().thenApply(row -> mergeRow(write, action, row));
+        return readAndMergeRow(write, action);
       }
       replaceRow(write, action);
     }
     return CompletableFuture.completedFuture(write);
   }
 
-  private CompletableFuture<GetRowResponse> readPreviousRow() {
-    return readRow(table, attempt, mutation.format, mutation.key)
-        .exceptionally(
-            error -> {
-              // No write has been sent, so the outcome is known even after a timeout.
-              throw new PhasegateException(
-                  PhasegateException.from(error).getFailure().toBuilder()
-                      .clearOutcomeUnknown()
-                      .build());
+  private CompletableFuture<RowWrite.Builder> readAndMergeRow(
+      RowWrite.Builder write, RowMutation.Write action) {
+    GetRowRequest request = createReadRequest(attempt, mutation.format, mutation.key);
+    boolean reserves = action.readsValue() && onlyMutation;
+    return clearUnknownOutcome(reserves ? table.reserveRow(request) : table.getRow(request))
+        .thenApply(
+            row -> {
+              try {
+                return mergeRow(write, action, row);
+              } catch (RuntimeException refusal) {
+                if (reserves) {
+                  table.releaseRow(request);
+                }
+                throw refusal;
+              }
             });
+  }
+
+  private static CompletableFuture<GetRowResponse> clearUnknownOutcome(
+      CompletableFuture<GetRowResponse> read) {
+    return read.exceptionally(
+        error -> {
+          // No write has been sent, so the outcome is known even after a timeout.
+          throw new PhasegateException(
+              PhasegateException.from(error).getFailure().toBuilder()
+                  .clearOutcomeUnknown()
+                  .build());
+        });
   }
 
   private RowWrite.Builder replaceRow(RowWrite.Builder write, RowMutation.Write action) {
     return write
         .setPut(action.encoder().encodeRow(getState(), null, metrics))
-        .addAllReplaceableVersions(getReplaceableVersions());
+        .addAllReplaceableVersions(getReplaceableVersions())
+        .setKeepResidualsAboveVersion(mutation.format.getNewestVersion());
   }
 
   private RowWrite.Builder mergeRow(
       RowWrite.Builder write, RowMutation.Write action, GetRowResponse row) {
+    boolean hasHiddenFields = row.hasEnvelope() && !isReplaceable(row.getEnvelope());
     if (write.hasExpectedRevision()) {
       if (write.getExpectedRevision() != row.getRevision()) {
         // The commit is still sent, because an inbox marker takes precedence over CONFLICT.
         return write.setExpectedRevision(UNASSIGNED_REVISION);
       }
-    } else if (!action.readsValue() && (!row.hasEnvelope() || isReplaceable(row.getEnvelope()))) {
+    } else if (!action.readsValue() && !hasHiddenFields) {
       return replaceRow(write, action);
     }
     Envelope previous = row.hasEnvelope() ? row.getEnvelope() : null;
-    return write
-        .setPut(action.encoder().encodeRow(getState(), previous, metrics))
-        .setExpectedRevision(row.getRevision());
+    Envelope encoded = action.encoder().encodeRow(getState(), previous, metrics);
+    if (hasHiddenFields) {
+      encoded = encoded.toBuilder().setHiddenFieldsDigest(computeDigest(encoded)).build();
+      if (!action.readsValue() && !write.hasExpectedRevision()) {
+        write.setEquivalentDigest(computeDigest(row.getEnvelope()));
+      }
+    }
+    return write.setPut(encoded).setExpectedRevision(row.getRevision());
+  }
+
+  /** Returns no bytes, which match no row, if a converter fails on {@code record}. */
+  private ByteString computeDigest(Envelope record) {
+    try {
+      return mutation.format.computeHiddenFieldsDigest(record, getState());
+    } catch (PhasegateException conversionFailure) {
+      return ByteString.EMPTY;
+    }
   }
 
   private boolean isReplaceable(Envelope stored) {

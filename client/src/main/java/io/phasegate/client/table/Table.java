@@ -53,7 +53,10 @@ public final class Table<T> {
     return runner
         .run(
             OperationType.TABLE_READ,
-            attempt -> RowEncoder.readRow(store, attempt, format, key).thenApply(this::decodeRow))
+            attempt ->
+                store
+                    .getRow(RowEncoder.createReadRequest(attempt, format, key))
+                    .thenApply(this::decodeRow))
         .exceptionally(ReadResult::fromError);
   }
 

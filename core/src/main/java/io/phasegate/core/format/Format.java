@@ -144,28 +144,28 @@ public final class Format<T> {
    */
   public Envelope encode(T value, FormatState state, @Nullable Envelope previous) {
     int writeIndex = getIndex(state.getWriteVersion(), ErrorCode.NOT_ADMITTED);
-    int newestIndex = getNewestIndex();
-    int previousIndex =
-        previous == null
-            ? newestIndex
-            : getIndex(previous.getVersion(), ErrorCode.UNREADABLE_VERSION);
     Residuals residuals =
-        new Residuals(
-            Objects.requireNonNullElse(previous, Envelope.getDefaultInstance()),
-            getOldestLiveVersion(state));
+        previous == null
+            ? new Residuals(Envelope.getDefaultInstance(), getOldestLiveVersion(state))
+            : extractHiddenFields(previous, state);
     ByteString payload;
     try {
       Objects.requireNonNull(value, "value is null");
-      if (previous != null && previousIndex < newestIndex) {
-        convertValue(decodePayload(previousIndex, previous), previousIndex, newestIndex, residuals);
-      }
-      Object written = convertValue(value, newestIndex, writeIndex, residuals);
+      Object written = convertValue(value, getNewestIndex(), writeIndex, residuals);
       refreshOlderResiduals(written, writeIndex, residuals);
       payload = versions.get(writeIndex).codec().encode(written);
     } catch (IOException | RuntimeException | StackOverflowError e) {
       throw createFailure(getNewestVersion(), state.getWriteVersion(), e);
     }
     return createEnvelope(state, payload, residuals);
+  }
+
+  /**
+   * Returns a digest of the fields of {@code record} that {@code T} cannot represent. Records with
+   * equal digests are interchangeable as the {@code previous} argument of {@link #encode}.
+   */
+  public ByteString computeHiddenFieldsDigest(Envelope record, FormatState state) {
+    return extractHiddenFields(record, state).computeDigest(getNewestVersion());
   }
 
   /**
@@ -192,6 +192,20 @@ public final class Format<T> {
   @Override
   public String toString() {
     return name + versionNumbers;
+  }
+
+  /** Returns the residuals that {@code record} would have in the newest version. */
+  private Residuals extractHiddenFields(Envelope record, FormatState state) {
+    int storedIndex = getIndex(record.getVersion(), ErrorCode.UNREADABLE_VERSION);
+    Residuals residuals = new Residuals(record, getOldestLiveVersion(state));
+    if (storedIndex < getNewestIndex()) {
+      try {
+        convertValue(decodePayload(storedIndex, record), storedIndex, getNewestIndex(), residuals);
+      } catch (IOException | RuntimeException | StackOverflowError e) {
+        throw createFailure(record.getVersion(), getNewestVersion(), e);
+      }
+    }
+    return residuals;
   }
 
   private Object convertValue(Object value, int sourceIndex, int targetIndex, Residuals residuals)

@@ -1,8 +1,11 @@
 package io.phasegate.core.format;
 
+import com.google.protobuf.ByteString;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.Residual;
 import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -10,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The residuals of one envelope while it is rewritten, in ascending version order. */
 final class Residuals {
+  private static final int DIGEST_BYTES = 16;
+
   private final List<Residual> residuals = new ArrayList<>();
   private final int oldestLiveVersion;
 
@@ -61,6 +66,19 @@ final class Residuals {
     if (residual != null) {
       residuals.add(residual);
       residuals.sort(Comparator.comparingInt(Residual::getVersion));
+    }
+  }
+
+  /**
+   * Returns a truncated SHA-256 hash of these residuals, as those of a record of {@code version}.
+   */
+  ByteString computeDigest(int version) {
+    Envelope content = Envelope.newBuilder().setVersion(version).addAllResiduals(residuals).build();
+    try {
+      byte[] hash = MessageDigest.getInstance("SHA-256").digest(content.toByteArray());
+      return ByteString.copyFrom(hash, 0, DIGEST_BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JVM lacks the mandatory algorithm=SHA-256", e);
     }
   }
 

@@ -7,6 +7,7 @@ import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.LoadRowsRequest;
 import io.phasegate.protocol.OutboxMessage;
+import io.phasegate.protocol.Residual;
 import io.phasegate.protocol.Row;
 import io.phasegate.protocol.RowWrite;
 import java.util.HashSet;
@@ -35,6 +36,7 @@ public final class TableRules {
         throw createRepeatedKeyError(write.getFormat(), write.getKey());
       }
       if (write.hasPut()) {
+        checkKeptResiduals(write);
         writeCheck.accept(write.getFormat(), write.getPut());
       }
     }
@@ -55,6 +57,18 @@ public final class TableRules {
       writeCheck.accept(request.getFormat(), row.getEnvelope());
       if (!keys.add(row.getKey())) {
         throw createRepeatedKeyError(request.getFormat(), row.getKey());
+      }
+    }
+  }
+
+  private static void checkKeptResiduals(RowWrite write) {
+    int bound = write.getKeepResidualsAboveVersion();
+    for (Residual residual : write.getPut().getResidualsList()) {
+      if (bound > 0 && residual.getVersion() > bound) {
+        throw new PhasegateException(
+            ErrorCode.INVALID_ARGUMENT,
+            "key=%s has residualVersion=%d, which exceeds keepResidualsAboveVersion=%d"
+                .formatted(write.getKey(), residual.getVersion(), bound));
       }
     }
   }

@@ -36,6 +36,21 @@ public final class TableDriver extends ReplicatedStoreDriver implements TableSto
   }
 
   @Override
+  public CompletableFuture<GetRowResponse> reserveRow(GetRowRequest request) {
+    return call(getShard(request.getKey()), TableMethods.RESERVE_ROW, request);
+  }
+
+  @Override
+  public void releaseRow(GetRowRequest request) {
+    call(getShard(request.getKey()), TableMethods.RELEASE_ROW, request);
+  }
+
+  @Override
+  public boolean supportsEquivalentDigest() {
+    return true;
+  }
+
+  @Override
   public CompletableFuture<CommitResponse> commit(CommitRequest request) {
     return callDeduplicated(request.getShard(), TableMethods.COMMIT, request);
   }

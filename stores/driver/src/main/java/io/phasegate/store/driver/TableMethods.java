@@ -98,6 +98,22 @@ public final class TableMethods {
           ListRowsResponse.parser(),
           Priority.BACKGROUND,
           StoreMethods.DATA_ROLES);
+  public static final RpcMethod<GetRowRequest, GetRowResponse> RESERVE_ROW =
+      new RpcMethod<>(
+          459,
+          "table.reserveRow",
+          GetRowRequest.parser(),
+          GetRowResponse.parser(),
+          Priority.FOREGROUND,
+          StoreMethods.DATA_ROLES);
+  public static final RpcMethod<GetRowRequest, Empty> RELEASE_ROW =
+      new RpcMethod<>(
+          460,
+          "table.releaseRow",
+          GetRowRequest.parser(),
+          Empty.parser(),
+          Priority.FOREGROUND,
+          StoreMethods.DATA_ROLES);
 
   private TableMethods() {}
 }

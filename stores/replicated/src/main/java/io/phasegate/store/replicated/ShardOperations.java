@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -134,12 +135,13 @@ public final class ShardOperations {
   /**
    * Serves a write that a driver sends with {@code callDeduplicated}. Only responses are
    * remembered, so an outcome that a delayed attempt could change, such as a conflict, must be a
-   * response.
+   * response. {@code successListener} runs on the node that answers.
    */
   public <Q extends Message, R extends MessageLite> void addDeduplicatedWrite(
       RpcMethod<Q, R> method,
       ToIntFunction<Q> shardOf,
-      BiFunction<ShardTransaction, Q, R> operation) {
+      BiFunction<ShardTransaction, Q, R> operation,
+      Consumer<Q> successListener) {
     Function<DeduplicatedRequest, Q> unwrap =
         wrapped -> Messages.parseMessage(method.requestParser(), wrapped.getRequest());
     commandHandlers.put(
@@ -155,7 +157,12 @@ public final class ShardOperations {
         wrappedMethod,
         (peer, wrapped) -> {
           Q request = unwrap.apply(wrapped);
-          return runWrite(wrappedMethod, wrapped, shardOf.applyAsInt(request), findHeader(request));
+          return runWrite(wrappedMethod, wrapped, shardOf.applyAsInt(request), findHeader(request))
+              .thenApply(
+                  response -> {
+                    successListener.accept(request);
+                    return response;
+                  });
         });
   }
 

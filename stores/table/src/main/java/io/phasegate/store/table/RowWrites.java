@@ -1,6 +1,7 @@
 package io.phasegate.store.table;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.core.Limits;
 import io.phasegate.core.store.TableRules;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
@@ -113,7 +114,8 @@ final class RowWrites {
 
   private static boolean meetsConditions(RowWrite write, Optional<ScannedRecord> row) {
     if (write.hasExpectedRevision()
-        && write.getExpectedRevision() != row.map(ScannedRecord::getRevision).orElse(0L)) {
+        && write.getExpectedRevision() != row.map(ScannedRecord::getRevision).orElse(0L)
+        && !hasEquivalentDigest(write, row)) {
       return false;
     }
     List<Integer> replaceable = write.getReplaceableVersionsList();
@@ -124,7 +126,29 @@ final class RowWrites {
     return replaceable.contains(envelope.getVersion())
         && envelope.getResidualsList().stream()
             .map(Residual::getVersion)
-            .allMatch(replaceable::contains);
+            .allMatch(version -> replaceable.contains(version) || keepsResidual(write, version));
+  }
+
+  private static boolean hasEquivalentDigest(RowWrite write, Optional<ScannedRecord> row) {
+    return row.isPresent()
+        && !write.getEquivalentDigest().isEmpty()
+        && write.getEquivalentDigest().equals(row.get().getEnvelope().getHiddenFieldsDigest());
+  }
+
+  private static boolean keepsResidual(RowWrite write, int version) {
+    return write.getKeepResidualsAboveVersion() > 0
+        && version > write.getKeepResidualsAboveVersion();
+  }
+
+  private static Envelope addKeptResiduals(RowWrite write, Envelope stored) {
+    Envelope merged = write.getPut();
+    for (Residual residual : stored.getResidualsList()) {
+      if (keepsResidual(write, residual.getVersion())) {
+        merged = merged.toBuilder().addResiduals(residual).clearHiddenFieldsDigest().build();
+        Limits.checkEnvelope(merged);
+      }
+    }
+    return merged;
   }
 
   private static boolean containsRow(
@@ -145,7 +169,9 @@ final class RowWrites {
     long revision = transaction.getCommandSequence();
     if (write.hasPut()) {
       currentRow.ifPresentOrElse(
-          row -> records.replace(write.getFormat(), row, revision, write.getPut()),
+          row ->
+              records.replace(
+                  write.getFormat(), row, revision, addKeptResiduals(write, row.getEnvelope())),
           () ->
               records.insert(
                   write.getFormat(),

@@ -1,12 +1,15 @@
 package io.phasegate.store.table;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.core.Limits;
+import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.Sharding;
 import io.phasegate.protocol.AdvanceWatermarksRequest;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.GetMarkerRequest;
+import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.ListOutboxRequest;
 import io.phasegate.protocol.ListPendingWorkRequest;
 import io.phasegate.protocol.ListPendingWorkResponse;
@@ -17,13 +20,19 @@ import io.phasegate.store.driver.TableMethods;
 import io.phasegate.store.replicated.ShardLogic;
 import io.phasegate.store.replicated.ShardOperations;
 import io.phasegate.store.replicated.ShardTransaction;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Binds the table's RPC methods to its operations. */
 final class TableLogic implements ShardLogic {
+  private final Environment environment;
   private final int shardCount;
+  private final RowReservations reservations;
 
-  TableLogic(int shardCount) {
+  TableLogic(Environment environment, int shardCount) {
+    this.environment = environment;
+    this.reservations = new RowReservations(environment);
     this.shardCount = shardCount;
   }
 
@@ -36,9 +45,41 @@ final class TableLogic implements ShardLogic {
         RowReads::getRow);
     operations.addBackgroundRead(
         TableMethods.LIST_ROWS, ListRowsRequest::getShard, RowReads::prepareListing);
-    operations.addDeduplicatedWrite(TableMethods.COMMIT, CommitRequest::getShard, writes::commit);
+    operations.addHandler(
+        TableMethods.RESERVE_ROW,
+        request -> {
+          Limits.checkKey(request.getKey());
+          int shard = Sharding.getShard(request.getKey(), shardCount);
+          return reservations
+              .reserveRow(request)
+              .thenCompose(unused -> operations.runRead(shard, request, RowReads::getRow))
+              .whenComplete(
+                  (response, error) -> {
+                    if (error != null) {
+                      // Deferred, because a series of immediate failures would otherwise recurse.
+                      environment.schedule(Duration.ZERO, () -> releaseRow(request));
+                    }
+                  });
+        });
+    operations.addHandler(
+        TableMethods.RELEASE_ROW,
+        request -> {
+          releaseRow(request);
+          return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
     operations.addDeduplicatedWrite(
-        TableMethods.LOAD_ROWS, LoadRowsRequest::getShard, writes::loadRows);
+        TableMethods.COMMIT,
+        CommitRequest::getShard,
+        writes::commit,
+        request ->
+            request
+                .getWritesList()
+                .forEach(
+                    write ->
+                        reservations.releaseRow(
+                            request.getHeader(), write.getFormat(), write.getKey())));
+    operations.addDeduplicatedWrite(
+        TableMethods.LOAD_ROWS, LoadRowsRequest::getShard, writes::loadRows, request -> {});
     operations.addRead(
         TableMethods.GET_MARKER,
         GetMarkerRequest::getShard,
@@ -73,6 +114,10 @@ final class TableLogic implements ShardLogic {
               sequence ->
                   Outbox.removeEntries(transaction, request.getFormat(), List.of(sequence)));
     }
+  }
+
+  private void releaseRow(GetRowRequest request) {
+    reservations.releaseRow(request.getHeader(), request.getFormat(), request.getKey());
   }
 
   private static ListPendingWorkResponse listPendingWork(

@@ -28,6 +28,7 @@ public final class TableNode {
   }
 
   private static TableLogic createLogic(NodeContext context) {
-    return new TableLogic(context.cluster().getStore(StoreKind.TABLE).shardCount());
+    return new TableLogic(
+        context.environment(), context.cluster().getStore(StoreKind.TABLE).shardCount());
   }
 }
