@@ -14,9 +14,9 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 
 /**
- * The methods that an endpoint serves. Thread-safe. Handlers run on an I/O thread and must not
- * block. A handler refuses a request by throwing a {@code PhasegateException} or failing its
- * future.
+ * The methods that an endpoint serves. Thread-safe. Handlers run on an I/O thread, or on a
+ * background thread for {@link Priority#BACKGROUND}, and must not block. A handler refuses a
+ * request by throwing a {@code PhasegateException} or failing its future.
  */
 public final class RpcHandlers {
   private final Map<Integer, Binding<?, ?>> bindings = new ConcurrentHashMap<>();

@@ -64,11 +64,20 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   @Override
   public WorkerPool createWorkerPool(String name, int threadCount) {
+    return createPool(name, threadCount, Thread.NORM_PRIORITY);
+  }
+
+  @Override
+  public WorkerPool createBackgroundPool(String name, int threadCount) {
+    return createPool(name, threadCount, Thread.MIN_PRIORITY);
+  }
+
+  private static WorkerPool createPool(String name, int threadCount, int threadPriority) {
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
             threadCount, threadCount, 5, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
     executor.allowCoreThreadTimeOut(true);
-    return new Pool(name, executor);
+    return new Pool(name, executor, threadPriority);
   }
 
   @Override
@@ -86,10 +95,10 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     private final String name;
     private final ThreadPoolExecutor executor;
 
-    Pool(String name, ThreadPoolExecutor executor) {
+    Pool(String name, ThreadPoolExecutor executor, int threadPriority) {
       this.name = name;
       this.executor = executor;
-      ThreadFactory factory = new DefaultThreadFactory("phasegate-" + name, true);
+      ThreadFactory factory = new DefaultThreadFactory("phasegate-" + name, true, threadPriority);
       executor.setThreadFactory(
           worker ->
               factory.newThread(
@@ -135,7 +144,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     private final ScheduledThreadPoolExecutor scheduler;
 
     Loop(String name, ScheduledThreadPoolExecutor scheduler) {
-      super(name, scheduler);
+      super(name, scheduler, Thread.NORM_PRIORITY);
       this.scheduler = scheduler;
     }
 

@@ -35,7 +35,7 @@ final class ConverterPool implements AutoCloseable {
     this.executor = executor;
     this.threadCount = threadCount;
     this.threads =
-        environment.createWorkerPool("backfill-converter", threadCount + MAX_HUNG_THREADS);
+        environment.createBackgroundPool("backfill-converter", threadCount + MAX_HUNG_THREADS);
   }
 
   /** Returns a future that completes on a converter thread. */

@@ -28,6 +28,13 @@ public interface Environment {
   /** Creates a pool of up to {@code threadCount} threads, which exit while the pool is idle. */
   WorkerPool createWorkerPool(String name, int threadCount);
 
+  /**
+   * Like {@link #createWorkerPool}, at the lowest thread priority, for work that no request awaits.
+   */
+  default WorkerPool createBackgroundPool(String name, int threadCount) {
+    return createWorkerPool(name, threadCount);
+  }
+
   /** Returns the number of processors, from which callers derive thread counts. */
   int getProcessorCount();
 }

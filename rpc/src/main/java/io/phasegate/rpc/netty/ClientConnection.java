@@ -2,7 +2,6 @@ package io.phasegate.rpc.netty;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.MessageLite;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.concurrent.Future;
@@ -38,7 +37,7 @@ final class ClientConnection extends Connection {
       Address address,
       RpcHandlers pushHandlers,
       AdmissionControl admissionControl) {
-    super(channel, pushHandlers, admissionControl);
+    super(channel, pushHandlers, admissionControl, channel.eventLoop());
     this.address = address;
     getCloseReason().thenAccept(this::failPendingCalls);
   }
@@ -53,7 +52,7 @@ final class ClientConnection extends Connection {
     writer.flush();
   }
 
-  void startCall(PendingCall<?> call, MessageLite request) {
+  void startCall(PendingCall<?> call, Frame request) {
     if (!channel.isWritable()) {
       call.failCall(
           createUnavailable(
@@ -68,7 +67,7 @@ final class ClientConnection extends Connection {
     pendingCalls.put(callId, call);
     call.deadlineNanos = System.nanoTime() + call.timeout.toNanos();
     scheduleTimeoutCheck(call.deadlineNanos);
-    writer.writeFrame(new Frame(Frame.REQUEST, call.method.id(), callId, request));
+    writer.writeFrame(request, callId);
   }
 
   private void scheduleTimeoutCheck(long deadlineNanos) {

@@ -3,6 +3,7 @@ package io.phasegate.rpc.netty;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,6 +13,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.rpc.Peer;
+import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.RpcMethod;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,13 +37,19 @@ class Connection extends ByteToMessageDecoder implements Peer {
   final FrameWriter writer;
   private final RpcHandlers handlers;
   private final AdmissionControl admissionControl;
+  private final Executor backgroundExecutor;
   private final ReadThrottle readThrottle;
   private final CompletableFuture<String> closeReason = new CompletableFuture<>();
   private volatile Set<Role> roles;
   private volatile @Nullable String localCloseReason;
 
-  Connection(Channel channel, RpcHandlers handlers, AdmissionControl admissionControl) {
+  Connection(
+      Channel channel,
+      RpcHandlers handlers,
+      AdmissionControl admissionControl,
+      Executor backgroundExecutor) {
     this.channel = channel;
+    this.backgroundExecutor = backgroundExecutor;
     this.handlers = handlers;
     this.admissionControl = admissionControl;
     this.writer = new FrameWriter(channel);
@@ -80,7 +89,8 @@ class Connection extends ByteToMessageDecoder implements Peer {
         }
         CodedInputStream body =
             CodedInputStream.newInstance(
-                input.nioBuffer(input.readerIndex() + Frame.HEADER_BYTES, header.bodyBytes()));
+                ByteBufUtil.getBytes(
+                    input, input.readerIndex() + Frame.HEADER_BYTES, header.bodyBytes()));
         input.skipBytes(Frame.HEADER_BYTES + header.bodyBytes());
         if (header.type() == Frame.REQUEST || header.type() == Frame.ONE_WAY) {
           handleRequest(header, body);
@@ -91,7 +101,7 @@ class Connection extends ByteToMessageDecoder implements Peer {
     } catch (PhasegateException e) {
       LOGGER.warn(
           "Closing the connection to address={}: {}", channel.remoteAddress(), e.getMessage());
-      writer.writeFrame(new Frame(Frame.FAILURE, 0, Frame.NO_CALL_ID, e.getFailure()));
+      writer.writeFrame(new Frame(Frame.FAILURE, 0, e.getFailure()), Frame.NO_CALL_ID);
       writer.flush();
       closeWithError(e);
     }
@@ -115,22 +125,38 @@ class Connection extends ByteToMessageDecoder implements Peer {
       RpcHandlers.Binding<?, ?> binding = handlers.getAuthorizedBinding(header.methodId(), this);
       Runnable releaseMemory =
           admissionControl.admitRequest(binding.method().priority(), header.bodyBytes());
-      binding
-          .invokeHandler(this, body)
-          .whenComplete(
-              (response, error) ->
-                  runInEventLoop(
-                      () -> {
-                        releaseMemory.run();
-                        if (error == null) {
-                          sendReply(header, Frame.RESPONSE, response);
-                        } else {
-                          sendFailure(header, PhasegateException.from(error));
-                        }
-                      }));
+      if (binding.method().priority() == Priority.BACKGROUND) {
+        NettyTransport.submitTask(
+            backgroundExecutor, () -> invokeHandler(binding, header, body, releaseMemory));
+      } else {
+        invokeHandler(binding, header, body, releaseMemory);
+      }
     } catch (PhasegateException e) {
       sendFailure(header, e);
     }
+  }
+
+  private void invokeHandler(
+      RpcHandlers.Binding<?, ?> binding,
+      Frame.Header header,
+      CodedInputStream body,
+      Runnable releaseMemory) {
+    binding
+        .invokeHandler(this, body)
+        .whenComplete(
+            (response, error) -> {
+              Frame reply =
+                  error == null ? new Frame(Frame.RESPONSE, header.methodId(), response) : null;
+              runInEventLoop(
+                  () -> {
+                    releaseMemory.run();
+                    if (reply == null) {
+                      sendFailure(header, PhasegateException.from(error));
+                    } else {
+                      sendReply(header, reply);
+                    }
+                  });
+            });
   }
 
   private void sendFailure(Frame.Header header, PhasegateException failure) {
@@ -139,23 +165,26 @@ class Connection extends ByteToMessageDecoder implements Peer {
     } else if (failure.getCode() == ErrorCode.STALE_EPOCH) {
       readThrottle.recordStaleRequest();
     }
-    sendReply(header, Frame.FAILURE, failure.getFailure());
+    sendReply(header, new Frame(Frame.FAILURE, header.methodId(), failure.getFailure()));
   }
 
-  private void sendReply(Frame.Header header, byte type, MessageLite body) {
+  private void sendReply(Frame.Header header, Frame reply) {
     if (header.type() == Frame.REQUEST && channel.isActive()) {
-      writer.writeFrame(new Frame(type, header.methodId(), header.callId(), body));
+      writer.writeFrame(reply, header.callId());
     }
   }
 
   @Override
   public <Q extends MessageLite> void send(RpcMethod<Q, ?> method, Q message) {
-    runInEventLoop(
-        () -> {
-          if (channel.isWritable()) {
-            writer.writeFrame(new Frame(Frame.ONE_WAY, method.id(), Frame.NO_CALL_ID, message));
-          }
-        });
+    Frame frame = new Frame(Frame.ONE_WAY, method.id(), message);
+    runInEventLoop(() -> sendOneWay(frame));
+  }
+
+  /** Drops {@code frame} if the connection is congested. Call it on the event loop. */
+  final void sendOneWay(Frame frame) {
+    if (channel.isWritable()) {
+      writer.writeFrame(frame, Frame.NO_CALL_ID);
+    }
   }
 
   private void runInEventLoop(Runnable task) {

@@ -1,16 +1,13 @@
 package io.phasegate.rpc.netty;
 
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 
 /** An outgoing frame. docs/protocol.md describes the layout. */
-record Frame(byte type, int methodId, int callId, MessageLite body) {
+final class Frame {
   static final byte WIRE_VERSION = 1;
   static final byte REQUEST = 1;
   static final byte ONE_WAY = 2;
@@ -22,28 +19,27 @@ record Frame(byte type, int methodId, int callId, MessageLite body) {
 
   static final int HEADER_BYTES = 12;
 
-  int getSize() {
-    return HEADER_BYTES + body.getSerializedSize();
+  private final byte type;
+  private final int methodId;
+  private final byte[] body;
+
+  /** Serializes {@code body} at once, while it is in the processor cache of the calling thread. */
+  Frame(byte type, int methodId, MessageLite body) {
+    this.type = type;
+    this.methodId = methodId;
+    this.body = body.toByteArray();
   }
 
-  void writeTo(ByteBuf buffer) {
-    int bodyBytes = body.getSerializedSize();
-    buffer.ensureWritable(HEADER_BYTES + bodyBytes);
+  int getSize() {
+    return HEADER_BYTES + body.length;
+  }
+
+  void writeTo(ByteBuf buffer, int callId) {
     buffer
-        .writeByte(WIRE_VERSION)
-        .writeByte(type)
-        .writeShort(methodId)
+        .writeInt(WIRE_VERSION << 24 | type << 16 | methodId)
         .writeInt(callId)
-        .writeInt(bodyBytes);
-    CodedOutputStream output =
-        CodedOutputStream.newInstance(buffer.nioBuffer(buffer.writerIndex(), bodyBytes));
-    try {
-      body.writeTo(output);
-      output.flush();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    buffer.writerIndex(buffer.writerIndex() + bodyBytes);
+        .writeInt(body.length)
+        .writeBytes(body);
   }
 
   /** The header of an incoming frame. */

@@ -21,13 +21,13 @@ final class FrameWriter {
     this.channel = channel;
   }
 
-  void writeFrame(Frame frame) {
+  void writeFrame(Frame frame, int callId) {
     int frameBytes = frame.getSize();
     if (buffer == null || buffer.writableBytes() < frameBytes) {
       writeBuffer();
       buffer = channel.alloc().ioBuffer(Math.max(BUFFER_BYTES, frameBytes));
     }
-    frame.writeTo(buffer);
+    frame.writeTo(buffer, callId);
     if (!flushScheduled) {
       flushScheduled = true;
       NettyTransport.submitTask(channel.eventLoop(), this::flush);

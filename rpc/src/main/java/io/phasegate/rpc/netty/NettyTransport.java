@@ -24,8 +24,10 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.EventExecutorGroup;
 import io.netty.util.concurrent.Future;
 import io.netty.util.internal.ThreadExecutorMap;
 import io.phasegate.core.PhasegateException;
@@ -45,6 +47,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -61,9 +64,17 @@ public final class NettyTransport implements Transport {
   private static final int TCP_USER_TIMEOUT_MILLIS = 6_000;
 
   private static final int CLOSE_TIMEOUT_SECONDS = 5;
+  private static final int BACKGROUND_THREAD_COUNT = 2;
   private static final boolean EPOLL = Epoll.isAvailable();
 
   private final EventLoopGroup eventLoops;
+
+  /** Parses and handles bulk requests, which would delay every other request of an I/O thread. */
+  private final EventExecutorGroup backgroundExecutors =
+      new DefaultEventExecutorGroup(
+          BACKGROUND_THREAD_COUNT,
+          new DefaultThreadFactory("phasegate-io-background", true, Thread.MIN_PRIORITY));
+
   private final @Nullable TlsCredentials credentials;
 
   /** Creates a plaintext transport, which can listen only on loopback addresses. */
@@ -109,7 +120,9 @@ public final class NettyTransport implements Transport {
           if (credentials != null) {
             channel.pipeline().addLast(credentials.createServerHandler(channel.alloc()));
           }
-          channel.pipeline().addLast(new Connection(channel, handlers, admissionControl));
+          channel
+              .pipeline()
+              .addLast(new Connection(channel, handlers, admissionControl, backgroundExecutors));
         });
   }
 
@@ -230,9 +243,9 @@ public final class NettyTransport implements Transport {
   }
 
   /** Queues {@code task}, and returns false if the transport is closed. */
-  static boolean submitTask(EventLoop eventLoop, Runnable task) {
+  static boolean submitTask(Executor executor, Runnable task) {
     try {
-      eventLoop.execute(task);
+      executor.execute(task);
       return true;
     } catch (RejectedExecutionException e) {
       return false;
@@ -250,6 +263,7 @@ public final class NettyTransport implements Transport {
 
   @Override
   public void close() {
+    backgroundExecutors.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     awaitOutsideEventLoop(
         eventLoops.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
   }

@@ -49,6 +49,7 @@ final class ReconnectingChannel implements RpcChannel {
       return CompletableFuture.failedFuture(e);
     }
     PendingCall<R> call = new PendingCall<>(method, timeout);
+    Frame frame = new Frame(Frame.REQUEST, method.id(), request);
     boolean submitted =
         NettyTransport.submitTask(
             eventLoop,
@@ -57,7 +58,7 @@ final class ReconnectingChannel implements RpcChannel {
               if (current == null) {
                 call.failCall(ClientConnection.createUnavailable(address, failureReason));
               } else {
-                current.startCall(call, request);
+                current.startCall(call, frame);
               }
             });
     if (!submitted) {
@@ -69,12 +70,13 @@ final class ReconnectingChannel implements RpcChannel {
   @Override
   public <Q extends MessageLite> void send(RpcMethod<Q, ?> method, Q message) {
     Limits.checkSize("frameBytes", message.getSerializedSize(), Limits.MAX_FRAME_BYTES);
+    Frame frame = new Frame(Frame.ONE_WAY, method.id(), message);
     NettyTransport.submitTask(
         eventLoop,
         () -> {
           ClientConnection current = getConnection();
           if (current != null) {
-            current.send(method, message);
+            current.sendOneWay(frame);
           }
         });
   }

@@ -52,6 +52,11 @@ final class OffsetClockEnvironment implements Environment {
   }
 
   @Override
+  public WorkerPool createBackgroundPool(String name, int threadCount) {
+    return system.createBackgroundPool(name, threadCount);
+  }
+
+  @Override
   public int getProcessorCount() {
     return system.getProcessorCount();
   }
