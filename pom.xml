@@ -13,6 +13,7 @@
     <module>simulator/runtime</module>
     <module>consensus</module>
     <module>membership</module>
+    <module>relay</module>
     <module>stores/driver</module>
     <module>stores/conformance</module>
     <module>stores/replicated</module>

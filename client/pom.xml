@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-relay</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.phasegate</groupId>
       <artifactId>phasegate-store-driver</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,4 +1,4 @@
-# The marketplace on machines with one core and 4 GiB. A machine has one store node, or one
+# The marketplace on machines with one core and 4 GiB. A machine has one store node, relay or
 # converter, or two web processes and five workers. Files that extend this one set the sizes.
 extends: [marketplace-cluster.yaml]
 
@@ -13,6 +13,12 @@ topology:
   table: {jvmOptions: [-Xmx1500m, -Xms1500m, -Xmn256m]}
   queue: {jvmOptions: [-Xmx1500m, -Xms1500m, -Xmn256m]}
   cache: {jvmOptions: [-Xmx2800m, -Xms2800m, -Xmn64m]}
+  relay: {jvmOptions: [-Xmx2g, -Xms2g, -Xmn256m]}
+  batchInterval: 20ms
+
+# About the smallest listing, so that 33 million fit a disk of 32 GiB twice.
+data:
+  medianValueBytes: 140
 
 fleet:
   web:
@@ -34,6 +40,8 @@ fleet:
   converter:
     backfillThreadsPerProcess: 2
     jvmOptions: $bulkOptions
+  last:
+    jvmOptions: [-Xmx128m, -XX:TieredStopAtLevel=1]
   paused:
     staleWritesPerSecond: 1000
     jvmOptions: [-Xmx256m, -XX:TieredStopAtLevel=1]
@@ -43,7 +51,7 @@ fleet:
 
 timeline:
   - load: {release: v1, threads: 1, jvmOptions: $bulkOptions}
-  - deploy: {release: v1, targets: paused}
+  - deploy: {release: v1, targets: [paused, last]}
   - pause: paused
   - deploy: {release: v1-v2, targets: [worker, converter]}
   - deploy: {release: v1-v2, targets: web}
@@ -54,6 +62,8 @@ timeline:
   # The speed change: all data, first under the adaptive budget and then without it.
   - stage: change
   - start: {formats: $formats, version: 2}
+  - sleep: 2s
+  - stop: last
   - waitForPhase: {formats: $formats, phase: migrating}
   - sleep: 40s
   - throttle: {formats: $formats, unthrottled: true}
@@ -73,10 +83,12 @@ timeline:
   - expectPhase: {formats: [order], phase: pending}
   - heal: {}
   - waitForPhase: {formats: [order], phase: migrating}
-  - kill: [queue-2, cache-6, web-1, worker-2, converter-2]
+  - kill: [queue-2, relay-2, web-1, worker-2, converter-2]
   - waitForMachineLoss: [table-2, table-6, cache-1]
   - evict: previous
   - throttle: {formats: [order], unthrottled: true}
+  - kill: coordinator-1 # The preferred leader.
+  - restart: {targets: previous}
   - waitForPhase: {formats: [order], phase: migrated, timeout: 5m}
   - contract: {formats: [order]}
   - waitForPhase: {formats: [order], phase: stable}

@@ -1,11 +1,11 @@
-# 32 machines: 3 coordinator, 9 table, 3 queue, 6 cache, 8 application and 3 converter.
+# 35 machines: 3 coordinator, 9 table, 3 queue, 3 cache, 6 relay, 8 application and 3 converter.
 extends: [../common/one-core-machines.yaml]
 
 variables:
-  beforeRollout: {sleep: 0s}
-  webBatchSize: 8
-  cacheWritesPerSecond: 1600
-  readsPerSecond: 320
+  beforeRollout: {stop: [web, worker, converter]}
+  webBatchSize: 16
+  cacheWritesPerSecond: 6667
+  readsPerSecond: 267
   tableWritesPerSecond: 133
   messagesPerSecond: 19
   churnPerSecond: 1.3
@@ -13,12 +13,13 @@ variables:
 topology:
   table: {nodes: 9, shards: 9}
   queue: {nodes: 3, shards: 3}
-  cache: {nodes: 6}
+  cache: {nodes: 3}
+  relay: {nodes: 6}
 
 data:
   records: {listings: 100000000, logins: 160000, orders: 800000}
 
 fleet:
-  web: {processes: 16}
-  worker: {processes: 40}
-  converter: {processes: 3}
+  web: {processes: 16, warmup: 70s}
+  worker: {processes: 40, sessionsPerProcess: 1, churnPerSecond: 0}
+  converter: {processes: 3, sessionsPerProcess: 3, churnPerSecond: $churnPerSecond}

@@ -7,7 +7,6 @@ import io.phasegate.consensus.protocol.TrustDiskResponse;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.node.ClusterNode;
-import io.phasegate.node.NodeKind;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.RpcChannel;
@@ -64,9 +63,14 @@ final class ReplicaCommand {
     public Integer call() throws IOException {
       ClusterConfig cluster = ClusterFile.load(options.getClusterFile());
       ClusterNode node = ClusterNode.getNode(cluster, nodeId);
-      if (node.kind() == NodeKind.CACHE) {
+      if (!node.kind().isDurable()) {
         throw new PhasegateException(
-            ErrorCode.INVALID_ARGUMENT, "nodeId=" + nodeId + " is a cache node, which has no log");
+            ErrorCode.INVALID_ARGUMENT,
+            "nodeId="
+                + nodeId
+                + " is a "
+                + node.kind().getSectionName()
+                + " node, which has no log");
       }
       if (!dataLossAccepted) {
         throw new PhasegateException(

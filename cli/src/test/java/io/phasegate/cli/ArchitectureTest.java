@@ -66,7 +66,7 @@ class ArchitectureTest {
         .that()
         .resideInAnyPackage(
             toPatterns(
-                "io.phasegate.core io.phasegate.consensus io.phasegate.membership io.phasegate.coordinator io.phasegate.client io.phasegate.store"))
+                "io.phasegate.core io.phasegate.consensus io.phasegate.membership io.phasegate.relay io.phasegate.coordinator io.phasegate.client io.phasegate.store"))
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()

@@ -13,6 +13,7 @@ import io.phasegate.membership.backfill.BackfillMethods;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.VersionLayout;
+import io.phasegate.relay.RelayMethods;
 import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.rpc.Transport;
@@ -69,7 +70,8 @@ class ProtocolDocumentTest {
             Deduplication.class,
             TableMethods.class,
             QueueMethods.class,
-            CacheMethods.class)) {
+            CacheMethods.class,
+            RelayMethods.class)) {
       for (Field field : holder.getFields()) {
         if (field.get(null) instanceof RpcMethod<?, ?> method) {
           String row =

@@ -28,7 +28,7 @@ class ScenarioHostCommandTest {
     Files.writeString(
         directory.resolve("hosts.txt"),
         """
-        127.200.%1$s a coordinator table
+        127.200.%1$s a coordinator table relay
         127.201.%1$s b queue web
         127.202.%1$s c cache web
         """
@@ -68,9 +68,17 @@ class ScenarioHostCommandTest {
 
   @Test
   void failureOnHostZeroEndsEveryTimeline() throws IOException {
-    runHosts("- expectPhase: {formats: [listing], phase: stable}\n- sleep: 1h", ExitCode.FAILURE);
+    runHosts(
+        """
+        - deploy: {release: v1}
+        - expectPhase: {formats: [listing], phase: stable}
+        - sleep: 1h
+        """,
+        ExitCode.FAILURE);
 
-    assertThat(mergeResults(ExitCode.FAILURE, 0, 1, 2).get("failures").toString())
+    JsonNode report = mergeResults(ExitCode.FAILURE, 0, 1, 2);
+    assertThat(report.get("faultCount").asInt()).isZero();
+    assertThat(report.get("failures").toString())
         .contains("expected STABLE", "hostCount=2, firstHostIndex=1: host 0 ended the timeline");
   }
 
@@ -81,7 +89,8 @@ class ScenarioHostCommandTest {
         releaseDirectory: %s
         jvmOptions: [-XX:+UseSerialGC, -XX:TieredStopAtLevel=1, -XX:ActiveProcessorCount=2]
         topology:
-          {network: hosts, coordinator: {nodes: 1}, table: {nodes: 1}, queue: {nodes: 1}, cache: {nodes: 1}}
+          {network: hosts, coordinator: {nodes: 1}, table: {nodes: 1}, queue: {nodes: 1}, cache: {nodes: 1},
+           relay: {nodes: 2}, relayGroups: 1}
         data: {records: {listings: 2000, orders: 200}}
         fleet:
           web:

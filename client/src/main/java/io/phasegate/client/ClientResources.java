@@ -4,6 +4,7 @@ import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.Stores;
 import io.phasegate.membership.TrackingTransport;
+import io.phasegate.relay.RelayTransport;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.Transport;
@@ -41,7 +42,11 @@ final class ClientResources implements AutoCloseable {
       transport =
           base instanceof TrackingTransport tracking
               ? tracking
-              : new TrackingTransport(cluster, base);
+              : new TrackingTransport(
+                  cluster,
+                  addOwnedResource(
+                      new RelayTransport(
+                          cluster, environment, base, environment.nextRandomLong())));
       stores =
           sharedStores != null
               ? sharedStores

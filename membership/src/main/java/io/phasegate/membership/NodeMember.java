@@ -27,6 +27,7 @@ public final class NodeMember implements AutoCloseable {
 
   private final SessionActivity activity = new SessionActivity();
   private final ChannelPool peerChannels;
+  private final LinkKeepalive keepalive;
   private final MemberSession session;
 
   private NodeMember(
@@ -37,6 +38,12 @@ public final class NodeMember implements AutoCloseable {
     NodeConfig node = context.node();
     ChannelPool channels = new ChannelPool(context.transport());
     peerChannels = channels;
+    List<NodeConfig> peers =
+        replicas.stream().filter(peer -> !peer.id().equals(node.id())).toList();
+    keepalive =
+        LinkKeepalive.start(
+            context.environment(),
+            peers.stream().map(peer -> channels.getChannel(peer.address())).toList());
     session =
         new MemberSession(
             context.environment(),
@@ -51,9 +58,7 @@ public final class NodeMember implements AutoCloseable {
                         .setInstance(node.id()))
                 .setKind(MemberKind.NODE)
                 .build(),
-            new PeerChecker(
-                replicas.stream().filter(peer -> !peer.id().equals(node.id())).toList(),
-                address -> Optional.of(channels.getChannel(address))),
+            new PeerChecker(peers, address -> Optional.of(channels.getChannel(address))),
             new NodeListener(fenceListener));
     context.handlers().registerOneWay(SessionMethods.CHECK_PEER, (peer, request) -> {});
     session.start();
@@ -106,6 +111,7 @@ public final class NodeMember implements AutoCloseable {
 
   /** Deregisters the node. The future completes within a few seconds and never fails. */
   public CompletableFuture<Void> closeAsync() {
+    keepalive.close();
     return session.closeAsync().thenRun(peerChannels::close);
   }
 

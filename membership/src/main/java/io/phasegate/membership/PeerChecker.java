@@ -32,7 +32,7 @@ public final class PeerChecker {
   }
 
   /** Returns the IDs of the nodes that fail a check sent after {@code round} began. */
-  synchronized CompletableFuture<List<String>> findUnreachableNodes(
+  public synchronized CompletableFuture<List<String>> findUnreachableNodes(
       ConfirmRound round, CacheReplicaMap replicaMap) {
     if (round.getId() > checkedRoundId) {
       checkedRoundId = round.getId();

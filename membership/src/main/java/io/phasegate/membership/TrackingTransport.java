@@ -4,8 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
-import io.phasegate.rpc.Listener;
-import io.phasegate.rpc.ProbeResult;
+import io.phasegate.rpc.ForwardingTransport;
 import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.RpcMethod;
@@ -26,17 +25,16 @@ import java.util.concurrent.atomic.AtomicLong;
  * most recently used links, and each other link whose latest call has no successful response. That
  * includes every link that has carried a call since it was cut.
  */
-public final class TrackingTransport implements Transport {
+public final class TrackingTransport extends ForwardingTransport {
   private static final int MAX_RECENT_LINK_COUNT = 32;
 
-  private final Transport delegate;
   private final boolean tracksCalls;
   private final AtomicLong callCount = new AtomicLong();
   private final Map<Address, TrackedChannel> usedChannels = new ConcurrentHashMap<>();
   private final PeerChecker peerChecker;
 
   public TrackingTransport(ClusterConfig cluster, Transport delegate) {
-    this.delegate = delegate;
+    super(delegate);
     List<NodeConfig> nodes =
         cluster.stores().values().stream().flatMap(store -> store.nodes().stream()).toList();
     this.tracksCalls = nodes.size() > MAX_RECENT_LINK_COUNT;
@@ -65,21 +63,6 @@ public final class TrackingTransport implements Transport {
   @Override
   public RpcChannel openChannel(Address address, RpcHandlers pushHandlers) {
     return new TrackedChannel(address, delegate.openChannel(address, pushHandlers));
-  }
-
-  @Override
-  public Listener listen(Address address, RpcHandlers handlers) {
-    return delegate.listen(address, handlers);
-  }
-
-  @Override
-  public Listener listenForProbes(Address address, long sessionId) {
-    return delegate.listenForProbes(address, sessionId);
-  }
-
-  @Override
-  public CompletableFuture<ProbeResult> probe(Address address, Duration timeout) {
-    return delegate.probe(address, timeout);
   }
 
   @Override

@@ -44,7 +44,7 @@ public final class ClusterInitializer {
       return false;
     }
     for (ClusterNode node : nodes) {
-      if (node.kind() != NodeKind.CACHE) {
+      if (node.kind().isDurable()) {
         RaftHost.bootstrapNode(new SystemDisk(), cluster.dataDirectory().resolve(node.getId()));
       }
     }

@@ -52,7 +52,10 @@ public final class Node implements AutoCloseable {
           default -> MAX_IO_THREAD_COUNT;
         };
     int ioThreadCount = Math.min(maxIoThreadCount, (environment.getProcessorCount() + 1) / 2);
-    Transport transport = NettyTransport.create(cluster, role, ioThreadCount);
+    Transport transport =
+        node.kind() == NodeKind.RELAY
+            ? NettyTransport.createForRelay(cluster, environment.getProcessorCount())
+            : NettyTransport.create(cluster, role, ioThreadCount);
     NodeService service = null;
     Listener listener = null;
     try {

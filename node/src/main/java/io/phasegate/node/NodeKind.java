@@ -5,6 +5,7 @@ import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.protocol.StoreKind;
+import io.phasegate.relay.RelayNode;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
 import io.phasegate.store.cache.CacheNode;
@@ -19,7 +20,8 @@ public enum NodeKind {
   COORDINATOR(null),
   TABLE(StoreKind.TABLE),
   QUEUE(StoreKind.QUEUE),
-  CACHE(StoreKind.CACHE);
+  CACHE(StoreKind.CACHE),
+  RELAY(null);
 
   private final @Nullable StoreKind storeKind;
 
@@ -30,10 +32,15 @@ public enum NodeKind {
   /** Returns the nodes of this kind, of which {@code cluster} may have none. */
   public List<NodeConfig> getNodes(ClusterConfig cluster) {
     if (storeKind == null) {
-      return cluster.coordinator().nodes();
+      return this == RELAY ? cluster.relay().nodes() : cluster.coordinator().nodes();
     }
     StoreConfig store = cluster.stores().get(storeKind);
     return store == null ? List.of() : store.nodes();
+  }
+
+  /** Returns whether a node of this kind holds Raft replicas. */
+  public boolean isDurable() {
+    return this != CACHE && this != RELAY;
   }
 
   /** Returns the name of this kind's section in cluster and scenario files. */
@@ -47,6 +54,7 @@ public enum NodeKind {
       case TABLE -> TableNode.start(context);
       case QUEUE -> QueueNode.start(context);
       case CACHE -> CacheNode.start(context);
+      case RELAY -> RelayNode.start(context);
     };
   }
 }

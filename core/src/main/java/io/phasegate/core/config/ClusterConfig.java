@@ -5,6 +5,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +22,28 @@ public record ClusterConfig(
     Path dataDirectory,
     @Nullable Path tlsDirectory,
     CoordinatorConfig coordinator,
-    Map<StoreKind, StoreConfig> stores) {
+    Map<StoreKind, StoreConfig> stores,
+    RelayConfig relay) {
   public ClusterConfig {
     stores = Collections.unmodifiableMap(new TreeMap<>(stores));
+  }
+
+  /** Creates a cluster without relays. */
+  public ClusterConfig(
+      String name,
+      Path dataDirectory,
+      @Nullable Path tlsDirectory,
+      CoordinatorConfig coordinator,
+      Map<StoreKind, StoreConfig> stores) {
+    this(name, dataDirectory, tlsDirectory, coordinator, stores, RelayConfig.NONE);
+  }
+
+  /** Returns the addresses of the store nodes that the relays of {@code group} call. */
+  public List<Address> listRelayedAddresses(int group) {
+    return stores.values().stream()
+        .flatMap(store -> relay.selectGroup(store.nodes(), group).stream())
+        .map(NodeConfig::address)
+        .toList();
   }
 
   /** Returns the store of {@code kind}, or throws FAILED_PRECONDITION if the cluster has none. */

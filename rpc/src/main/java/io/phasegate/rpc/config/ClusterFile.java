@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.protocol.StoreKind;
 import java.io.IOException;
@@ -40,6 +41,7 @@ public final class ClusterFile {
   /** Writes a file from which {@link #load} returns {@code cluster}, with absolute paths. */
   public static void save(Path file, ClusterConfig cluster) throws IOException {
     CoordinatorConfig coordinator = cluster.coordinator();
+    RelayConfig relay = cluster.relay();
     Path tlsDirectory = cluster.tlsDirectory();
     YamlFiles.writeFile(
         file,
@@ -56,7 +58,10 @@ public final class ClusterFile {
                 coordinator.nodes()),
             toSection(cluster.stores().get(StoreKind.TABLE)),
             toSection(cluster.stores().get(StoreKind.QUEUE)),
-            toSection(cluster.stores().get(StoreKind.CACHE))));
+            toSection(cluster.stores().get(StoreKind.CACHE)),
+            relay.nodes().isEmpty()
+                ? null
+                : new RelaySection(relay.groupCount(), relay.batchInterval(), relay.nodes())));
   }
 
   private static @Nullable StoreSection toSection(@Nullable StoreConfig store) {
@@ -77,7 +82,8 @@ public final class ClusterFile {
       @Nullable CoordinatorSection coordinator,
       @Nullable StoreSection table,
       @Nullable StoreSection queue,
-      @Nullable StoreSection cache) {
+      @Nullable StoreSection cache,
+      @Nullable RelaySection relay) {
     ClusterConfig toConfig(Path file) {
       Map<StoreKind, StoreConfig> stores = new EnumMap<>(StoreKind.class);
       if (table != null) {
@@ -94,7 +100,8 @@ public final class ClusterFile {
           resolvePath(file, "dataDirectory", requireNonNullElse(dataDirectory, "data")),
           tlsDirectory == null ? null : resolvePath(file, "tlsDirectory", tlsDirectory),
           requireSetting("coordinator", coordinator).toConfig(),
-          stores);
+          stores,
+          relay == null ? RelayConfig.NONE : relay.toConfig());
     }
   }
 
@@ -138,6 +145,18 @@ public final class ClusterFile {
           replicaCount,
           storeNodes,
           requireNonNullElse(options, JsonNodeFactory.instance.objectNode()));
+    }
+  }
+
+  private record RelaySection(
+      @Nullable Integer groups,
+      @Nullable Duration batchInterval,
+      @Nullable List<NodeConfig> nodes) {
+    RelayConfig toConfig() {
+      return new RelayConfig(
+          getItems("nodes", requireSetting("relay.nodes", nodes)),
+          requireNonNullElse(groups, RelayConfig.DEFAULT_GROUP_COUNT),
+          requireNonNullElse(batchInterval, Duration.ZERO));
     }
   }
 

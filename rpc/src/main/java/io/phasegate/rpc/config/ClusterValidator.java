@@ -6,6 +6,7 @@ import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.Loopback;
@@ -19,6 +20,7 @@ import java.util.Set;
 /** Checks the values of a cluster file. Store options are checked by the store's implementation. */
 final class ClusterValidator {
   private static final int MAX_SHARD_COUNT = 16_384;
+  private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(50);
   private static final Duration MIN_SESSION_TIMEOUT = Duration.ofMillis(500);
 
   private ClusterValidator() {}
@@ -45,8 +47,23 @@ final class ClusterValidator {
         coordinator.hookCommand().isEmpty() || coordinator.hookUrl() == null,
         "coordinator.hookCommand and coordinator.hookUrl exclude each other");
     cluster.stores().values().forEach(store -> nodes.addAll(store.nodes()));
+    nodes.addAll(cluster.relay().nodes());
     validateNodes(nodes, cluster.tlsDirectory() != null);
     cluster.stores().forEach(ClusterValidator::validateStore);
+    validateRelay(cluster.relay());
+  }
+
+  private static void validateRelay(RelayConfig relay) {
+    checkSetting(
+        relay.groupCount() >= 1, "relay.groups=" + relay.groupCount() + " must be at least 1");
+    checkSetting(
+        relay.nodes().isEmpty() || relay.nodes().size() / 2 >= relay.groupCount(),
+        "relay.nodes has %d items, but must have at least 2 for each of groups=%d"
+            .formatted(relay.nodes().size(), relay.groupCount()));
+    checkSetting(
+        relay.batchInterval().compareTo(MAX_BATCH_INTERVAL) <= 0,
+        "relay.batchInterval=%dms is above %dms"
+            .formatted(relay.batchInterval().toMillis(), MAX_BATCH_INTERVAL.toMillis()));
   }
 
   private static void validateNodes(List<NodeConfig> nodes, boolean usesTls) {

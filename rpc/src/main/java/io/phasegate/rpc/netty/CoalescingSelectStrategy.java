@@ -2,6 +2,7 @@ package io.phasegate.rpc.netty;
 
 import io.netty.channel.SelectStrategy;
 import io.netty.util.IntSupplier;
+import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -11,9 +12,14 @@ import java.util.concurrent.locks.LockSupport;
  * An idle loop responds at once, and a saturated one never sleeps (journal/thread-wakeups.md).
  */
 final class CoalescingSelectStrategy implements SelectStrategy {
-  private static final long INTERVAL_NANOS = 150_000;
+  private static final long MIN_INTERVAL_NANOS = 150_000;
 
+  private final long intervalNanos;
   private long intervalEndNanos = System.nanoTime();
+
+  CoalescingSelectStrategy(Duration batchInterval) {
+    intervalNanos = Math.max(MIN_INTERVAL_NANOS, batchInterval.toNanos());
+  }
 
   @Override
   public int calculateStrategy(IntSupplier selectNow, boolean hasTasks) throws Exception {
@@ -26,7 +32,7 @@ final class CoalescingSelectStrategy implements SelectStrategy {
       LockSupport.parkNanos(remainingNanos);
       readyCount = selectNow.get();
     }
-    intervalEndNanos = System.nanoTime() + INTERVAL_NANOS;
+    intervalEndNanos = System.nanoTime() + intervalNanos;
     return readyCount > 0 ? readyCount : SELECT;
   }
 }

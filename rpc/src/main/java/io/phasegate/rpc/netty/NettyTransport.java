@@ -84,13 +84,18 @@ public final class NettyTransport implements Transport {
 
   /** Creates a transport whose {@code threadCount} I/O threads start on first use. */
   public NettyTransport(int threadCount, @Nullable TlsCredentials credentials) {
+    this(threadCount, credentials, Duration.ZERO);
+  }
+
+  private NettyTransport(
+      int threadCount, @Nullable TlsCredentials credentials, Duration batchInterval) {
     this.credentials = credentials;
     this.eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
             new DefaultThreadFactory("phasegate-io", true),
             EPOLL
-                ? EpollIoHandler.newFactory(0, CoalescingSelectStrategy::new)
+                ? EpollIoHandler.newFactory(0, () -> new CoalescingSelectStrategy(batchInterval))
                 : NioIoHandler.newFactory());
   }
 
@@ -98,7 +103,21 @@ public final class NettyTransport implements Transport {
   public static NettyTransport create(ClusterConfig cluster, Role role, int threadCount) {
     Path tlsDirectory = cluster.tlsDirectory();
     return new NettyTransport(
-        threadCount, tlsDirectory == null ? null : TlsCredentials.load(tlsDirectory, role));
+        threadCount,
+        tlsDirectory == null ? null : TlsCredentials.load(tlsDirectory, role),
+        role == Role.APPLICATION ? cluster.relay().batchInterval() : Duration.ZERO);
+  }
+
+  /** Creates a transport that accepts connections as a node, and connects as an application. */
+  public static NettyTransport createForRelay(ClusterConfig cluster, int threadCount) {
+    Path tlsDirectory = cluster.tlsDirectory();
+    return new NettyTransport(
+        threadCount,
+        tlsDirectory == null
+            ? null
+            : TlsCredentials.load(tlsDirectory, Role.NODE)
+                .withClientCertificate(TlsCredentials.load(tlsDirectory, Role.APPLICATION)),
+        cluster.relay().batchInterval());
   }
 
   /** Returns whether the current thread serves sockets, and so must not block. */

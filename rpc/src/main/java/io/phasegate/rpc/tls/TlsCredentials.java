@@ -45,6 +45,16 @@ public final class TlsCredentials {
             .build();
   }
 
+  private TlsCredentials(SslContext clientContext, SslContext serverContext) {
+    this.clientContext = clientContext;
+    this.serverContext = serverContext;
+  }
+
+  /** Returns credentials that accept connections as these do, and connect as {@code client}. */
+  public TlsCredentials withClientCertificate(TlsCredentials client) {
+    return new TlsCredentials(client.clientContext, serverContext);
+  }
+
   /** Reads {@code ca.crt}, {@code ROLE.crt} and {@code ROLE.key} from {@code tlsDirectory}. */
   public static TlsCredentials load(Path tlsDirectory, Role role) {
     try {

@@ -4,6 +4,7 @@ import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.harness.process.Network;
 import io.phasegate.harness.setup.NodeGroup;
@@ -34,6 +35,7 @@ final class ClusterLayout {
     Map<StoreKind, StoreConfig> stores = new EnumMap<>(StoreKind.class);
     stores.putAll(externalStores);
     List<NodeConfig> coordinators = List.of();
+    List<NodeConfig> relays = List.of();
     int port = FIRST_PORT;
     for (NodeKind kind : NodeKind.values()) {
       Optional<NodeGroup> group = topology.findGroup(kind);
@@ -47,6 +49,8 @@ final class ClusterLayout {
       }
       if (kind == NodeKind.COORDINATOR) {
         coordinators = nodes;
+      } else if (kind == NodeKind.RELAY) {
+        relays = nodes;
       } else {
         stores.put(StoreKind.valueOf(kind.name()), group.get().createStoreConfig(nodes));
       }
@@ -57,6 +61,7 @@ final class ClusterLayout {
         network.getTlsDirectory().orElse(null),
         new CoordinatorConfig(
             coordinators, topology.sessionTimeout(), topology.minBackfillConcurrency()),
-        stores);
+        stores,
+        new RelayConfig(relays, topology.relayGroups(), topology.batchInterval()));
   }
 }

@@ -61,9 +61,13 @@ public final class FaultInjector {
 
   /** Records that the end of a failed run kills the applications, with operations in progress. */
   void recordAbort() {
-    fleet
-        .findInstances(instance -> !instance.isNode() && instance.state == Instance.State.RUNNING)
-        .forEach(instance -> faults.recordStart(Event.FaultKind.KILL, instance));
+    List<Instance> instances = fleet.findInstances(instance -> !instance.isNode());
+    for (int index = 0; index < instances.size(); index++) {
+      Instance instance = instances.get(index);
+      if (network.isLocal(instance.name) && instance.state == Instance.State.RUNNING) {
+        faults.recordAbort(instance, index);
+      }
+    }
   }
 
   /** Waits until the machines of the nodes are lost, with every instance on them. */

@@ -40,6 +40,15 @@ final class FaultLog {
     return faultId;
   }
 
+  /**
+   * Records that this host's failure kills {@code instance}. The fault's ID is negative, because
+   * the other hosts continue to number the faults of the timeline.
+   */
+  synchronized void recordAbort(Instance instance, int instanceIndex) {
+    appendStart(
+        -1 - instanceIndex, Event.FaultKind.KILL, List.of(instance), Stream.of(instance.name));
+  }
+
   /** Records that an external server is about to be killed, and returns the fault's ID. */
   synchronized int recordServerKill(String serverName) {
     int faultId = ++faultCount;

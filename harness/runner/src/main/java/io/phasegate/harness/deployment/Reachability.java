@@ -2,9 +2,11 @@ package io.phasegate.harness.deployment;
 
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.harness.process.PacketFilter;
 import io.phasegate.protocol.StoreKind;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -33,7 +35,29 @@ record Reachability(ClusterConfig cluster, Set<String> downNodes, List<PacketFil
   }
 
   boolean reachesAllQuorums(String instance) {
-    return hasAllQuorums(nodeId -> areConnected(instance, nodeId));
+    return hasAllQuorums(listReachableNodes(instance)::contains);
+  }
+
+  private Set<String> listReachableNodes(String instance) {
+    RelayConfig relay = cluster.relay();
+    Set<String> nodeIds = new HashSet<>();
+    for (int group = 0; group < relay.groupCount(); group++) {
+      List<String> callers =
+          relay.nodes().isEmpty()
+              ? List.of(instance)
+              : relay.selectGroup(relay.nodes(), group).stream()
+                  .map(NodeConfig::id)
+                  .filter(
+                      relayId -> !downNodes.contains(relayId) && areConnected(instance, relayId))
+                  .toList();
+      for (StoreConfig store : cluster.stores().values()) {
+        relay.selectGroup(store.nodes(), group).stream()
+            .map(NodeConfig::id)
+            .filter(nodeId -> callers.stream().anyMatch(caller -> areConnected(caller, nodeId)))
+            .forEach(nodeIds::add);
+      }
+    }
+    return nodeIds;
   }
 
   private boolean hasQuorum(

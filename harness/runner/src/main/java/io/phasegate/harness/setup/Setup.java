@@ -29,6 +29,7 @@ public record Setup(
           "table",
           "queue",
           "cache",
+          "relay",
           "stores",
           "applications",
           "all",
@@ -76,7 +77,9 @@ public record Setup(
                   switch (name) {
                     case "all" -> true;
                     case "applications" -> group instanceof FleetGroup;
-                    case "stores" -> group instanceof NodeGroup && !groupName.equals("coordinator");
+                    case "stores" ->
+                        group instanceof NodeGroup
+                            && !Set.of("coordinator", "relay").contains(groupName);
                     default -> name.equals(groupName);
                   };
               IntStream.rangeClosed(1, group.getInstanceCount())

@@ -4,6 +4,7 @@ import static io.phasegate.rpc.config.YamlFiles.requireSetting;
 import static java.util.Objects.requireNonNullElse;
 
 import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.core.config.RelayConfig;
 import io.phasegate.node.NodeKind;
 import java.time.Duration;
 import java.util.Optional;
@@ -18,6 +19,9 @@ public record Topology(
     @Nullable NodeGroup table,
     @Nullable NodeGroup queue,
     @Nullable NodeGroup cache,
+    @Nullable NodeGroup relay,
+    Integer relayGroups,
+    Duration batchInterval,
     ExternalServers servers) {
   /** How the processes are connected. */
   public enum NetworkMode {
@@ -34,6 +38,8 @@ public record Topology(
         requireNonNullElse(
             minBackfillConcurrency, CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY);
     requireSetting("coordinator", coordinator);
+    relayGroups = requireNonNullElse(relayGroups, RelayConfig.DEFAULT_GROUP_COUNT);
+    batchInterval = requireNonNullElse(batchInterval, Duration.ZERO);
     servers = requireNonNullElse(servers, ExternalServers.NONE);
     if (network != NetworkMode.LOOPBACK && !servers.listNames().isEmpty()) {
       throw new IllegalArgumentException("servers requires network=loopback");
@@ -47,6 +53,7 @@ public record Topology(
           case TABLE -> servers.postgres() == null ? table : null;
           case QUEUE -> servers.postgres() == null ? queue : null;
           case CACHE -> servers.redisCount() == 0 ? cache : null;
+          case RELAY -> relay;
         });
   }
 

@@ -6,6 +6,7 @@ import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.RelayConfig;
 import io.phasegate.harness.process.PacketFilter;
 import io.phasegate.harness.setup.NodeGroup;
 import io.phasegate.protocol.StoreKind;
@@ -44,6 +45,29 @@ class ReachabilityTest {
         CLUSTER,
         downNodes,
         List.of(new PacketFilter(Set.of(source), Set.of(destinations), /* rejected= */ false)));
+  }
+
+  @Test
+  void replicaIsReachableWhileOneRelayOfItsGroupIs() {
+    ClusterConfig cluster =
+        new ClusterConfig(
+            "test",
+            Path.of("data"),
+            null,
+            CLUSTER.coordinator(),
+            CLUSTER.stores(),
+            new RelayConfig(createNodes("relay"), 1, Duration.ZERO));
+    List<PacketFilter> filters =
+        List.of(
+            new PacketFilter(
+                Set.of("web-1"), Set.of("relay-1", "table-1", "table-2"), /* rejected= */ false));
+
+    assertThat(new Reachability(cluster, Set.of("relay-2"), filters).reachesAllQuorums("web-1"))
+        .isTrue();
+    assertThat(
+            new Reachability(cluster, Set.of("relay-2", "relay-3"), filters)
+                .reachesAllQuorums("web-1"))
+        .isFalse();
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.phasegate.harness.spec.Task;
 import io.phasegate.harness.workload.Dataset;
 import io.phasegate.membership.TrackingTransport;
 import io.phasegate.protocol.StoreKind;
+import io.phasegate.relay.RelayTransport;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.config.ClusterFile;
@@ -40,6 +41,7 @@ final class Application implements Closeable {
   final SessionOpener sessionOpener;
   private final SystemEnvironment environment = new SystemEnvironment();
   private final NettyTransport transport;
+  private final RelayTransport relayTransport;
   private final TrackingTransport trackingTransport;
   private final ClusterConfig cluster;
   private final Map<String, Format<?>> formats = new TreeMap<>();
@@ -63,7 +65,9 @@ final class Application implements Closeable {
       datasets.add(new RecordedDataset<>(definition, datasets.size(), spec.data(), recorder));
     }
     transport = NettyTransport.create(cluster, Role.APPLICATION, threadCount);
-    trackingTransport = new TrackingTransport(cluster, transport);
+    relayTransport =
+        new RelayTransport(cluster, environment, transport, spec.data().slice().index());
+    trackingTransport = new TrackingTransport(cluster, relayTransport);
     stores = StoreConnector.openStores(cluster, environment, trackingTransport);
     sessionOpener = new SessionOpener(this::createBuilder, recorder);
   }
@@ -90,6 +94,7 @@ final class Application implements Closeable {
   @Override
   public void close() throws IOException {
     stores.close();
+    relayTransport.close();
     transport.close();
     environment.close();
     recorder.close();

@@ -1,0 +1,189 @@
+package io.phasegate.relay;
+
+import com.google.protobuf.MessageLite;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.membership.LinkKeepalive;
+import io.phasegate.membership.SessionMethods;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ForwardRequest;
+import io.phasegate.rpc.RpcChannel;
+import io.phasegate.rpc.RpcMethod;
+import io.phasegate.rpc.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * One process's connection to a relay of one group. Thread-safe.
+ *
+ * <p>A call that fails or stays unanswered does not tell whether the relay or the node is at fault,
+ * so the relay is then asked directly. The process leaves it only once another relay has answered,
+ * and returns to its preferred relay as soon as that answers again.
+ */
+final class RelayGroup implements AutoCloseable {
+  private static final Duration MAX_SILENCE = Duration.ofMillis(250);
+  private static final Duration CHECK_TIMEOUT = Duration.ofMillis(750);
+
+  /** Includes connecting and the TLS handshake. */
+  private static final Duration CANDIDATE_TIMEOUT = Duration.ofSeconds(3);
+
+  private final Environment environment;
+  private final Transport transport;
+  private final List<NodeConfig> relays;
+  private final int preferredIndex;
+  private final List<Runnable> disconnectListeners = new CopyOnWriteArrayList<>();
+  private final Map<Integer, RpcChannel> channelsByIndex = new TreeMap<>();
+  private final AtomicBoolean checking = new AtomicBoolean();
+
+  private volatile RpcChannel currentChannel;
+
+  /** Whether the current relay has delivered no response since the latest call. */
+  private volatile boolean silent;
+
+  private int currentIndex;
+  private int candidateIndex;
+  private boolean closed;
+
+  RelayGroup(Environment environment, Transport transport, List<NodeConfig> relays, long affinity) {
+    this.environment = environment;
+    this.transport = transport;
+    this.relays = relays;
+    preferredIndex = Math.floorMod(affinity, relays.size());
+    currentIndex = preferredIndex;
+    // A random start spreads the processes of a failed relay over all others.
+    candidateIndex = Math.floorMod(environment.nextRandomLong(), relays.size());
+    currentChannel = getChannel(currentIndex);
+    environment.schedule(LinkKeepalive.INTERVAL, this::checkPreferredRelay);
+  }
+
+  <R extends MessageLite> CompletableFuture<R> call(
+      RpcMethod<ForwardRequest, R> method, ForwardRequest request, Duration timeout) {
+    scheduleCheck(MAX_SILENCE);
+    CompletableFuture<R> response = currentChannel.call(method, request, timeout);
+    response.thenRun(() -> silent = false);
+    return response;
+  }
+
+  void addDisconnectListener(Runnable listener) {
+    disconnectListeners.add(listener);
+  }
+
+  private void scheduleCheck(Duration delay) {
+    silent = true;
+    if (!checking.get() && checking.compareAndSet(false, true)) {
+      environment.schedule(delay, () -> checkCurrentRelay().thenRun(this::completeCheck));
+    }
+  }
+
+  private synchronized void completeCheck() {
+    checking.set(false);
+    if (silent && !closed) {
+      scheduleCheck(MAX_SILENCE);
+    }
+  }
+
+  private synchronized CompletableFuture<Void> checkCurrentRelay() {
+    if (!silent || closed) {
+      return CompletableFuture.allOf();
+    }
+    return pingRelay(currentIndex, CHECK_TIMEOUT)
+        .thenCompose(answered -> answered ? CompletableFuture.allOf() : tryNextCandidate());
+  }
+
+  private synchronized CompletableFuture<Void> tryNextCandidate() {
+    if (relays.size() == 1 || closed) {
+      return CompletableFuture.allOf();
+    }
+    do {
+      candidateIndex = (candidateIndex + 1) % relays.size();
+    } while (candidateIndex == currentIndex);
+    int suspectIndex = currentIndex;
+    int nextIndex = candidateIndex;
+    // The timeout may have been this process's own pause, so the suspect is asked again.
+    CompletableFuture<Boolean> suspectAnswered = pingRelay(suspectIndex, CANDIDATE_TIMEOUT);
+    return pingRelay(nextIndex, CANDIDATE_TIMEOUT)
+        .thenAccept(
+            answered -> {
+              if (answered && !suspectAnswered.getNow(false)) {
+                selectRelay(nextIndex);
+                // Fails the calls in progress, which their callers then repeat.
+                closeUnusedChannel(suspectIndex);
+              } else {
+                closeUnusedChannel(nextIndex);
+              }
+            });
+  }
+
+  /** Also the keepalive of an idle process. */
+  private synchronized void checkPreferredRelay() {
+    if (closed) {
+      return;
+    }
+    environment.schedule(LinkKeepalive.INTERVAL, this::checkPreferredRelay);
+    scheduleCheck(MAX_SILENCE);
+    if (currentIndex != preferredIndex) {
+      pingRelay(preferredIndex, CANDIDATE_TIMEOUT)
+          .thenAccept(
+              answered -> {
+                if (answered) {
+                  // The other channel stays open, so its calls in progress complete.
+                  selectRelay(preferredIndex);
+                }
+              });
+    }
+  }
+
+  private synchronized CompletableFuture<Boolean> pingRelay(int index, Duration timeout) {
+    RpcChannel channel = getChannel(index);
+    return channel
+        .call(SessionMethods.CHECK_PEER, Empty.getDefaultInstance(), timeout)
+        .handle(
+            (response, error) -> {
+              if (error == null && channel.equals(currentChannel)) {
+                silent = false;
+              }
+              return error == null;
+            });
+  }
+
+  private synchronized void selectRelay(int index) {
+    if (!closed) {
+      currentIndex = index;
+      currentChannel = getChannel(index);
+    }
+  }
+
+  private synchronized RpcChannel getChannel(int index) {
+    return channelsByIndex.computeIfAbsent(index, this::openChannel);
+  }
+
+  private RpcChannel openChannel(int index) {
+    RpcChannel channel = transport.openChannel(relays.get(index).address());
+    channel.addDisconnectListener(
+        () -> {
+          if (channel.equals(currentChannel)) {
+            scheduleCheck(Duration.ZERO);
+            disconnectListeners.forEach(Runnable::run);
+          }
+        });
+    return channel;
+  }
+
+  private synchronized void closeUnusedChannel(int index) {
+    RpcChannel channel = index == currentIndex ? null : channelsByIndex.remove(index);
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    channelsByIndex.values().forEach(RpcChannel::close);
+  }
+}

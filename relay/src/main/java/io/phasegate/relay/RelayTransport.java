@@ -1,0 +1,110 @@
+package io.phasegate.relay;
+
+import com.google.protobuf.MessageLite;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.RelayConfig;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.ForwardRequest;
+import io.phasegate.rpc.ForwardingTransport;
+import io.phasegate.rpc.RpcChannel;
+import io.phasegate.rpc.RpcHandlers;
+import io.phasegate.rpc.RpcMethod;
+import io.phasegate.rpc.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An application's transport that reaches the store nodes of the cluster file through relays, if
+ * the cluster has any. Every other address, such as a coordinator's, is called directly.
+ */
+public final class RelayTransport extends ForwardingTransport {
+  private static final Duration ONE_WAY_TIMEOUT = Duration.ofSeconds(1);
+
+  private final List<RelayGroup> groups = new ArrayList<>();
+  private final Map<Address, RelayGroup> groupsByAddress = new HashMap<>();
+
+  /**
+   * Decorates {@code delegate}, which the caller closes.
+   *
+   * @param affinity selects the preferred relay of each group. The index of the process's machine
+   *     loads the relays evenly, and gives each machine the fewest peers.
+   */
+  public RelayTransport(
+      ClusterConfig cluster, Environment environment, Transport delegate, long affinity) {
+    super(delegate);
+    RelayConfig relay = cluster.relay();
+    for (int index = 0; index < Math.min(relay.groupCount(), relay.nodes().size()); index++) {
+      RelayGroup group =
+          new RelayGroup(environment, delegate, relay.selectGroup(relay.nodes(), index), affinity);
+      groups.add(group);
+      cluster.listRelayedAddresses(index).forEach(address -> groupsByAddress.put(address, group));
+    }
+  }
+
+  /** A store node pushes nothing, so a relayed channel does not use {@code pushHandlers}. */
+  @Override
+  public RpcChannel openChannel(Address address, RpcHandlers pushHandlers) {
+    RelayGroup group = groupsByAddress.get(address);
+    return group == null
+        ? delegate.openChannel(address, pushHandlers)
+        : new RelayedChannel(group, address.toString());
+  }
+
+  /** Closes the connections to the relays. */
+  @Override
+  public void close() {
+    groups.forEach(RelayGroup::close);
+  }
+
+  private static final class RelayedChannel implements RpcChannel {
+    private final RelayGroup group;
+    private final String address;
+    private volatile boolean closed;
+
+    RelayedChannel(RelayGroup group, String address) {
+      this.group = group;
+      this.address = address;
+    }
+
+    @Override
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+        RpcMethod<Q, R> method, Q request, Duration timeout) {
+      if (closed) {
+        return CompletableFuture.failedFuture(
+            new PhasegateException(
+                ErrorCode.UNAVAILABLE, "the channel to address=" + address + " is closed"));
+      }
+      return group.call(
+          RelayMethods.wrapMethod(method),
+          ForwardRequest.newBuilder()
+              .setAddress(address)
+              .setMethodId(method.id())
+              .setTimeoutMillis((int) Math.min(Integer.MAX_VALUE, timeout.toMillis()))
+              .setRequest(request.toByteString())
+              .build(),
+          timeout);
+    }
+
+    @Override
+    public <Q extends MessageLite> void send(RpcMethod<Q, ?> method, Q message) {
+      call(method, message, ONE_WAY_TIMEOUT);
+    }
+
+    @Override
+    public void addDisconnectListener(Runnable listener) {
+      group.addDisconnectListener(listener);
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+  }
+}

@@ -1,0 +1,241 @@
+package io.phasegate.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.RelayConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.membership.SessionMethods;
+import io.phasegate.membership.TrackingTransport;
+import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.ConfirmRound;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.ForwardRequest;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.NodeContext;
+import io.phasegate.rpc.Peer;
+import io.phasegate.rpc.Priority;
+import io.phasegate.rpc.Role;
+import io.phasegate.rpc.RpcHandlers;
+import io.phasegate.rpc.RpcMethod;
+import io.phasegate.simulator.SimulatedProcess;
+import io.phasegate.simulator.Simulation;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RelayTransportTest {
+  private static final RpcMethod<FleetState, FleetState> ECHO =
+      new RpcMethod<>(
+          1,
+          "test.echo",
+          FleetState.parser(),
+          FleetState.parser(),
+          Priority.FOREGROUND,
+          Set.of(Role.APPLICATION));
+  private static final FleetState REQUEST = FleetState.newBuilder().setEpoch(7).build();
+  private static final Failure REFUSAL =
+      Failure.newBuilder().setCode(ErrorCode.NOT_LEADER).setLeaderNodeId("cache-2").build();
+
+  private final Simulation simulation = new Simulation(1);
+  private final List<NodeConfig> nodes = createNodes("cache", 30);
+  private final List<NodeConfig> relays = createNodes("relay", 9);
+  private final ClusterConfig cluster =
+      new ClusterConfig(
+          "test",
+          Path.of("/data"),
+          null,
+          new CoordinatorConfig(List.of(), Duration.ofSeconds(10)),
+          Map.of(
+              StoreKind.CACHE,
+              new StoreConfig(
+                  StoreConfig.BUILT_IN, 10, 3, nodes, JsonNodeFactory.instance.objectNode())),
+          new RelayConfig(relays, 3, Duration.ZERO));
+  private final Map<String, SimulatedProcess> processes = new HashMap<>();
+  private final Set<Peer> callers = new HashSet<>();
+  private final SimulatedProcess application = simulation.startProcess("web");
+  private final TrackingTransport transport =
+      new TrackingTransport(
+          cluster,
+          new RelayTransport(
+              cluster, application, application.createTransport(), /* affinity= */ 0));
+
+  enum Fault {
+    KILL,
+    PAUSE,
+    PARTITION
+  }
+
+  private static List<NodeConfig> createNodes(String prefix, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> prefix + "-" + index)
+        .map(id -> new NodeConfig(id, new Address(id, 7000), 0))
+        .toList();
+  }
+
+  @BeforeEach
+  void startNodes() {
+    nodes.forEach(this::startEchoServer);
+    for (NodeConfig relay : relays) {
+      SimulatedProcess process = processes.computeIfAbsent(relay.id(), simulation::startProcess);
+      NodeContext context =
+          new NodeContext(
+              cluster,
+              relay,
+              process,
+              process.createTransport(),
+              new RpcHandlers(),
+              new CompositeMeterRegistry());
+      RelayNode.start(context);
+      context.transport().listen(relay.address(), context.handlers());
+    }
+  }
+
+  private void startEchoServer(NodeConfig node) {
+    RpcHandlers handlers = new RpcHandlers();
+    handlers.registerOneWay(SessionMethods.CHECK_PEER, (peer, request) -> {});
+    handlers.register(
+        ECHO,
+        (peer, request) -> {
+          callers.add(peer);
+          return request.getEpoch() == 0
+              ? CompletableFuture.failedFuture(new PhasegateException(REFUSAL))
+              : CompletableFuture.completedFuture(request);
+        });
+    processes
+        .computeIfAbsent(node.id(), simulation::startProcess)
+        .createTransport()
+        .listen(node.address(), handlers);
+  }
+
+  private CompletableFuture<FleetState> callNode(NodeConfig node, FleetState request) {
+    return transport.openChannel(node.address()).call(ECHO, request, Duration.ofMinutes(1));
+  }
+
+  private void assertEchoed(NodeConfig node) {
+    assertThat(simulation.awaitResult(callNode(node, REQUEST))).isEqualTo(REQUEST);
+  }
+
+  private PhasegateException awaitFailure(CompletableFuture<?> call) {
+    return PhasegateException.from(simulation.awaitResult(call.handle((response, error) -> error)));
+  }
+
+  @Test
+  void reachesEveryNodeOverOneLinkPerGroup() {
+    Stream.concat(nodes.stream(), relays.stream().skip(3))
+        .forEach(node -> simulation.getNetwork().dropTraffic("web", node.id()));
+
+    nodes.forEach(this::assertEchoed);
+  }
+
+  @Test
+  void returnsRefusalUnchanged() {
+    assertThat(awaitFailure(callNode(nodes.get(0), FleetState.getDefaultInstance())).getFailure())
+        .isEqualTo(REFUSAL);
+  }
+
+  @Test
+  void callsAddressOutsideClusterFileDirectlyAndNeverThroughRelay() {
+    NodeConfig replacement = createNodes("replacement", 1).get(0);
+    startEchoServer(replacement);
+    ForwardRequest request =
+        ForwardRequest.newBuilder()
+            .setAddress(replacement.address().toString())
+            .setMethodId(ECHO.id())
+            .setTimeoutMillis(1000)
+            .build();
+
+    assertThat(
+            awaitFailure(
+                transport
+                    .openChannel(relays.get(0).address())
+                    .call(RelayMethods.FORWARD_FOREGROUND, request, Duration.ofSeconds(1))))
+        .hasMessageContaining("is not a store node");
+    assertThat(callers).isEmpty();
+    assertEchoed(replacement);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void failsOverPastTwoFailedRelaysAndReleasesCallsInProgress(Fault fault) {
+    assertEchoed(nodes.get(0));
+    for (String relayId : List.of("relay-0", "relay-3")) {
+      switch (fault) {
+        case KILL -> processes.get(relayId).kill();
+        case PAUSE -> processes.get(relayId).pause();
+        case PARTITION -> simulation.getNetwork().dropTraffic(relayId, "web");
+      }
+    }
+    CompletableFuture<FleetState> interruptedCall = callNode(nodes.get(0), REQUEST);
+
+    simulation.runFor(Duration.ofSeconds(6));
+
+    assertThat(interruptedCall).isDone();
+    assertThat(awaitFailure(interruptedCall).isRetryable()).isTrue();
+    assertEchoed(nodes.get(0));
+  }
+
+  @Test
+  void returnsToPreferredRelay() {
+    assertEchoed(nodes.get(0));
+    Set<Peer> preferredCallers = Set.copyOf(callers);
+    processes.get("relay-0").pause();
+    simulation.runFor(Duration.ofSeconds(15));
+    assertEchoed(nodes.get(0));
+    assertThat(callers).hasSize(2);
+
+    processes.get("relay-0").resume();
+    simulation.runFor(Duration.ofSeconds(15));
+    callers.clear();
+    assertEchoed(nodes.get(0));
+
+    assertThat(callers).isEqualTo(preferredCallers);
+  }
+
+  @Test
+  void keepsRelayWhileOnlyNodeIsSilent() {
+    processes.get("cache-0").pause();
+    CompletableFuture<FleetState> call = callNode(nodes.get(0), REQUEST);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    processes.get("cache-0").resume();
+
+    assertThat(simulation.awaitResult(call)).isEqualTo(REQUEST);
+  }
+
+  @Test
+  void peerCheckFindsPartitionOfEitherHop() {
+    nodes.subList(0, 3).forEach(this::assertEchoed);
+    simulation.getNetwork().dropTraffic("relay-0", "cache-0");
+    simulation
+        .getNetwork()
+        .partitionHosts(List.of("web"), List.of("relay-1", "relay-4", "relay-7"));
+    ConfirmRound round = ConfirmRound.newBuilder().setId(1).setPeerTimeoutMillis(5000).build();
+
+    assertThat(
+            simulation.awaitResult(
+                transport
+                    .getPeerChecker()
+                    .findUnreachableNodes(round, CacheReplicaMap.getDefaultInstance())))
+        .containsExactly("cache-0", "cache-1");
+  }
+}

@@ -1,0 +1,12 @@
+# The switch delay with 19,500 sessions. The leader has a socket for each, and this is about the most
+# that a limit of 20,000 open files allows.
+extends: [barrier-latency.yaml]
+
+variables:
+  changeCount: 30
+
+fleet:
+  web: {processes: 10, sessionsPerProcess: 1950, sendingSessionsPerProcess: 21}
+
+expectedMinimums:
+  sessionCount: 19500

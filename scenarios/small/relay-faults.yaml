@@ -1,0 +1,1 @@
+extends: [../relay-faults.yaml, ../common/two-cores.yaml]
