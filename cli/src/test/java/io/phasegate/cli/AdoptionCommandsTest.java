@@ -1,5 +1,6 @@
 package io.phasegate.cli;
 
+import io.phasegate.core.store.ReplicaStart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -103,7 +104,7 @@ class AdoptionCommandsTest {
         CacheStore cache =
             new RedisProvider()
                 .openStore(StoreKind.CACHE, cluster.getStore(StoreKind.CACHE), environment)) {
-      cache.restoreFence(0, () -> CompletableFuture.completedFuture(STATE)).join();
+      cache.restoreFence(0, () -> CompletableFuture.completedFuture(new ReplicaStart(STATE, 1))).join();
       table.raiseFence(RaiseFenceRequest.newBuilder().setState(STATE).build()).join();
     }
   }

@@ -63,7 +63,7 @@ final class Leader implements MembershipListener, AutoCloseable {
             term, context.transport(), context.node().address().host(), timing.getProbeTimeout());
     FailureDetector detector = new FailureDetector(term, config, prober, hook);
     connections = new ConnectionTable(term, timing, detector);
-    directives = new Directives(state.getSteps(), timing, connections, detector);
+    directives = new Directives(state, timing, connections, detector);
     barrier =
         new Barrier(
             term,

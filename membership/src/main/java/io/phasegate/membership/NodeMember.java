@@ -1,5 +1,6 @@
 package io.phasegate.membership;
 
+import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.protocol.Directive;
@@ -34,7 +35,7 @@ public final class NodeMember implements AutoCloseable {
       NodeContext context,
       String kindName,
       List<NodeConfig> replicas,
-      Consumer<FleetState> fenceListener) {
+      Consumer<ReplicaStart> fenceListener) {
     NodeConfig node = context.node();
     ChannelPool channels = new ChannelPool(context.transport());
     peerChannels = channels;
@@ -76,7 +77,7 @@ public final class NodeMember implements AutoCloseable {
    * Like {@link #start(NodeContext)}, and passes the coordinator's fences to {@code fenceListener}
    * in ascending order. The first is at least as high as every fence raised before this call.
    */
-  public static NodeMember start(NodeContext context, Consumer<FleetState> fenceListener) {
+  public static NodeMember start(NodeContext context, Consumer<ReplicaStart> fenceListener) {
     String nodeId = context.node().id();
     for (Map.Entry<StoreKind, StoreConfig> store : context.cluster().stores().entrySet()) {
       if (containsNode(store.getValue().nodes(), nodeId)) {
@@ -122,11 +123,12 @@ public final class NodeMember implements AutoCloseable {
   }
 
   private final class NodeListener implements MemberListener {
-    private final Consumer<FleetState> fenceListener;
+    private final Consumer<ReplicaStart> fenceListener;
     private FleetState highestFence = FleetState.getDefaultInstance();
     private boolean registrationAnswered;
+    private long startNumber;
 
-    NodeListener(Consumer<FleetState> fenceListener) {
+    NodeListener(Consumer<ReplicaStart> fenceListener) {
       this.fenceListener = fenceListener;
     }
 
@@ -136,7 +138,7 @@ public final class NodeMember implements AutoCloseable {
         highestFence = directive.getFence();
         // A push that precedes the registration's response can come from a deposed leader.
         if (registrationAnswered) {
-          fenceListener.accept(highestFence);
+          fenceListener.accept(new ReplicaStart(highestFence, startNumber));
         }
       }
     }
@@ -146,7 +148,8 @@ public final class NodeMember implements AutoCloseable {
       activity.watchSessions(response.getWatchedSessionIdsList());
       if (!registrationAnswered) {
         registrationAnswered = true;
-        fenceListener.accept(highestFence);
+        startNumber = response.getStartNumber();
+        fenceListener.accept(new ReplicaStart(highestFence, startNumber));
       }
     }
 

@@ -81,7 +81,7 @@ class NodeMemberTest {
                 process.createTransport(),
                 new RpcHandlers(),
                 new SimpleMeterRegistry()),
-            fence -> fenceEpochs.add(fence.getEpoch()));
+            start -> fenceEpochs.add(start.fence().getEpoch()));
     simulation.runUntil(() -> !fenceEpochs.isEmpty(), TIMEOUT);
   }
 

@@ -1,5 +1,6 @@
 package io.phasegate.redis;
 
+import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
@@ -71,7 +72,7 @@ final class FencedReplica {
 
   /** Implements {@code CacheStore.restoreFence}, with {@code incarnation} for the new tokens. */
   CompletableFuture<?> restoreFence(
-      Supplier<CompletableFuture<FleetState>> fenceReader, long incarnation) {
+      Supplier<CompletableFuture<ReplicaStart>> fenceReader, long incarnation) {
     // Both calls use one session, so the fence is read after this server process started.
     CompletableFuture<ServerConnection.Session> session = connection.getSession();
     return connection
@@ -84,11 +85,10 @@ final class FencedReplica {
               return fenceReader
                   .get()
                   .thenCompose(
-                      state ->
+                      start ->
                           connection.callFunction(
                               session,
-                              createFenceCall(state).addIdentifier(incarnation),
-                              state.getEpoch()));
+                              createFenceCall(start.fence()).addIdentifier(incarnation).addIdentifier(start.startNumber()), start.fence().getEpoch()));
             });
   }
 

@@ -1,5 +1,6 @@
 package io.phasegate.redis;
 
+import io.phasegate.protocol.WriteOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.MessageLite;
@@ -28,7 +29,7 @@ final class FunctionCall {
   }
 
   String getQualifiedName() {
-    return "phasegate_v1_" + name;
+    return "phasegate_v2_" + name;
   }
 
   FunctionCall addKey(String format, String key) {
@@ -40,6 +41,19 @@ final class FunctionCall {
     return addKey(address.getFormat(), address.getKey())
         .addNumber(
             Math.floorMod((address.getFormat() + ":" + address.getKey()).hashCode(), SLOT_COUNT));
+  }
+
+  /** Adds the fields as hexadecimal digits, so that orders compare as strings. */
+  FunctionCall addOrder(WriteOrder order) {
+    HexFormat hex = HexFormat.of();
+    return addText(
+        hex.toHexDigits(order.getGeneration())
+            + hex.toHexDigits(order.getStartNumber())
+            + hex.toHexDigits(order.getTimestampMicros()));
+  }
+
+  FunctionCall addFlag(boolean flag) {
+    return addNumber(flag ? 1 : 0);
   }
 
   FunctionCall addToken(FillToken token) {
@@ -56,7 +70,7 @@ final class FunctionCall {
         .addMessage(envelope);
   }
 
-  /** Adds a revision or an incarnation. */
+  /** Adds a revision, an incarnation or a start number. */
   FunctionCall addIdentifier(long value) {
     return addText(HexFormat.of().toHexDigits(value));
   }

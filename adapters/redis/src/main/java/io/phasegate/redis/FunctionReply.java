@@ -1,5 +1,8 @@
 package io.phasegate.redis;
 
+import java.nio.ByteBuffer;
+import io.phasegate.core.store.WriteOrders;
+import io.phasegate.protocol.WriteOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -42,6 +45,11 @@ final class FunctionReply {
 
   long readIdentifier() {
     return HexFormat.fromHexDigitsToLong(readText());
+  }
+
+  WriteOrder readOrder() {
+    ByteBuffer fields = ByteBuffer.wrap(HexFormat.of().parseHex(readText()));
+    return WriteOrders.createOrder(fields.getLong(), fields.getLong(), fields.getLong());
   }
 
   FillToken readToken() {

@@ -1,5 +1,7 @@
 package io.phasegate.redis;
 
+import io.phasegate.core.store.WriteOrders;
+import io.phasegate.core.store.ReplicaStart;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
@@ -152,12 +154,12 @@ final class RedisCache implements CacheStore {
     return replicas
         .get(address.getShard())
         .runOperation(
-            new FunctionCall("read_entry").addKey(address.getFormat(), address.getKey()),
+            new FunctionCall("read_entry").addAddress(address),
             fence -> FenceRules.checkEpoch(fence, request.getHeader()))
         .thenApply(
             reply -> {
               ReadEntryResponse.Builder response =
-                  ReadEntryResponse.newBuilder().setToken(reply.readToken());
+                  ReadEntryResponse.newBuilder().setToken(reply.readToken()).setOrder(reply.readOrder());
               if (reply.hasRemaining()) {
                 CacheEntry entry =
                     CacheEntry.newBuilder()
@@ -195,34 +197,38 @@ final class RedisCache implements CacheStore {
   public CompletableFuture<WriteEntryResponse> writeEntry(WriteEntryRequest request) {
     EntryAddress address = request.getAddress();
     FunctionCall call =
-        new FunctionCall("write_entry")
+        new FunctionCall(request.hasEntry() ? "write_entry" : "delete_entry")
             .addAddress(address)
             .addToken(request.getToken())
-            .addIdentifier(request.getEntry().getRevision())
-            .addNumber(request.getOrder())
+            .addIdentifier(request.hasEntry() ? request.getEntry().getRevision() : Long.MAX_VALUE)
+            .addOrder(request.getOrder())
+            .addFlag(request.getOrderConfirmed())
             .addNumber(request.getFirstCounter())
             .addNumber(request.getMergeBelowVersion())
             .addText(
                 request.getReadableVersionsList().stream()
                     .map(String::valueOf)
-                    .collect(Collectors.joining(",", ",", ",")))
-            .addNumber(request.getTtlMillis());
-    return storeEnvelope(
-            address.getShard(),
-            call,
-            request.getHeader(),
-            address.getFormat(),
-            request.getEntry().getEnvelope())
+                    .collect(Collectors.joining(",", ",", ",")));
+    return (request.hasEntry()
+            ? storeEnvelope(
+                address.getShard(),
+                call.addNumber(request.getTtlMillis()),
+                request.getHeader(),
+                address.getFormat(),
+                request.getEntry().getEnvelope())
+            : replicas
+                .get(address.getShard())
+                .runOperation(call, fence -> FenceRules.checkEpoch(fence, request.getHeader())))
         .thenApply(
             reply -> {
               WriteEntryResponse.Builder response =
                   WriteEntryResponse.newBuilder()
                       .setToken(reply.readToken())
+                      .setPreviousOrder(reply.readOrder())
+                      .setStartNumber(reply.readIdentifier())
                       .setApplied(reply.readFlag());
               if (reply.hasRemaining()) {
-                response
-                    .setUnmergedOrder(reply.readNumber())
-                    .setUnmergedEnvelope(reply.readMessage(Envelope.parser()));
+                response.setUnmergedEnvelope(reply.readMessage(Envelope.parser()));
               }
               return response.build();
             });
@@ -234,11 +240,7 @@ final class RedisCache implements CacheStore {
         .get(request.getAddress().getShard())
         .runOperation(
             new FunctionCall("invalidate_entry").addAddress(request.getAddress()),
-            fence -> {
-              if (request.hasHeader()) {
-                FenceRules.checkEpoch(fence, request.getHeader());
-              }
-            })
+            fence -> {})
         .thenApply(reply -> EMPTY);
   }
 
@@ -252,7 +254,7 @@ final class RedisCache implements CacheStore {
 
   @Override
   public CompletableFuture<Empty> restoreFence(
-      int shard, Supplier<CompletableFuture<FleetState>> fenceReader) {
+      int shard, Supplier<CompletableFuture<ReplicaStart>> fenceReader) {
     return replicas
         .get(shard)
         .restoreFence(fenceReader, environment.nextRandomLong() | 1)

@@ -1,29 +1,38 @@
-#!lua name=phasegate_v1
+#!lua name=phasegate_v2
 
 -- The atomic operations of one cache replica. CacheStore.java states their contracts.
 --
--- The control hash holds run_id, incarnation, epoch, fence, the token counter, and the minimum token
--- counter of each slot. It is valid only in the server process that wrote it, and an entry is valid
--- only with the control hash's incarnation. So a restart from a snapshot, or the eviction of the
--- control hash, turns every entry into a miss and invalidates every token.
+-- The control hash holds run_id, incarnation, epoch, fence, the start numbers, the token counter, and
+-- the minimum token counter and highest order of each slot. It is valid only in the server process
+-- that wrote it, and an entry is valid only with the control hash's incarnation. So a restart from a
+-- snapshot, or the eviction of the control hash, turns every entry into a miss and invalidates every
+-- token. The server evicts without notice, so each write raises its slot's counter and order.
 --
--- Revisions are 16 hexadecimal digits, because a Lua number has only 53 bits.
+-- Revisions and start numbers are 16 hexadecimal digits, because a Lua number has only 53 bits. An
+-- order is three such numbers.
 local CONTROL = 'phasegate:v1:control'
+local ZERO = '0000000000000000'
+local NO_ORDER = ZERO .. ZERO .. ZERO
 
+-- Release 0.1.0 wrote no start numbers and no write_order.
 local function get_control(run_id)
-  local fields = redis.call('HMGET', CONTROL, 'run_id', 'incarnation', 'epoch')
+  local fields = redis.call('HMGET', CONTROL, 'run_id', 'incarnation', 'epoch', 'start_number',
+    'highest_start_number')
   if fields[1] == run_id then
-    return {incarnation = fields[2], epoch = tonumber(fields[3])}
+    return {
+      incarnation = fields[2], epoch = tonumber(fields[3]), start_number = fields[4] or ZERO,
+      highest_start_number = fields[5] or ZERO,
+    }
   end
 end
 
 local function get_entry(control, key)
   local fields = redis.call('HMGET', key, 'incarnation', 'revision', 'version', 'residuals',
-    'table_backed', 'order', 'write_counter')
+    'table_backed', 'write_order')
   if fields[1] == control.incarnation then
     return {
       revision = fields[2], version = tonumber(fields[3]), residuals = fields[4],
-      table_backed = fields[5], order = tonumber(fields[6]), write_counter = tonumber(fields[7]),
+      table_backed = fields[5], order = fields[6] or NO_ORDER,
     }
   elseif fields[1] then
     redis.call('DEL', key)
@@ -38,9 +47,9 @@ local function replace_envelope(key, version, residuals, envelope)
   redis.call('HSET', key, 'version', version, 'residuals', residuals, 'envelope', envelope)
 end
 
-local function store_entry(control, key, revision, table_backed, order, write_counter, ttl_millis, ...)
+local function store_entry(control, key, revision, table_backed, order, ttl_millis, ...)
   redis.call('HSET', key, 'incarnation', control.incarnation, 'revision', revision,
-    'table_backed', table_backed, 'order', order, 'write_counter', write_counter)
+    'table_backed', table_backed, 'write_order', order)
   replace_envelope(key, ...)
   if ttl_millis == '0' then
     redis.call('PERSIST', key)
@@ -57,12 +66,21 @@ local function get_min_counter(slot)
   return tonumber(redis.call('HGET', CONTROL, slot) or 0)
 end
 
-local function read_entry(control, key)
+local function get_slot_order(control, slot)
+  return redis.call('HGET', CONTROL, 'order:' .. slot) or ZERO .. control.start_number .. ZERO
+end
+
+local function get_key_order(control, slot, entry)
+  return entry and entry.table_backed == '0' and entry.order or get_slot_order(control, slot)
+end
+
+local function read_entry(control, key, slot)
   local entry = get_entry(control, key)
+  local reply = {control.incarnation, issue_counter(), get_key_order(control, slot, entry)}
   if entry then
-    return {control.incarnation, issue_counter(), entry.revision, entry.table_backed, get_envelope(key)}
+    reply[4], reply[5], reply[6] = entry.revision, entry.table_backed, get_envelope(key)
   end
-  return {control.incarnation, issue_counter()}
+  return reply
 end
 
 local function fill_entry(control, key, slot, incarnation, counter, revision, ...)
@@ -70,41 +88,50 @@ local function fill_entry(control, key, slot, incarnation, counter, revision, ..
   local has_newer_row = entry and entry.table_backed == '1' and entry.revision > revision
   if incarnation == control.incarnation and tonumber(counter) >= get_min_counter(slot)
       and not has_newer_row then
-    store_entry(control, key, revision, 1, 0, 0, ...)
+    store_entry(control, key, revision, 1, NO_ORDER, ...)
   end
   return {}
 end
 
-local function write_entry(control, key, slot, incarnation, counter, revision, order, first_counter,
-                           merge_below_version, readable_versions, ...)
-  counter, order, first_counter = tonumber(counter), tonumber(order), tonumber(first_counter)
-  local new_counter = issue_counter()
-  if new_counter <= order then
-    new_counter = redis.call('HINCRBY', CONTROL, 'counter', order - new_counter + 1)
+-- A delete has no ttl_millis and no envelope.
+local function write_entry(control, key, slot, incarnation, counter, revision, order, order_confirmed,
+                           first_counter, merge_below_version, readable_versions, ttl_millis, ...)
+  local start_number = string.sub(order, 17, 32)
+  if start_number > control.highest_start_number then
+    control.highest_start_number = start_number
+    redis.call('HSET', CONTROL, 'highest_start_number', start_number)
   end
   local entry = get_entry(control, key)
+  local key_order = get_key_order(control, slot, entry)
+  local new_counter = issue_counter()
+  local reply = {control.incarnation, new_counter, key_order, control.highest_start_number, 0}
+  local own_token = incarnation == control.incarnation
   local min_counter = get_min_counter(slot)
-  local applied
-  if entry and merge_below_version ~= '0' and entry.revision ~= revision
+  local new_min_counter = own_token and first_counter ~= '0' and tonumber(first_counter) or new_counter
+  if entry and entry.revision == revision then
+    redis.call('HSET', key, 'write_order', order > key_order and order or key_order)
+  elseif entry and merge_below_version ~= '0'
       and string.find(readable_versions, ',' .. entry.version .. ',', 1, true)
       and (entry.version < tonumber(merge_below_version) or entry.residuals ~= '') then
-    return {control.incarnation, new_counter, 0, entry.order, get_envelope(key)}
-  elseif incarnation ~= control.incarnation then
-    applied = false
-  elseif entry and entry.revision == revision then
-    applied = true
-    redis.call('HSET', key, 'order', math.max(entry.order, order))
-  elseif entry and (entry.order > order or (entry.order == order and entry.revision > revision)) then
-    applied = first_counter ~= 0 and entry.write_counter >= first_counter
-  elseif counter >= min_counter then
-    applied = true
-    store_entry(control, key, revision, 0, order, counter, ...)
+    reply[6] = get_envelope(key)
+    return reply
+  elseif order <= key_order and not (order_confirmed == '1' and entry and entry.table_backed == '0') then
+    return reply
+  elseif order > key_order or (order == key_order and revision > entry.revision) then
+    if not ttl_millis then
+      redis.call('DEL', key)
+      new_min_counter = new_counter
+    elseif own_token and tonumber(counter) >= min_counter then
+      store_entry(control, key, revision, 0, order, ttl_millis, ...)
+    else
+      return reply
+    end
   end
-  if applied then
-    redis.call('HSET', CONTROL, slot,
-      math.max(min_counter, first_counter == 0 and new_counter or first_counter))
-  end
-  return {control.incarnation, new_counter, applied and 1 or 0}
+  local slot_order = get_slot_order(control, slot)
+  redis.call('HSET', CONTROL, slot, math.max(min_counter, new_min_counter),
+    'order:' .. slot, order > slot_order and order or slot_order)
+  reply[5] = 1
+  return reply
 end
 
 local function invalidate_entry(_, key, slot)
@@ -155,13 +182,14 @@ end
 
 -- Without an incarnation, raises an existing fence. With one, also creates the control hash.
 local function raise_fence(_, arguments)
-  local run_id, epoch, fence, incarnation = unpack(arguments)
+  local run_id, epoch, fence, incarnation, start_number = unpack(arguments)
   local control = get_control(run_id)
   if not control and not incarnation then
     return {'UNFENCED'}
   elseif not control then
     redis.call('DEL', CONTROL)
-    redis.call('HSET', CONTROL, 'run_id', run_id, 'incarnation', incarnation)
+    redis.call('HSET', CONTROL, 'run_id', run_id, 'incarnation', incarnation,
+      'start_number', start_number, 'highest_start_number', start_number)
   end
   if not control or control.epoch < tonumber(epoch) then
     redis.call('HSET', CONTROL, 'epoch', epoch, 'fence', fence)
@@ -170,7 +198,7 @@ local function raise_fence(_, arguments)
 end
 
 local function register_function(name, callback, flags)
-  redis.register_function {function_name = 'phasegate_v1_' .. name, callback = callback, flags = flags}
+  redis.register_function {function_name = 'phasegate_v2_' .. name, callback = callback, flags = flags}
 end
 
 -- The client has checked the request against a fence, and names that fence's epoch. The operation
@@ -187,12 +215,13 @@ local function register_operation(name, operation, flags)
   end, flags)
 end
 
--- A full server refuses new entries, but must still invalidate, convert and accept a fence.
+-- A full server refuses new entries, but must still delete, invalidate, convert and accept a fence.
 local ALLOW_WHEN_FULL = {'allow-oom'}
 register_function('raise_fence', raise_fence, ALLOW_WHEN_FULL)
 register_operation('read_entry', read_entry, ALLOW_WHEN_FULL)
 register_operation('fill_entry', fill_entry, {})
 register_operation('write_entry', write_entry, {})
+register_operation('delete_entry', write_entry, ALLOW_WHEN_FULL)
 register_operation('invalidate_entry', invalidate_entry, ALLOW_WHEN_FULL)
 register_operation('list_entries', list_entries, ALLOW_WHEN_FULL)
 register_operation('inspect_entry', inspect_entry, ALLOW_WHEN_FULL)

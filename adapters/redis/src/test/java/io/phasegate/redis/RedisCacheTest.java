@@ -1,5 +1,6 @@
 package io.phasegate.redis;
 
+import io.phasegate.core.store.ReplicaStart;
 import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static io.phasegate.store.conformance.StoreFixtures.createState;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,6 +50,7 @@ class RedisCacheTest extends CacheConformance {
   private final List<AutoCloseable> resources = new ArrayList<>(List.of(environment));
   private RedisServer server;
   private CacheStore store;
+  private long startNumber;
 
   @BeforeEach
   void startCache() throws Exception {
@@ -117,7 +119,7 @@ class RedisCacheTest extends CacheConformance {
   void doesNotRestoreFenceThatWasReadBeforeAnotherRestart() throws Exception {
     server.sendCommand("FLUSHALL");
     CompletableFuture<Boolean> readStarted = new CompletableFuture<>();
-    CompletableFuture<FleetState> delayedFence = new CompletableFuture<>();
+    CompletableFuture<ReplicaStart> delayedFence = new CompletableFuture<>();
     CompletableFuture<Empty> restoration =
         store.restoreFence(
             0,
@@ -128,7 +130,7 @@ class RedisCacheTest extends CacheConformance {
     readStarted.join();
     server.restart();
     advanceTime(Duration.ofMillis(200));
-    delayedFence.complete(createState(1, 1, 1));
+    delayedFence.complete(new ReplicaStart(createState(1, 1, 1), ++startNumber));
     assertFailure(restoration, ErrorCode.UNAVAILABLE);
     assertFailure(sendRead(1, 1), ErrorCode.UNAVAILABLE);
   }
@@ -188,7 +190,7 @@ class RedisCacheTest extends CacheConformance {
   private void restoreFence(int shard, FleetState state) {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        awaitResult(store.restoreFence(shard, () -> CompletableFuture.completedFuture(state)));
+        awaitResult(store.restoreFence(shard, () -> CompletableFuture.completedFuture(new ReplicaStart(state, ++startNumber))));
         return;
       } catch (PhasegateException e) {
         if (attemptCount == 100) {

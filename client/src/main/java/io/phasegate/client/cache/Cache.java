@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * complete on an I/O thread, so their callbacks must not block.
  */
 public final class Cache<T> {
-  private static final int MAX_READ_COUNT = 4;
+  private static final int MAX_READ_COUNT = 3;
   private static final Duration MAX_TTL = Duration.ofDays(3650);
 
   private final OperationRunner runner;
@@ -47,7 +47,7 @@ public final class Cache<T> {
     return runner
         .run(
             OperationType.CACHE_READ,
-            attempt -> quorum.retryOperation(() -> readEntry(attempt, key)))
+            attempt -> quorum.retryOperation(() -> readEntry(attempt, key, 1)))
         .exceptionally(ReadResult::fromError);
   }
 
@@ -91,31 +91,32 @@ public final class Cache<T> {
         .exceptionally(WriteResult::fromError);
   }
 
-  private CompletableFuture<ReadResult<T>> readEntry(Attempt attempt, String key) {
-    return quorum
-        .readEntry(attempt, format, key)
-        .thenCompose(read -> resolveDisagreement(attempt, key, read, 1))
-        .thenApply(
-            read -> {
-              CacheEntry hit = read.findHit();
-              return hit == null ? new ReadResult.Miss<>() : decoder.decodeHit(attempt, read, hit);
-            });
-  }
-
-  /** Reads again while a write is in flight. If nothing changes, the slowest replica decides. */
-  private CompletableFuture<QuorumRead> resolveDisagreement(
-      Attempt attempt, String key, QuorumRead read, int readCount) {
-    if (read.findHit() != null || read.isAbsent() || readCount == MAX_READ_COUNT) {
-      return CompletableFuture.completedFuture(read);
-    }
+  private CompletableFuture<ReadResult<T>> readEntry(Attempt attempt, String key, int readCount) {
     return quorum
         .readEntry(attempt, format, key)
         .thenCompose(
-            next ->
-                next.findHit() != null || next.hasNewRevision(read)
-                    ? CompletableFuture.completedFuture(next)
-                    : next.awaitAllReplies())
-        .thenCompose(next -> resolveDisagreement(attempt, key, next, readCount + 1));
+            read ->
+                read.isConclusive()
+                    ? createResult(attempt, read)
+                    : awaitSlowReplica(attempt, key, read, readCount));
+  }
+
+  /** One of the replicas that answered has lost its record of the key, so the slowest decides. */
+  private CompletableFuture<ReadResult<T>> awaitSlowReplica(
+      Attempt attempt, String key, QuorumRead partialRead, int readCount) {
+    return partialRead
+        .awaitAllReplies()
+        .thenCompose(
+            read ->
+                !read.isConclusive() && read.hasSlowReplica() && readCount < MAX_READ_COUNT
+                    ? readEntry(attempt, key, readCount + 1)
+                    : createResult(attempt, read));
+  }
+
+  private CompletableFuture<ReadResult<T>> createResult(Attempt attempt, QuorumRead read) {
+    CacheEntry entry = read.findCurrentEntry();
+    return CompletableFuture.completedFuture(
+        entry == null ? new ReadResult.Miss<>() : decoder.decodeHit(attempt, read, entry));
   }
 
   private CompletableFuture<WriteResult> writeEntry(String key, T value, long ttlMillis) {

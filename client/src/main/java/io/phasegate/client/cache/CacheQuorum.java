@@ -1,5 +1,8 @@
 package io.phasegate.client.cache;
 
+import java.util.function.Function;
+import io.phasegate.protocol.CacheEntry;
+import io.phasegate.protocol.Envelope;
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
@@ -30,13 +33,15 @@ public final class CacheQuorum {
 
   private final Environment environment;
   private final CacheStore store;
-  private final AtomicReferenceArray<FillToken> latestTokens;
+  private final ReplicaKnowledge knowledge;
+  private final HybridClock clock;
   private final AtomicLong lastRevision;
 
   public CacheQuorum(Environment environment, CacheStore store) {
     this.environment = environment;
     this.store = store;
-    this.latestTokens = QuorumWrite.createTokenArray(store.getShardCount());
+    this.knowledge = new ReplicaKnowledge(store.getShardCount());
+    this.clock = new HybridClock(environment);
     this.lastRevision = new AtomicLong(environment.nextRandomLong() >>> 2);
   }
 
@@ -53,9 +58,15 @@ public final class CacheQuorum {
   }
 
   private CompletableFuture<Empty> invalidateKey(CacheReplicaMap replicaMap, CacheKey key) {
-    return dropEntry(
-            new ReplicaGroup(environment, store, replicaMap, key.getFormat(), key.getKey()),
-            InvalidateEntryRequest.getDefaultInstance())
+    ReplicaGroup group = new ReplicaGroup(environment, store, replicaMap, key.getFormat(), key.getKey());
+    return QuorumRound.start(
+            group,
+            index ->
+                store.invalidateEntry(
+                    InvalidateEntryRequest.newBuilder().setAddress(group.getAddress(index)).build()),
+            replies -> true)
+        .getMajorityReplies()
+        .thenApply(replies -> Empty.getDefaultInstance())
         .exceptionallyCompose(
             error -> {
               PhasegateException failure = PhasegateException.from(error);
@@ -71,23 +82,13 @@ public final class CacheQuorum {
             });
   }
 
-  CompletableFuture<Empty> deleteEntry(Attempt attempt, String format, String key) {
-    return retryWrite(
-        () ->
-            dropEntry(
-                getGroup(attempt, format, key),
-                InvalidateEntryRequest.newBuilder().setHeader(attempt.header()).build()));
-  }
-
-  private CompletableFuture<Empty> dropEntry(ReplicaGroup group, InvalidateEntryRequest template) {
-    return QuorumRound.start(
-            group,
-            index ->
-                store.invalidateEntry(
-                    template.toBuilder().setAddress(group.getAddress(index)).build()),
-            replies -> true)
-        .getMajorityReplies()
-        .thenApply(replies -> Empty.getDefaultInstance());
+  CompletableFuture<?> deleteEntry(Attempt attempt, String format, String key) {
+    return runWrite(
+        getGroup(attempt, format, key),
+        WriteEntryRequest.newBuilder().setHeader(attempt.header()),
+        previous -> {
+          throw new IllegalStateException("a replica asked for a merge in a delete of key=" + key);
+        });
   }
 
   /** Makes one attempt to read a key from a majority. */
@@ -100,33 +101,25 @@ public final class CacheQuorum {
   <T> CompletableFuture<Long> writeEntry(
       Attempt attempt, Format<T> format, String key, T value, long ttlMillis) {
     FormatState state = attempt.getFormatState(format.getName());
-    WriteEntryRequest template =
+    return runWrite(
+        getGroup(attempt, format.getName(), key),
         WriteEntryRequest.newBuilder()
             .setHeader(attempt.header())
+            .setEntry(createEntry(format.encode(value, state, null)))
             .setTtlMillis(ttlMillis)
             .setMergeBelowVersion(format.isReadRequired(state) ? format.getNewestVersion() : 1)
-            .addAllReadableVersions(format.getVersions())
-            .build();
-    QuorumWrite write =
-        new QuorumWrite(
-            getGroup(attempt, format.getName(), key),
-            latestTokens,
-            lastRevision::incrementAndGet,
-            template,
-            // A replica that missed a contract can still hold an entry of the removed version.
-            previous ->
-                format.encode(
-                    value,
-                    state,
-                    previous != null && format.getVersions().contains(previous.getVersion())
-                        ? previous
-                        : null));
-    return retryWrite(write::runRounds);
+            .addAllReadableVersions(format.getVersions()),
+        previous -> createEntry(format.encode(value, state, previous)));
+  }
+
+  private CacheEntry createEntry(Envelope envelope) {
+    return CacheEntry.newBuilder().setRevision(lastRevision.incrementAndGet()).setEnvelope(envelope).build();
   }
 
   /** Replicas apply a write independently, so a refusal by some does not exclude an effect. */
-  private <R> CompletableFuture<R> retryWrite(Supplier<CompletableFuture<R>> write) {
-    return retryOperation(write)
+  private CompletableFuture<Long> runWrite(
+      ReplicaGroup group, WriteEntryRequest.Builder request, Function<Envelope, CacheEntry> merger) {
+    return retryOperation(new QuorumWrite(group, knowledge, clock, request, merger)::runRounds)
         .exceptionally(
             error -> {
               throw PhasegateException.from(error).withUnknownOutcome();

@@ -1,5 +1,7 @@
 package io.phasegate.client.cache;
 
+import java.util.Comparator;
+import io.phasegate.core.store.WriteOrders;
 import io.phasegate.protocol.CacheEntry;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertedRecord;
@@ -61,21 +63,47 @@ final class QuorumRead {
     return null;
   }
 
-  /** Returns whether a majority holds no entry. */
-  boolean isAbsent() {
-    return isAbsent(group, replies);
+  /**
+   * Returns a cache-only entry that no acknowledged write has replaced. Without a majority for one
+   * revision, that is the oldest entry above which a majority has applied nothing.
+   */
+  @Nullable CacheEntry findCurrentEntry() {
+    CacheEntry hit = findHit();
+    if (hit != null || isAbsent(group, replies)) {
+      return hit;
+    }
+    return replies.stream()
+        .map(Reply::response)
+        .filter(response -> response.hasEntry() && !response.getEntry().getTableBacked() && isCurrent(response))
+        .min(Comparator.comparing(ReadEntryResponse::getOrder, WriteOrders::compareOrders))
+        .map(ReadEntryResponse::getEntry)
+        .orElse(null);
+  }
+
+  /** Returns whether the replies prove a hit or a miss of a cache-only entry. */
+  boolean isConclusive() {
+    return findCurrentEntry() != null
+        || isAbsent(group, replies)
+        || Reply.countReplies(replies, response -> response.getDeleted() && isCurrent(response)) > 0;
+  }
+
+  private boolean isCurrent(ReadEntryResponse candidate) {
+    // An entry that release 0.1.0 wrote to an external server has no order.
+    return candidate.getOrder().getTimestampMicros() != 0
+        && Reply.countReplies(replies, other -> !mayReplace(other, candidate)) >= group.store.getQuorumSize();
+  }
+
+  private static boolean mayReplace(ReadEntryResponse other, ReadEntryResponse candidate) {
+    int comparison = WriteOrders.compareOrders(other.getOrder(), candidate.getOrder());
+    return comparison > 0 || (comparison == 0 && other.getDeleted() && candidate.hasEntry());
+  }
+
+  boolean hasSlowReplica() {
+    return round.hasSlowReplica();
   }
 
   private static boolean isAbsent(ReplicaGroup group, List<Reply<ReadEntryResponse>> replies) {
     return countRevision(replies, 0) >= group.store.getQuorumSize();
-  }
-
-  /** Returns whether a reply has a revision that no reply of {@code earlier} had. */
-  boolean hasNewRevision(QuorumRead earlier) {
-    return replies.stream()
-        .anyMatch(
-            reply ->
-                countRevision(earlier.replies, reply.response().getEntry().getRevision()) == 0);
   }
 
   boolean isUnanimous() {
@@ -90,11 +118,7 @@ final class QuorumRead {
   }
 
   private static int countRevision(List<Reply<ReadEntryResponse>> replies, long revision) {
-    int count = 0;
-    for (Reply<ReadEntryResponse> reply : replies) {
-      count += reply.response().getEntry().getRevision() == revision ? 1 : 0;
-    }
-    return count;
+    return Reply.countReplies(replies, response -> response.getEntry().getRevision() == revision);
   }
 
   /** Completes with this read extended by the replies that arrived after the majority's. */

@@ -1,5 +1,6 @@
 package io.phasegate.client.cache;
 
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Cancellable;
 import java.time.Duration;
@@ -22,6 +23,7 @@ final class QuorumRound<R> {
   private final CompletableFuture<List<Reply<R>>> allReplies = new CompletableFuture<>();
   private final List<Reply<R>> replies = new ArrayList<>(3);
   private int failureCount;
+  private volatile boolean replicaSlow;
 
   private QuorumRound(ReplicaGroup group, Predicate<List<Reply<R>>> isDecided) {
     this.group = group;
@@ -64,6 +66,11 @@ final class QuorumRound<R> {
     return allReplies;
   }
 
+  /** Returns whether a request timed out or met an overloaded replica, which may answer later. */
+  boolean hasSlowReplica() {
+    return replicaSlow;
+  }
+
   private void recordReply(Reply<R> reply) {
     List<Reply<R>> received;
     int outstandingCount;
@@ -85,6 +92,9 @@ final class QuorumRound<R> {
   }
 
   private void recordFailure(PhasegateException failure) {
+    if (failure.getCode() == ErrorCode.TIMEOUT || failure.getCode() == ErrorCode.OVERLOADED) {
+      replicaSlow = true;
+    }
     int possibleReplyCount;
     int outstandingCount;
     synchronized (this) {

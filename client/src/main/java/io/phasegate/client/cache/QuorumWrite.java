@@ -1,70 +1,62 @@
 package io.phasegate.client.cache;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.WriteOrders;
 import io.phasegate.protocol.CacheEntry;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FillToken;
 import io.phasegate.protocol.WriteEntryRequest;
 import io.phasegate.protocol.WriteEntryResponse;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
+import io.phasegate.protocol.WriteOrder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One {@code set} of a cache-only entry: repeats a round until a majority has applied it.
+ * One {@code set} or {@code delete} of a cache-only entry: repeats a round until a majority has
+ * applied it with one order.
  *
- * <p>The first round uses tokens from earlier operations, so a key that nobody wrote since then
- * takes one round trip. Each later round uses the tokens of the round before. When a majority has
- * applied the write, those replicas refuse every token from before this {@code set} began.
+ * <p>The first round uses the clock and tokens from earlier operations, so a key that nobody wrote
+ * since then takes one round trip. A later round has an order above those that a majority reported,
+ * and so above that of every write acknowledged before this one began.
  */
 final class QuorumWrite {
   private static final int MAX_ROUND_COUNT = 32;
 
-  /** From this round on, a majority suffices although another replica has refused the token. */
-  private static final int MAX_UNANIMITY_ROUND_COUNT = 2;
-
   private final ReplicaGroup group;
-  private final AtomicReferenceArray<FillToken> latestTokens;
-  private final LongSupplier revisionGenerator;
-  private final Function<@Nullable Envelope, Envelope> encoder;
-  private final AtomicReferenceArray<FillToken> firstTokens;
+  private final ReplicaKnowledge knowledge;
+  private final HybridClock clock;
+  private final Function<Envelope, CacheEntry> merger;
+  private final FillToken[] firstTokens;
 
-  /** The replicas that applied the write in any round. A later write does not undo that. */
-  private final BitSet appliedReplicas = new BitSet();
+  /** The responses that applied the current entry and order. A later write does not undo them. */
+  private final @Nullable WriteEntryResponse[] appliedResponses;
 
-  private WriteEntryRequest template;
+  private final WriteEntryRequest.Builder request;
 
   /**
-   * Creates a write of the envelope that {@code encoder} returns for the envelope it replaces.
+   * Creates a write of {@code request}, to which it adds the addresses, tokens and order.
    *
-   * @param latestTokens the latest token of each shard, shared by all writes
-   * @param template the header, TTL and merge condition
+   * @param merger returns the entry to write instead if the given envelope must be merged
    */
   QuorumWrite(
       ReplicaGroup group,
-      AtomicReferenceArray<FillToken> latestTokens,
-      LongSupplier revisionGenerator,
-      WriteEntryRequest template,
-      Function<@Nullable Envelope, Envelope> encoder) {
+      ReplicaKnowledge knowledge,
+      HybridClock clock,
+      WriteEntryRequest.Builder request,
+      Function<Envelope, CacheEntry> merger) {
     this.group = group;
-    this.latestTokens = latestTokens;
-    this.revisionGenerator = revisionGenerator;
-    this.encoder = encoder;
-    this.firstTokens = createTokenArray(group.store.getReplicaCount());
-    this.template = template.toBuilder().setEntry(encodeEntry(null)).build();
-  }
-
-  static AtomicReferenceArray<FillToken> createTokenArray(int length) {
-    return new AtomicReferenceArray<>(
-        Collections.nCopies(length, FillToken.getDefaultInstance()).toArray(FillToken[]::new));
+    this.knowledge = knowledge;
+    this.clock = clock;
+    this.merger = merger;
+    this.request = request;
+    this.firstTokens = new FillToken[group.store.getReplicaCount()];
+    this.appliedResponses = new WriteEntryResponse[firstTokens.length];
+    Arrays.fill(firstTokens, FillToken.getDefaultInstance());
+    raiseOrder(WriteOrder.getDefaultInstance());
   }
 
   /**
@@ -75,81 +67,55 @@ final class QuorumWrite {
   }
 
   private CompletableFuture<Long> runRound(int roundNumber) {
-    // Every token is taken before any request is sent, so none is newer than the acknowledgement.
-    WriteEntryRequest.Builder[] requests = new WriteEntryRequest.Builder[firstTokens.length()];
-    long maxCounter = 0;
-    for (int index = 0; index < requests.length; index++) {
-      FillToken firstToken = firstTokens.get(index);
-      FillToken token = latestTokens.get(group.getShard(index));
-      requests[index] =
-          template.toBuilder()
-              .setAddress(group.getAddress(index))
-              .setToken(token)
-              .setFirstCounter(
-                  firstToken.getIncarnation() == token.getIncarnation()
-                      ? firstToken.getCounter()
-                      : 0);
-      maxCounter = Math.max(maxCounter, token.getCounter());
+    if (getStartNumber() > request.getOrder().getStartNumber()) {
+      raiseOrder(request.getOrder());
     }
-    long order = maxCounter;
-    return QuorumRound.start(
-            group,
-            index -> sendRequest(index, requests[index].setOrder(order).build()),
-            QuorumWrite::isAppliedByAll)
-        .getMajorityReplies()
-        .thenCompose(replies -> handleReplies(roundNumber, replies));
+    QuorumRound<WriteEntryResponse> round = QuorumRound.start(group, this::sendRequest, this::isDecided);
+    return round.getMajorityReplies().thenCompose(replies -> handleReplies(round, roundNumber, replies));
   }
 
-  private CompletableFuture<WriteEntryResponse> sendRequest(
-      int replicaIndex, WriteEntryRequest request) {
-    return group
-        .store
-        .writeEntry(request)
-        .thenApply(
-            response -> {
-              FillToken token = response.getToken();
-              latestTokens.set(group.getShard(replicaIndex), token);
-              if (firstTokens.get(replicaIndex).getIncarnation() != token.getIncarnation()) {
-                firstTokens.set(replicaIndex, token);
-              }
-              return response;
-            });
+  private CompletableFuture<WriteEntryResponse> sendRequest(int replicaIndex) {
+    WriteEntryResponse applied = appliedResponses[replicaIndex];
+    return applied != null
+        ? CompletableFuture.completedFuture(applied)
+        : group.store.writeEntry(createRequest(replicaIndex)).thenApply(response -> recordResponse(replicaIndex, response));
   }
 
-  /** A round that must be repeated waits for every replica's token, so that all get the entry. */
-  private static boolean isAppliedByAll(List<Reply<WriteEntryResponse>> replies) {
-    return countReplies(replies, WriteEntryResponse::getApplied) == replies.size();
+  private synchronized WriteEntryRequest createRequest(int replicaIndex) {
+    FillToken firstToken = firstTokens[replicaIndex];
+    FillToken token = knowledge.getToken(group.getShard(replicaIndex));
+    return request
+        .setAddress(group.getAddress(replicaIndex))
+        .setToken(token)
+        .setFirstCounter(firstToken.getIncarnation() == token.getIncarnation() ? firstToken.getCounter() : 0)
+        .build();
+  }
+
+  private synchronized WriteEntryResponse recordResponse(int replicaIndex, WriteEntryResponse response) {
+    FillToken token = response.getToken();
+    knowledge.recordToken(group.getShard(replicaIndex), token);
+    knowledge.recordStartNumber(group.getShard(replicaIndex), response.getStartNumber());
+    if (firstTokens[replicaIndex].getIncarnation() != token.getIncarnation()) {
+      firstTokens[replicaIndex] = token;
+    }
+    return response;
+  }
+
+  /** Another reply is needed only to learn whether an entry that one replica returned is current. */
+  private boolean isDecided(List<Reply<WriteEntryResponse>> replies) {
+    return Reply.countReplies(replies, WriteEntryResponse::hasUnmergedEnvelope) == 0
+        || findEnvelopeToMerge(replies) != null;
   }
 
   private CompletableFuture<Long> handleReplies(
-      int roundNumber, List<Reply<WriteEntryResponse>> replies) {
-    for (Reply<WriteEntryResponse> reply : replies) {
-      if (reply.response().getApplied()) {
-        appliedReplicas.set(reply.replicaIndex());
-      }
+      QuorumRound<WriteEntryResponse> round, int roundNumber, List<Reply<WriteEntryResponse>> replies) {
+    request.setOrderConfirmed(true);
+    if (Reply.countReplies(replies, WriteEntryResponse::getApplied) >= group.store.getQuorumSize()) {
+      long revision = request.getEntry().getRevision();
+      round.getAllReplies().thenAccept(this::repairReplicas);
+      return CompletableFuture.completedFuture(revision);
     }
-    // No copy may be sent after the acknowledgement: it could undo a later delete.
-    if (isAppliedByAll(replies)
-        || (roundNumber >= MAX_UNANIMITY_ROUND_COUNT
-            && appliedReplicas.cardinality() >= group.store.getQuorumSize())) {
-      return CompletableFuture.completedFuture(template.getEntry().getRevision());
-    }
-    int unmergedCount = countReplies(replies, WriteEntryResponse::hasUnmergedEnvelope);
-    if (unmergedCount > 0) {
-      // An entry on a minority may have been deleted or replaced, so its fields must not return.
-      Envelope previous =
-          unmergedCount < group.store.getQuorumSize()
-              ? null
-              : replies.stream()
-                  .map(Reply::response)
-                  .filter(WriteEntryResponse::hasUnmergedEnvelope)
-                  .max(Comparator.comparingLong(WriteEntryResponse::getUnmergedOrder))
-                  .orElseThrow()
-                  .getUnmergedEnvelope();
-      template =
-          template.toBuilder().setEntry(encodeEntry(previous)).clearMergeBelowVersion().build();
-      appliedReplicas.clear();
-    }
+    prepareNextRound(replies);
     if (roundNumber == MAX_ROUND_COUNT) {
       throw PhasegateException.createUnknownOutcome(
           ErrorCode.UNAVAILABLE,
@@ -158,19 +124,80 @@ final class QuorumWrite {
     return runRound(roundNumber + 1);
   }
 
-  private CacheEntry encodeEntry(@Nullable Envelope previous) {
-    return CacheEntry.newBuilder()
-        .setRevision(revisionGenerator.getAsLong())
-        .setEnvelope(encoder.apply(previous))
-        .build();
+  private void prepareNextRound(List<Reply<WriteEntryResponse>> replies) {
+    WriteOrder highestRefusal = WriteOrder.getDefaultInstance();
+    for (Reply<WriteEntryResponse> reply : replies) {
+      WriteEntryResponse response = reply.response();
+      if (response.getApplied()) {
+        appliedResponses[reply.replicaIndex()] = response;
+      } else {
+        highestRefusal = WriteOrders.getHigherOrder(highestRefusal, response.getPreviousOrder());
+      }
+    }
+    Envelope previous = findEnvelopeToMerge(replies);
+    if (previous != null) {
+      request.setEntry(merger.apply(previous));
+    }
+    if (Reply.countReplies(replies, WriteEntryResponse::hasUnmergedEnvelope) > 0) {
+      request.clearMergeBelowVersion();
+    }
+    if (previous != null
+        || WriteOrders.compareOrders(highestRefusal, request.getOrder()) >= 0) {
+      raiseOrder(WriteOrders.getHigherOrder(highestRefusal, request.getOrder()));
+    }
   }
 
-  private static int countReplies(
-      List<Reply<WriteEntryResponse>> replies, Predicate<WriteEntryResponse> condition) {
-    int count = 0;
+  /**
+   * Returns the latest returned envelope, unless an acknowledged write may have replaced it: its
+   * fields must not return after a delete.
+   */
+  private @Nullable Envelope findEnvelopeToMerge(List<Reply<WriteEntryResponse>> replies) {
+    WriteEntryResponse latest = null;
     for (Reply<WriteEntryResponse> reply : replies) {
-      count += condition.test(reply.response()) ? 1 : 0;
+      WriteEntryResponse response = reply.response();
+      if (response.hasUnmergedEnvelope()
+          && (latest == null
+              || WriteOrders.compareOrders(response.getPreviousOrder(), latest.getPreviousOrder()) > 0)) {
+        latest = response;
+      }
     }
-    return count;
+    if (latest == null) {
+      return null;
+    }
+    WriteOrder order = latest.getPreviousOrder();
+    int notHigherCount =
+        Reply.countReplies(replies, other -> WriteOrders.compareOrders(other.getPreviousOrder(), order) <= 0);
+    return notHigherCount >= group.store.getQuorumSize() ? latest.getUnmergedEnvelope() : null;
+  }
+
+  private void raiseOrder(WriteOrder lowerBound) {
+    request.setOrder(
+        WriteOrders.createOrder(
+            Math.max(group.generation, lowerBound.getGeneration()),
+            Math.max(getStartNumber(), lowerBound.getStartNumber()),
+            clock.generateTimestamp(lowerBound.getTimestampMicros())));
+    Arrays.fill(appliedResponses, null);
+  }
+
+  private long getStartNumber() {
+    long startNumber = 0;
+    for (int index = 0; index < firstTokens.length; index++) {
+      startNumber = Math.max(startNumber, knowledge.getStartNumber(group.getShard(index)));
+    }
+    return startNumber;
+  }
+
+  /**
+   * Sends the acknowledged write once more to each replica that refused it. The copy cannot undo a
+   * later write, because that has a higher order.
+   */
+  private void repairReplicas(List<Reply<WriteEntryResponse>> replies) {
+    for (Reply<WriteEntryResponse> reply : replies) {
+      if (!reply.response().getApplied()
+          && WriteOrders.compareOrders(reply.response().getPreviousOrder(), request.getOrder()) < 0) {
+        request.clearMergeBelowVersion();
+        sendRequest(reply.replicaIndex());
+      }
+    }
   }
 }

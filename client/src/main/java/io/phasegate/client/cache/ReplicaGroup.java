@@ -10,9 +10,9 @@ import io.phasegate.protocol.EntryAddress;
 final class ReplicaGroup {
   final Environment environment;
   final CacheStore store;
+  final long generation;
   private final String format;
   private final String key;
-  private final long generation;
   private final int firstShard;
 
   ReplicaGroup(

@@ -1,4 +1,14 @@
 package io.phasegate.client.cache;
 
+import java.util.function.Predicate;
+import java.util.List;
 /** The response of the replica at {@code replicaIndex} of its group. */
-record Reply<R>(int replicaIndex, R response) {}
+record Reply<R>(int replicaIndex, R response) {
+  static <R> int countReplies(List<Reply<R>> replies, Predicate<R> condition) {
+    int count = 0;
+    for (int index = 0; index < replies.size(); index++) {
+      count += condition.test(replies.get(index).response()) ? 1 : 0;
+    }
+    return count;
+  }
+}

@@ -1,5 +1,6 @@
 package io.phasegate.coordinator.barrier;
 
+import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.liveness.Connection;
 import io.phasegate.coordinator.liveness.ConnectionTable;
 import io.phasegate.coordinator.liveness.FailureDetector;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells members the barrier's current state, in responses and in pushes. */
 public final class Directives {
+  private final CoordinatorState state;
   private final Steps steps;
   private final ConnectionTable connections;
   private final FailureDetector detector;
@@ -21,8 +23,9 @@ public final class Directives {
   private Directive lastPush = Directive.getDefaultInstance();
 
   public Directives(
-      Steps steps, SessionTiming timing, ConnectionTable connections, FailureDetector detector) {
-    this.steps = steps;
+      CoordinatorState state, SessionTiming timing, ConnectionTable connections, FailureDetector detector) {
+    this.state = state;
+    this.steps = state.getSteps();
     this.connections = connections;
     this.detector = detector;
     this.applicationTemplate =
@@ -76,7 +79,7 @@ public final class Directives {
         (isNode ? nodeTemplate : applicationTemplate)
             .toBuilder().setCompletedEpoch(steps.getCompletedState().getEpoch());
     if (isNode) {
-      directive.setFence(steps.getFence());
+      directive.setFence(steps.getFence()).setStartNumber(state.getStartNumber());
     }
     if (includesState) {
       directive.setCommittedState(steps.getCommittedState());

@@ -1,5 +1,6 @@
 package io.phasegate.coordinator.barrier;
 
+import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.coordinator.log.LogCommand;
 import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.core.store.CacheStore;
@@ -62,11 +63,11 @@ final class FenceSender {
   }
 
   /** Commits a command first, so that a deposed leader cannot return an old fence. */
-  private CompletableFuture<FleetState> readFence() {
+  private CompletableFuture<ReplicaStart> readFence() {
     return CompletableFuture.completedFuture(
             LogCommand.newBuilder().setPropose(Empty.getDefaultInstance()))
         .thenComposeAsync(term::appendCommand, term)
-        .thenApplyAsync(result -> term.getState().getSteps().getFence(), term);
+        .thenApplyAsync(result -> new ReplicaStart(term.getState().getSteps().getFence(), term.getState().getStartNumber()), term);
   }
 
   private CompletableFuture<?> raiseFence(FencedStore store, int shard) {

@@ -1,5 +1,6 @@
 package io.phasegate.coordinator.state;
 
+import io.phasegate.protocol.MemberKind;
 import io.phasegate.coordinator.backfill.BackfillState;
 import io.phasegate.coordinator.log.CoordinatorSnapshot;
 import io.phasegate.coordinator.log.Eviction;
@@ -32,6 +33,9 @@ public final class CoordinatorState {
   private final FleetCommands fleetCommands;
   private final BackfillState backfill = new BackfillState();
   private long termCount;
+
+  /** Not in snapshots: only a leader reads it, and a leader has applied every command of its term. */
+  private long startCountInTerm;
 
   /** Creates the state of a new cluster. */
   public CoordinatorState() {
@@ -93,6 +97,14 @@ public final class CoordinatorState {
   }
 
   /**
+   * Returns the start number for a cache replica, which rises with each node's registration and each
+   * PROPOSE command. The low 16 bits are left to replicas that restart without the coordinator.
+   */
+  public long getStartNumber() {
+    return (termCount << 40) + (startCountInTerm << 16);
+  }
+
+  /**
    * Applies {@code command}, then proposes the next step if one is ready. So the entry that removes
    * the last old process also proposes the expand.
    *
@@ -105,13 +117,17 @@ public final class CoordinatorState {
     switch (command.getActionCase()) {
       case BEGIN_TERM -> {
         termCount++;
+        startCountInTerm = 0;
         admission.commitInitialState();
       }
-      case REGISTER -> admission.registerMember(command.getRegister(), timeMillis);
+      case REGISTER -> {
+        admission.registerMember(command.getRegister(), timeMillis);
+        startCountInTerm += command.getRegister().getKind() == MemberKind.NODE ? 1 : 0;
+      }
       case IMPORT_PROCESS -> admission.importProcess(command.getImportProcess());
       case DEREGISTER_SESSION_ID -> members.deregisterMember(command.getDeregisterSessionId());
       case EVICT -> evictMember(command.getEvict(), timeMillis);
-      case PROPOSE -> {}
+      case PROPOSE -> startCountInTerm++;
       case COMMIT_PROPOSAL_ID ->
           transitions.commitProposal(command.getCommitProposalId(), timeMillis);
       case FENCE_EPOCH -> steps.recordFence(command.getFenceEpoch());

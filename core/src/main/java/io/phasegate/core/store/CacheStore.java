@@ -23,6 +23,10 @@ import java.util.function.Supplier;
  * and may be shared by several keys. A token is valid for a key if it has the replica's incarnation
  * and at least that counter. A replica may drop any entry at any time.
  *
+ * <p>A replica also keeps an order for each key: that of its cache-only entry, or else an upper
+ * bound of every write of the key that this or an earlier incarnation has applied. The bound is at
+ * least the request's generation with the replica's own start number.
+ *
  * <p>Each method makes one attempt on one replica.
  */
 public interface CacheStore extends FencedStore {
@@ -51,7 +55,7 @@ public interface CacheStore extends FencedStore {
    *     current process was seen to lack a fence
    */
   CompletableFuture<Empty> restoreFence(
-      int shard, Supplier<CompletableFuture<FleetState>> fenceReader);
+      int shard, Supplier<CompletableFuture<ReplicaStart>> fenceReader);
 
   /**
    * Completes if no restart can lower the fence of {@code shard} below {@code epoch}, to which it
@@ -72,14 +76,16 @@ public interface CacheStore extends FencedStore {
   CompletableFuture<Empty> fillEntry(FillEntryRequest request);
 
   /**
-   * Writes a cache-only entry. Fenced. The first rule that matches decides:
+   * Sets or deletes a cache-only entry. Fenced. The first rule that matches decides:
    *
    * <ol>
-   *   <li>The stored entry must be merged: not applied, and the entry is returned.
-   *   <li>The token has another incarnation: not applied.
    *   <li>The stored entry has the same revision: its order is raised; applied.
-   *   <li>The stored entry has a higher (order, revision): applied if {@code first_counter} is not
-   *       0 and at most the counter of the token with which that entry was written.
+   *   <li>The stored entry must be merged: not applied, and the entry is returned.
+   *   <li>The request's order is not above the key's: not applied, unless the order is confirmed and
+   *       the key has a cache-only entry.
+   *   <li>The stored entry has a higher order, or the same order and a higher revision than the
+   *       request's entry: applied, and the entry stays.
+   *   <li>The request is a delete: the entry is dropped and every earlier token revoked; applied.
    *   <li>The token is invalid: not applied.
    *   <li>The entry is stored; applied.
    * </ol>
@@ -89,8 +95,6 @@ public interface CacheStore extends FencedStore {
    */
   CompletableFuture<WriteEntryResponse> writeEntry(WriteEntryRequest request);
 
-  /**
-   * Drops the entry and revokes every token issued so far for its key. Fenced if it has a header.
-   */
+  /** Drops the entry and revokes every token issued so far for its key. Not fenced. */
   CompletableFuture<Empty> invalidateEntry(InvalidateEntryRequest request);
 }

@@ -1,5 +1,7 @@
 package io.phasegate.simulator.cluster;
 
+import java.time.Duration;
+import io.phasegate.client.cache.Cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.client.Phasegate;
@@ -68,6 +70,16 @@ abstract class AccountFixture {
         cluster.startApplication(
             host, builder -> builder.buildName(format.toString()).format(format).backfill(true)),
         format);
+  }
+
+  <T> Cache<T> startCache(String host, Format<T> format) {
+    return startApplication(host, format).client.getCache(format);
+  }
+
+  /** Sets the entry "key", and waits until the slowest reachable replica has it. */
+  <T> void setEntry(Cache<T> cache, T value) {
+    simulation.awaitResult(cache.setAsync("key", value)).getOrThrow();
+    simulation.runFor(Duration.ofMillis(10));
   }
 
   void runUpgrade() {

@@ -285,10 +285,6 @@ class CacheClientTest extends AccountFixture {
     return application;
   }
 
-  private <T> Cache<T> startCache(String host, Format<T> format) {
-    return startApplication(host, format).client.getCache(format);
-  }
-
   /**
    * Asserts that a read returns {@code expected}, and that the next one is a hit with that value.
    */
@@ -298,10 +294,6 @@ class CacheClientTest extends AccountFixture {
     ReadThroughCache.Lookup<T> lookup = simulation.awaitResult(cache.lookUpAsync("key"));
     assertThat(lookup.cacheHit()).isTrue();
     assertThat(lookup.result().getOrThrow()).contains(expected);
-  }
-
-  private <T> void setEntry(Cache<T> cache, T value) {
-    simulation.awaitResult(cache.setAsync("key", value)).getOrThrow();
   }
 
   private <T> Optional<T> getEntry(Cache<T> cache) {

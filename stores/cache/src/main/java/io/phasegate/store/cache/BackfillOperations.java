@@ -89,7 +89,7 @@ final class BackfillOperations {
       if (request.hasReplacement() && !entry.hasFlag(Flag.TABLE_BACKED)) {
         replaceEnvelope(segment, key, entry, request.getReplacement());
       } else {
-        segment.removeEntry(entry);
+        segment.deleteEntry(entry);
       }
     }
     return Empty.getDefaultInstance();

@@ -1,5 +1,6 @@
 package io.phasegate.store.cache;
 
+import com.google.protobuf.UInt64Value;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.Counter;
@@ -34,18 +35,21 @@ public final class CacheNode implements NodeService {
   private static final String SIZE_OPTION = "maxMebibytes";
 
   private final NodeContext context;
-  final ReplicaFence fence;
+  private final ReplicaFence fence;
+  private final StartNumbers startNumbers = new StartNumbers();
+  final ReplicaRecovery recovery;
   private final NodeMember member;
   private final EventLoop backgroundLoop;
   private final ChannelPool peerChannels;
   private final Counter staleWrites;
 
-  private CacheNode(NodeContext context, ReplicaFence fence) {
+  private CacheNode(NodeContext context, ReplicaFence fence, List<NodeConfig> peers) {
     this.context = context;
     this.fence = fence;
-    this.member = NodeMember.start(context, fence::recoverFence);
     this.backgroundLoop = context.environment().createEventLoop("cache-backfill");
     this.peerChannels = new ChannelPool(context.transport());
+    this.recovery = new ReplicaRecovery(backgroundLoop, peers, peerChannels, fence, startNumbers);
+    this.member = NodeMember.start(context, recovery::adoptStart);
     this.staleWrites = context.meterRegistry().counter("phasegate.store.stale.writes");
   }
 
@@ -57,22 +61,16 @@ public final class CacheNode implements NodeService {
     Gauge.builder("phasegate.cache.used.bytes", memory::getUsedBytes)
         .register(context.meterRegistry());
     Gauge.builder("phasegate.cache.max.bytes", () -> maxBytes).register(context.meterRegistry());
-    CacheNode node = new CacheNode(context, new ReplicaFence(memory));
-    node.registerEntryMethods(new EntryOperations(memory, node.fence));
-    node.registerStoreMethods(
-        new BackfillOperations(memory, node.fence), new EntryScanner(memory, node.fence));
     List<NodeConfig> peers =
         config.getReplicas(config.nodes().indexOf(context.node()) / config.replicaCount()).stream()
             .filter(peer -> !peer.equals(context.node()))
             .toList();
-    PeerFenceRecovery recovery =
-        new PeerFenceRecovery(node.backgroundLoop, peers, node.peerChannels, node.fence);
-    context
-        .handlers()
-        .register(
-            CacheMethods.CHECK_FENCE_RECOVERABLE,
-            (peer, epoch) -> recovery.checkFenceRecoverable(epoch.getValue()));
-    recovery.requestFences();
+    CacheNode node = new CacheNode(context, new ReplicaFence(memory), peers);
+    node.registerEntryMethods(new EntryOperations(memory, node.fence, node.startNumbers));
+    node.registerStoreMethods(
+        new BackfillOperations(memory, node.fence), new EntryScanner(memory, node.fence));
+    node.registerRecoveryMethods();
+    node.recovery.recoverFromPeers();
     return node;
   }
 
@@ -98,10 +96,29 @@ public final class CacheNode implements NodeService {
         });
     registerWrite(CacheMethods.FILL_ENTRY, FillEntryRequest::getHeader, operations::fillEntry);
     registerWrite(CacheMethods.WRITE_ENTRY, WriteEntryRequest::getHeader, operations::writeEntry);
-    registerWrite(
-        CacheMethods.INVALIDATE_ENTRY,
-        InvalidateEntryRequest::getHeader,
+    registerMethod(CacheMethods.INVALIDATE_ENTRY,
         operations::invalidateEntry);
+  }
+
+  private void registerRecoveryMethods() {
+    registerMethod(CacheMethods.GET_FENCE, request -> fence.getFence());
+    registerMethod(
+        CacheMethods.GET_START_NUMBER,
+        request -> {
+          fence.checkRecovered();
+          return UInt64Value.of(startNumbers.getHighestNumber());
+        });
+    registerMethod(
+        CacheMethods.ANNOUNCE_START,
+        startNumber -> {
+          startNumbers.raiseHighestNumber(startNumber.getValue());
+          return Empty.getDefaultInstance();
+        });
+    context
+        .handlers()
+        .register(
+            CacheMethods.CHECK_FENCE_RECOVERABLE,
+            (peer, epoch) -> recovery.checkFenceRecoverable(epoch.getValue()));
   }
 
   private void registerStoreMethods(BackfillOperations operations, EntryScanner scanner) {
@@ -121,7 +138,6 @@ public final class CacheNode implements NodeService {
     // A replica admits no process, so it has none to report.
     registerMethod(
         StoreMethods.CONFIRM_PROPOSAL, request -> ConfirmProposalResponse.getDefaultInstance());
-    registerMethod(CacheMethods.GET_FENCE, request -> fence.getFence());
     registerMethod(StoreMethods.COUNT_VERSIONS, operations::countVersions);
     registerMethod(StoreMethods.SPLIT_RANGE, EntryScanner::splitRange);
     registerMethod(StoreMethods.INSPECT_RECORD, operations::inspectRecord);

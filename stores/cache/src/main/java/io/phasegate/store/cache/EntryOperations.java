@@ -1,5 +1,9 @@
 package io.phasegate.store.cache;
 
+import io.phasegate.core.store.WriteOrders;
+import io.phasegate.protocol.WriteOrder;
+import static java.util.Objects.requireNonNull;
+
 import io.phasegate.core.Limits;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.CacheEntry;
@@ -23,14 +27,14 @@ import org.jspecify.annotations.Nullable;
  * The foreground operations of a replica, with the contracts of {@code CacheStore}. Thread-safe.
  */
 final class EntryOperations {
-  private static final long MAX_ORDER = Long.MAX_VALUE / 2;
-
   private final ReplicaMemory memory;
   private final ReplicaFence fence;
+  private final StartNumbers startNumbers;
 
-  EntryOperations(ReplicaMemory memory, ReplicaFence fence) {
+  EntryOperations(ReplicaMemory memory, ReplicaFence fence, StartNumbers startNumbers) {
     this.memory = memory;
     this.fence = fence;
+    this.startNumbers = startNumbers;
   }
 
   ReadEntryResponse readEntry(ReadEntryRequest request) {
@@ -42,8 +46,13 @@ final class EntryOperations {
       ReadEntryResponse.Builder response =
           ReadEntryResponse.newBuilder().setToken(memory.issueToken());
       StoredEntry entry = segment.findEntry(key, nowNanos);
+      WriteOrder order = getKeyOrder(request.getAddress(), segment, key, entry);
+      response.setOrder(order);
       if (entry == null || !request.getReadableVersionsList().contains(entry.getVersion())) {
-        return response.setFillInProgress(segment.recordMiss(key, nowNanos)).build();
+        return response
+            .setDeleted(entry == null && segment.removedOrders.isDeleted(key.hash(), order))
+            .setFillInProgress(segment.recordMiss(key, nowNanos))
+            .build();
       }
       entry.setFlag(Flag.REFERENCED, true);
       return response
@@ -63,10 +72,13 @@ final class EntryOperations {
     synchronized (segment) {
       checkWrite(request.getHeader(), request.getAddress(), request.getEntry());
       StoredEntry stored = segment.findEntry(key, nowNanos);
+      if (stored != null && !stored.hasFlag(Flag.TABLE_BACKED)) {
+        // The entry was set before the key had a binding.
+        segment.deleteEntry(stored);
+        stored = null;
+      }
       boolean hasNewerRow =
-          stored != null
-              && stored.hasFlag(Flag.TABLE_BACKED)
-              && stored.getField(Field.REVISION) > request.getEntry().getRevision();
+          stored != null && stored.getField(Field.REVISION) > request.getEntry().getRevision();
       if (!hasNewerRow
           && isTokenValid(request.getToken(), segment.getMinTokenCounter(key, stored))) {
         segment
@@ -79,70 +91,100 @@ final class EntryOperations {
 
   WriteEntryResponse writeEntry(WriteEntryRequest request) {
     EntryKey key = EntryKey.from(request.getAddress());
-    Limits.checkSize("order", request.getOrder(), MAX_ORDER);
+    WriteOrders.checkOrder(request.getOrder());
     Segment segment = memory.getSegment(key);
     long nowNanos = memory.getElapsedNanos();
     synchronized (segment) {
-      checkWrite(request.getHeader(), request.getAddress(), request.getEntry());
-      memory.advanceTokenCounter(request.getOrder());
+      if (request.hasEntry()) {
+        checkWrite(request.getHeader(), request.getAddress(), request.getEntry());
+      } else {
+        FenceRules.checkEpoch(fence.getFence(request.getAddress()), request.getHeader());
+      }
+      startNumbers.checkAnnounced();
+      startNumbers.raiseHighestNumber(request.getOrder().getStartNumber());
       FillToken token = memory.issueToken();
-      WriteEntryResponse.Builder response = WriteEntryResponse.newBuilder().setToken(token);
       StoredEntry stored = segment.findEntry(key, nowNanos);
-      if (stored != null
-          && request.getMergeBelowVersion() != 0
-          && request.getReadableVersionsList().contains(stored.getVersion())
-          && stored.getField(Field.REVISION) != request.getEntry().getRevision()
-          && (stored.getVersion() < request.getMergeBelowVersion()
-              || !stored.getResiduals().isEmpty())) {
-        return response
-            .setUnmergedEnvelope(stored.getEnvelope())
-            .setUnmergedOrder(stored.getField(Field.ORDER))
-            .build();
+      WriteOrder keyOrder = getKeyOrder(request.getAddress(), segment, key, stored);
+      WriteEntryResponse.Builder response =
+          WriteEntryResponse.newBuilder()
+              .setToken(token)
+              .setPreviousOrder(keyOrder)
+              .setStartNumber(startNumbers.getHighestNumber());
+      long minTokenCounter =
+          request.getFirstCounter() != 0 && memory.isOwnToken(request.getToken())
+              ? request.getFirstCounter()
+              : token.getCounter();
+      switch (decideWrite(request, stored, keyOrder)) {
+        case MERGE_FIRST -> response.setUnmergedEnvelope(requireNonNull(stored).getEnvelope());
+        case REFUSE -> {}
+        case KEEP_STORED -> {
+          requireNonNull(stored).setOrder(WriteOrders.getHigherOrder(keyOrder, request.getOrder()));
+          stored.raiseField(Field.MIN_TOKEN_COUNTER, minTokenCounter);
+          response.setApplied(true);
+        }
+        case DELETE -> {
+          segment.invalidateEntry(key, token.getCounter());
+          segment.removedOrders.recordDeletion(key.hash(), request.getOrder());
+          response.setApplied(true);
+        }
+        case STORE -> {
+          if (isTokenValid(request.getToken(), segment.getMinTokenCounter(key, stored))) {
+            StoredEntry entry = segment.storeEntry(key, stored, request.getEntry());
+            entry.setOrder(request.getOrder());
+            entry.raiseField(Field.MIN_TOKEN_COUNTER, minTokenCounter);
+            entry.setField(Field.EXPIRY_NANOS, computeExpiry(nowNanos, request.getTtlMillis()));
+            entry.setFlag(Flag.REFERENCED, stored != null);
+            response.setApplied(true);
+          }
+        }
       }
-      StoredEntry applied =
-          memory.isOwnToken(request.getToken())
-              ? applyWrite(request, segment, key, stored, nowNanos)
-              : null;
-      if (applied != null) {
-        applied.raiseField(
-            Field.MIN_TOKEN_COUNTER,
-            request.getFirstCounter() == 0 ? token.getCounter() : request.getFirstCounter());
-      }
-      return response.setApplied(applied != null).build();
+      return response.build();
     }
   }
 
-  /** Returns the entry that holds or supersedes the write, or null if the writer must retry. */
-  private @Nullable StoredEntry applyWrite(
-      WriteEntryRequest request,
-      Segment segment,
-      EntryKey key,
-      @Nullable StoredEntry stored,
-      long nowNanos) {
-    long revision = request.getEntry().getRevision();
+  private enum WriteAction {
+    MERGE_FIRST,
+    REFUSE,
+    KEEP_STORED,
+    DELETE,
+    STORE
+  }
+
+  private static WriteAction decideWrite(
+      WriteEntryRequest request, @Nullable StoredEntry stored, WriteOrder keyOrder) {
+    long revision = request.hasEntry() ? request.getEntry().getRevision() : Long.MAX_VALUE;
     if (stored != null && stored.getField(Field.REVISION) == revision) {
-      stored.raiseField(Field.ORDER, request.getOrder());
-      return stored;
+      return WriteAction.KEEP_STORED;
     }
-    if (stored != null
-        && (stored.getField(Field.ORDER) > request.getOrder()
-            || (stored.getField(Field.ORDER) == request.getOrder()
-                && stored.getField(Field.REVISION) > revision))) {
-      // A writer whose token is as new as firstCounter was still running after this set began.
-      return request.getFirstCounter() != 0
-              && stored.getField(Field.WRITE_COUNTER) >= request.getFirstCounter()
-          ? stored
-          : null;
+    if (stored != null && isMergeRequired(request, stored)) {
+      return WriteAction.MERGE_FIRST;
     }
-    if (!isTokenValid(request.getToken(), segment.getMinTokenCounter(key, stored))) {
-      return null;
+    int comparison = WriteOrders.compareOrders(request.getOrder(), keyOrder);
+    if (comparison <= 0) {
+      if (!request.getOrderConfirmed() || stored == null || stored.hasFlag(Flag.TABLE_BACKED)) {
+        return WriteAction.REFUSE;
+      }
+      if (comparison < 0 || stored.getField(Field.REVISION) > revision) {
+        return WriteAction.KEEP_STORED;
+      }
     }
-    StoredEntry entry = segment.storeEntry(key, stored, request.getEntry());
-    entry.setField(Field.ORDER, request.getOrder());
-    entry.setField(Field.WRITE_COUNTER, request.getToken().getCounter());
-    entry.setField(Field.EXPIRY_NANOS, computeExpiry(nowNanos, request.getTtlMillis()));
-    entry.setFlag(Flag.REFERENCED, stored != null);
-    return entry;
+    return request.hasEntry() ? WriteAction.STORE : WriteAction.DELETE;
+  }
+
+  private static boolean isMergeRequired(WriteEntryRequest request, StoredEntry stored) {
+    return request.getMergeBelowVersion() != 0
+        && (stored.getVersion() < request.getMergeBelowVersion() || stored.hasFlag(Flag.HAS_RESIDUALS))
+        && request.getReadableVersionsList().contains(stored.getVersion());
+  }
+
+  private WriteOrder getKeyOrder(
+      EntryAddress address, Segment segment, EntryKey key, @Nullable StoredEntry stored) {
+    if (stored != null && !stored.hasFlag(Flag.TABLE_BACKED)) {
+      return stored.getOrder();
+    }
+    return WriteOrders.getHigherOrder(
+        segment.removedOrders.getUpperBound(key.hash()),
+        WriteOrders.createOrder(address.getGeneration(), startNumbers.getOwnNumber(), 0));
   }
 
   Empty invalidateEntry(InvalidateEntryRequest request) {
@@ -151,10 +193,7 @@ final class EntryOperations {
         EntryKey.of(request.getAddress().getFormat(), request.getAddress().getKeyBytes());
     Segment segment = memory.getSegment(key);
     synchronized (segment) {
-      FleetState state = fence.getFence(request.getAddress());
-      if (request.hasHeader()) {
-        FenceRules.checkEpoch(state, request.getHeader());
-      }
+      fence.getFence(request.getAddress());
       segment.invalidateEntry(key, memory.issueToken().getCounter());
     }
     return Empty.getDefaultInstance();

@@ -139,7 +139,7 @@ final class EntryScanner {
           .getLiveVersionsList()
           .contains(entry.getVersion())) {
         // The entry is table-backed, or this replica was excluded while its version was contracted.
-        segment.removeEntry(entry);
+        segment.evictEntry(entry);
         return null;
       }
       return request.getReadableVersionsList().contains(entry.getVersion())

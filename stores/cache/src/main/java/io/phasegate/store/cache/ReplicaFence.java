@@ -24,11 +24,15 @@ final class ReplicaFence {
     return recovered;
   }
 
-  /** Returns the fence, or throws UNAVAILABLE. An operation calls it under its segment's lock. */
-  FleetState getFence() {
+  void checkRecovered() {
     if (!recovered) {
       throw new PhasegateException(ErrorCode.UNAVAILABLE, UNRECOVERED_REASON);
     }
+  }
+
+  /** Returns the fence, or throws UNAVAILABLE. An operation calls it under its segment's lock. */
+  FleetState getFence() {
+    checkRecovered();
     return fence;
   }
 

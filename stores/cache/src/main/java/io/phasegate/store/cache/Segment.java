@@ -21,8 +21,10 @@ final class Segment {
   private static final int SLOT_BITS = 6;
   private static final int MIN_CHUNK_COUNT = 16;
   private static final int MAX_COMPACTED_CHUNK_COUNT = 3;
+  private static final int BYTES_PER_REMOVAL_SLOT = 4096;
   private static final long FILL_HINT_NANOS = 2_000_000;
 
+  final RemovedOrders removedOrders;
   private final long maxBytes;
   private final EntryLog log;
   private final Map<String, Integer> formatIds = new HashMap<>();
@@ -38,6 +40,7 @@ final class Segment {
 
   Segment(long maxBytes) {
     this.maxBytes = maxBytes;
+    this.removedOrders = new RemovedOrders((int) (1 + maxBytes / BYTES_PER_REMOVAL_SLOT));
     this.log = new EntryLog(maxBytes / MIN_CHUNK_COUNT);
   }
 
@@ -55,11 +58,13 @@ final class Segment {
    */
   @Nullable StoredEntry findEntry(EntryKey key, long nowNanos) {
     StoredEntry entry = log.findEntry(key.hash());
-    if (entry != null
-        && (entry.getField(Field.EXPIRY_NANOS) <= nowNanos
-            || entry.getFormatId() != findFormatId(key.format())
-            || !entry.getKey().equals(key.key()))) {
-      removeEntry(entry);
+    if (entry == null) {
+      return null;
+    }
+    if (entry.getField(Field.EXPIRY_NANOS) <= nowNanos
+        || entry.getFormatId() != findFormatId(key.format())
+        || !entry.getKey().equals(key.key())) {
+      deleteEntry(entry);
       return null;
     }
     return entry;
@@ -110,13 +115,29 @@ final class Segment {
   void invalidateEntry(EntryKey key, long counter) {
     StoredEntry entry = log.findEntry(key.hash());
     if (entry != null) {
-      removeEntry(entry);
+      deleteEntry(entry);
     }
     raiseSlotCounter(key.hash(), counter);
     fillDeadlineNanos[getSlot(key.hash())] = 0;
   }
 
-  void removeEntry(StoredEntry entry) {
+  /** Removes an entry that is still valid on the other replicas. */
+  void evictEntry(StoredEntry entry) {
+    if (!entry.hasFlag(Flag.TABLE_BACKED)) {
+      removedOrders.recordEviction(entry.getField(Field.KEY_HASH), entry.getOrder());
+    }
+    removeEntry(entry);
+  }
+
+  /** Removes an entry that a reader must not take from another replica. */
+  void deleteEntry(StoredEntry entry) {
+    if (!entry.hasFlag(Flag.TABLE_BACKED)) {
+      removedOrders.recordDeletion(entry.getField(Field.KEY_HASH), entry.getOrder());
+    }
+    removeEntry(entry);
+  }
+
+  private void removeEntry(StoredEntry entry) {
     updateCounts(entry, -1);
     raiseSlotCounter(entry.getField(Field.KEY_HASH), entry.getField(Field.MIN_TOKEN_COUNTER));
     log.removeEntry(entry);
@@ -156,7 +177,7 @@ final class Segment {
             if (evicting
                 && !entry.hasFlag(Flag.REFERENCED)
                 && entry.getField(Field.KEY_HASH) != protectedKeyHash) {
-              removeEntry(entry);
+              evictEntry(entry);
             } else {
               log.moveEntry(entry, entry.getSize())
                   .setFlag(Flag.REFERENCED, !evicting && entry.hasFlag(Flag.REFERENCED));

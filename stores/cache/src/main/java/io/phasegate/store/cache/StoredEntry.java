@@ -1,5 +1,7 @@
 package io.phasegate.store.cache;
 
+import io.phasegate.core.store.WriteOrders;
+import io.phasegate.protocol.WriteOrder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.phasegate.protocol.CacheEntry;
@@ -22,9 +24,9 @@ final class StoredEntry {
   enum Field {
     KEY_HASH,
     REVISION,
-    ORDER,
-    /** The counter of the token with which the entry was written. */
-    WRITE_COUNTER,
+    ORDER_GENERATION,
+    ORDER_START_NUMBER,
+    ORDER_TIMESTAMP_MICROS,
     MIN_TOKEN_COUNTER,
     /** Nanoseconds since the start of the replica. */
     EXPIRY_NANOS
@@ -81,6 +83,17 @@ final class StoredEntry {
 
   void raiseField(Field field, long value) {
     setField(field, Math.max(value, getField(field)));
+  }
+
+  WriteOrder getOrder() {
+    return WriteOrders.createOrder(
+        getField(Field.ORDER_GENERATION), getField(Field.ORDER_START_NUMBER), getField(Field.ORDER_TIMESTAMP_MICROS));
+  }
+
+  void setOrder(WriteOrder order) {
+    setField(Field.ORDER_GENERATION, order.getGeneration());
+    setField(Field.ORDER_START_NUMBER, order.getStartNumber());
+    setField(Field.ORDER_TIMESTAMP_MICROS, order.getTimestampMicros());
   }
 
   boolean hasFlag(Flag flag) {

@@ -1,5 +1,6 @@
 package io.phasegate.store.cache;
 
+import io.phasegate.core.store.ReplicaStart;
 import static io.phasegate.store.conformance.StoreFixtures.FORMAT;
 import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static io.phasegate.store.conformance.StoreFixtures.createState;
@@ -57,7 +58,8 @@ class CacheNodeTest extends CacheConformance {
   @BeforeEach
   void startNodes() {
     IntStream.range(0, 3)
-        .forEach(shard -> startNode(shard).fence.recoverFence(FleetState.getDefaultInstance()));
+        .forEach(shard -> startNode(shard).recovery.adoptStart(new ReplicaStart(FleetState.getDefaultInstance(), 1)));
+    advanceTime(Duration.ofSeconds(1));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.phasegate.store.conformance;
 
+import io.phasegate.core.store.WriteOrders;
+import io.phasegate.protocol.WriteOrder;
 import static io.phasegate.store.conformance.StoreFixtures.FORMAT;
 import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static io.phasegate.store.conformance.StoreFixtures.createHeader;
@@ -51,7 +53,7 @@ public abstract class CacheConformance extends FencedStoreConformance {
     return getStore()
         .writeEntry(request.build())
         .thenCompose(
-            response -> getStore().writeEntry(request.setToken(response.getToken()).build()));
+            response -> getStore().writeEntry(request.setToken(response.getToken()).setOrder(addMicros(response.getPreviousOrder(), 1)).build()));
   }
 
   @Test
@@ -103,13 +105,7 @@ public abstract class CacheConformance extends FencedStoreConformance {
   void fencesDeleteButNotInvalidation() {
     raiseFence(2, 1, 1);
     fillEntry(readEntry().getToken(), 7);
-    assertFailure(
-        getStore()
-            .invalidateEntry(
-                InvalidateEntryRequest.newBuilder()
-                    .setHeader(createHeader(1))
-                    .setAddress(ADDRESS)
-                    .build()),
+    assertFailure(getStore().writeEntry(createDelete().setHeader(createHeader(1)).build()),
         ErrorCode.STALE_EPOCH);
     assertThat(readRevision()).isEqualTo(7);
     invalidateEntry();
@@ -122,29 +118,45 @@ public abstract class CacheConformance extends FencedStoreConformance {
     raiseFence(2, 1, 1);
     WriteEntryRequest.Builder delayed = createWrite(readEntry().getToken(), 7);
     assertThat(applyWrite(createWrite(readEntry().getToken(), 8))).isTrue();
-    assertThat(applyWrite(delayed.setOrder(delayed.getOrder() + 1000))).isFalse();
+    assertThat(applyWrite(delayed.setOrder(addMicros(delayed.getOrder(), 1000)))).isFalse();
+    assertThat(applyWrite(delayed.setOrderConfirmed(true))).isFalse();
     assertThat(readRevision()).isEqualTo(8);
     delayed = createWrite(readEntry().getToken(), 9);
-    invalidateEntry();
-    assertThat(applyWrite(delayed)).isFalse();
+    assertThat(applyWrite(createDelete())).isTrue();
+    assertThat(applyWrite(delayed.setOrder(addMicros(delayed.getOrder(), 1000)))).isFalse();
+    assertThat(applyWrite(delayed.setOrderConfirmed(true))).isFalse();
     assertThat(readEntry().hasEntry()).isFalse();
   }
 
   @Test
   void supersedesWriteOnlyByConcurrentWrite() {
     raiseFence(2, 1, 1);
-    FillToken earlierToken = readEntry().getToken();
-    WriteEntryRequest.Builder winner = createWrite(readEntry().getToken(), 8);
+    WriteEntryRequest.Builder loser = createWrite(readEntry().getToken(), 7);
+    WriteEntryRequest.Builder winner =
+        createWrite(readEntry().getToken(), 8).setOrder(addMicros(loser.getOrder(), 1));
     assertThat(applyWrite(winner)).isTrue();
     assertThat(applyWrite(winner)).isTrue();
-    assertThat(applyWrite(createWrite(earlierToken, 7).setFirstCounter(earlierToken.getCounter())))
-        .isTrue();
-    FillToken laterToken = readEntry().getToken();
-    assertThat(
-            applyWrite(
-                createWrite(laterToken, 9).setOrder(0).setFirstCounter(laterToken.getCounter())))
-        .isFalse();
+    assertThat(applyWrite(loser.setToken(readEntry().getToken()))).isFalse();
+    assertThat(applyWrite(createWrite(readEntry().getToken(), 9).setOrder(winner.getOrder()))).isFalse();
+    assertThat(applyWrite(createDelete().setOrder(loser.getOrder()))).isFalse();
+    assertThat(applyWrite(loser.setOrderConfirmed(true))).isTrue();
     assertThat(readRevision()).isEqualTo(8);
+    assertThat(readEntry().getOrder()).isEqualTo(winner.getOrder());
+  }
+
+  @Test
+  void keepsOrderOfKeyAfterExpiryDeleteAndRestart() {
+    raiseFence(2, 1, 1);
+    WriteEntryRequest.Builder write = createWrite(readEntry().getToken(), 7).setTtlMillis(50);
+    assertThat(applyWrite(write)).isTrue();
+    advanceTime(Duration.ofMillis(200));
+    assertKeyOrderIsAtLeast(write.getOrder());
+    WriteEntryRequest.Builder delete = createDelete();
+    assertThat(applyWrite(delete)).isTrue();
+    assertKeyOrderIsAtLeast(delete.getOrder());
+    restartReplica();
+    assertKeyOrderIsAtLeast(delete.getOrder());
+    assertThat(applyWrite(write.setToken(readEntry().getToken()).setOrderConfirmed(true))).isFalse();
   }
 
   @Test
@@ -229,12 +241,25 @@ public abstract class CacheConformance extends FencedStoreConformance {
     return awaitResult(getStore().writeEntry(request.build())).getApplied();
   }
 
-  private static WriteEntryRequest.Builder createWrite(FillToken token, long revision) {
+  private void assertKeyOrderIsAtLeast(WriteOrder expected) {
+    assertThat(WriteOrders.compareOrders(readEntry().getOrder(), expected)).isNotNegative();
+  }
+
+  private static WriteOrder addMicros(WriteOrder order, long micros) {
+    return order.toBuilder().setTimestampMicros(order.getTimestampMicros() + micros).build();
+  }
+
+  private WriteEntryRequest.Builder createDelete() {
+    return createWrite(FillToken.getDefaultInstance(), 0).clearEntry();
+  }
+
+  /** Returns a write whose order is just above the key's. */
+  private WriteEntryRequest.Builder createWrite(FillToken token, long revision) {
     return WriteEntryRequest.newBuilder()
         .setHeader(createHeader(2))
         .setAddress(ADDRESS)
         .setToken(token)
-        .setOrder(token.getCounter())
+        .setOrder(addMicros(readEntry().getOrder(), 1))
         .addReadableVersions(1)
         .setEntry(createEntry(revision));
   }

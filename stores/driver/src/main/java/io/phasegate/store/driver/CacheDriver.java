@@ -1,5 +1,6 @@
 package io.phasegate.store.driver;
 
+import io.phasegate.core.store.ReplicaStart;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UInt64Value;
 import io.phasegate.core.config.Address;
@@ -106,7 +107,7 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
 
   @Override
   public CompletableFuture<Empty> restoreFence(
-      int shard, Supplier<CompletableFuture<FleetState>> fenceReader) {
+      int shard, Supplier<CompletableFuture<ReplicaStart>> fenceReader) {
     // A built-in replica receives its fence when it registers with the coordinator.
     return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }

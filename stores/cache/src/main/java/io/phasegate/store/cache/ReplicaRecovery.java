@@ -1,5 +1,8 @@
 package io.phasegate.store.cache;
 
+import com.google.protobuf.UInt64Value;
+import java.util.Collections;
+import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
@@ -19,8 +22,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
 
-/** Recovers a restarted replica's fence from its peers, for when the coordinator is unavailable. */
-final class PeerFenceRecovery {
+/**
+ * Gives a started replica its fence and start number, from the coordinator or from all its peers,
+ * whichever answers first. Thread-safe.
+ */
+final class ReplicaRecovery {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
@@ -28,36 +34,78 @@ final class PeerFenceRecovery {
   private final List<NodeConfig> peers;
   private final ChannelPool channels;
   private final ReplicaFence fence;
+  private final StartNumbers startNumbers;
 
-  PeerFenceRecovery(
-      EventLoop eventLoop, List<NodeConfig> peers, ChannelPool channels, ReplicaFence fence) {
+  ReplicaRecovery(
+      EventLoop eventLoop, List<NodeConfig> peers, ChannelPool channels, ReplicaFence fence, StartNumbers startNumbers) {
     this.eventLoop = eventLoop;
     this.peers = peers;
     this.channels = channels;
     this.fence = fence;
+    this.startNumbers = startNumbers;
+  }
+
+  /** Raises the fence. The first call also sets the start number and ends recovery. */
+  synchronized void adoptStart(ReplicaStart start) {
+    if (fence.isRecovered()) {
+      fence.raiseFence(start.fence());
+      return;
+    }
+    startNumbers.setOwnNumber(start.startNumber());
+    fence.recoverFence(start.fence());
+    if (peers.isEmpty()) {
+      startNumbers.markAnnounced();
+    }
+    peers.forEach(this::announceUntilReceived);
   }
 
   /**
-   * Asks until the fence is recovered. Every peer must answer, because any one may have missed a
-   * step.
+   * Asks until the replica is recovered. Every peer must answer, because any one may have missed a
+   * step or an announcement.
    */
-  void requestFences() {
+  void recoverFromPeers() {
     if (fence.isRecovered() || peers.isEmpty()) {
       return;
     }
-    peers.stream()
-        .map(peer -> requestFence(peer.address()))
-        .reduce(
-            (first, second) ->
-                first.thenCombine(
-                    second, BinaryOperator.maxBy(Comparator.comparingLong(FleetState::getEpoch))))
-        .orElseThrow()
+    Futures.collectResults(peers.stream().map(peer -> requestFence(peer.address())).toList())
+        .thenApply(fences -> Collections.max(fences, Comparator.comparingLong(FleetState::getEpoch)))
+        .thenCombine(
+            requestHighestStartNumber(),
+            (highestFence, highestNumber) -> new ReplicaStart(highestFence, highestNumber + 1))
         .whenComplete(
-            (highestFence, error) -> {
+            (start, error) -> {
               if (error == null) {
-                fence.recoverFence(highestFence);
+                adoptStart(start);
               } else {
-                eventLoop.schedule(RETRY_DELAY, this::requestFences);
+                eventLoop.schedule(RETRY_DELAY, this::recoverFromPeers);
+              }
+            });
+  }
+
+  private CompletableFuture<Long> requestHighestStartNumber() {
+    return Futures.collectResults(
+            peers.stream()
+                .map(
+                    peer ->
+                        channels
+                            .getChannel(peer.address())
+                            .call(CacheMethods.GET_START_NUMBER, Empty.getDefaultInstance(), CALL_TIMEOUT)
+                            .thenApply(UInt64Value::getValue))
+                .toList())
+        .thenApply(Collections::max);
+  }
+
+  /** Each peer passes the number on, so it reaches writers that cannot reach this replica. */
+  private void announceUntilReceived(NodeConfig peer) {
+    channels
+        .getChannel(CacheDriver.getReplicaAddress(fence.getFence().getCacheReplicaMap(), peer))
+        .call(CacheMethods.ANNOUNCE_START, UInt64Value.of(startNumbers.getOwnNumber()), CALL_TIMEOUT)
+        .whenComplete(
+            (unused, error) -> {
+              if (error == null) {
+                startNumbers.markAnnounced();
+              } else {
+                eventLoop.schedule(RETRY_DELAY, () -> announceUntilReceived(peer));
               }
             });
   }

@@ -1,0 +1,41 @@
+package io.phasegate.core.store;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.WriteOrder;
+
+/** Creates and compares the orders of cache-only writes. */
+public final class WriteOrders {
+  private WriteOrders() {}
+
+  public static WriteOrder createOrder(long generation, long startNumber, long timestampMicros) {
+    return WriteOrder.newBuilder()
+        .setGeneration(generation)
+        .setStartNumber(startNumber)
+        .setTimestampMicros(timestampMicros)
+        .build();
+  }
+
+  /** Compares as a {@link java.util.Comparator} does. */
+  public static int compareOrders(WriteOrder first, WriteOrder second) {
+    if (first.getGeneration() != second.getGeneration()) {
+      return Long.compare(first.getGeneration(), second.getGeneration());
+    }
+    return first.getStartNumber() != second.getStartNumber()
+        ? Long.compare(first.getStartNumber(), second.getStartNumber())
+        : Long.compare(first.getTimestampMicros(), second.getTimestampMicros());
+  }
+
+  public static WriteOrder getHigherOrder(WriteOrder first, WriteOrder second) {
+    return compareOrders(first, second) >= 0 ? first : second;
+  }
+
+  /** Throws INVALID_ARGUMENT if {@code order} is so high that a later one could overflow. */
+  public static void checkOrder(WriteOrder order) {
+    long bits = order.getGeneration() | order.getStartNumber() | order.getTimestampMicros();
+    if (bits >>> 62 != 0) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT, "each field of order=" + order + " must be below 2^62");
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.phasegate.simulator.cluster;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.client.cache.Cache;
+import io.phasegate.client.result.ReadResult;
+import io.phasegate.core.format.Format;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Reads of cache-only entries while the replicas differ and one of them does not answer. */
+class CacheReplicaLossTest extends AccountFixture {
+  private static final Duration MAX_READ_DURATION = Duration.ofMillis(50);
+  private static final AccountV1 FIRST = new AccountV1(1, "");
+  private static final AccountV1 SECOND = new AccountV1(2, "");
+
+  @Test
+  void returnsEntryOfTwoReplicasWhenReaderCannotReachOneOfThem() {
+    Cache<AccountV1> writer = startCache("writer", OLD_BUILD);
+    Cache<AccountV1> reader = startCache("reader", OLD_BUILD);
+    simulation.getNetwork().dropTraffic("writer", "cache-3");
+    setEntry(writer, FIRST);
+
+    simulation.getNetwork().dropTraffic("reader", "cache-1");
+
+    assertThat(getEntry(reader)).contains(FIRST);
+  }
+
+  @Test
+  void returnsLaterEntryWhenOneReplicaMissedItAndAnotherIsPaused() {
+    Cache<AccountV1> writer = startCache("writer", OLD_BUILD);
+    Cache<AccountV1> reader = startCache("reader", OLD_BUILD);
+    setEntry(writer, FIRST);
+    simulation.getNetwork().dropTraffic("writer", "cache-3");
+    setEntry(writer, SECOND);
+
+    cluster.getNode("cache-1").getProcess().pause();
+
+    assertThat(getEntry(reader)).contains(SECOND);
+  }
+
+  @Test
+  void missesWhenOneReplicaMissedDeleteAndAnotherIsPaused() {
+    Cache<AccountV1> writer = startCache("writer", OLD_BUILD);
+    Cache<AccountV1> reader = startCache("reader", OLD_BUILD);
+    setEntry(writer, FIRST);
+    simulation.getNetwork().dropTraffic("writer", "cache-3");
+    simulation.awaitResult(writer.deleteAsync("key")).getOrThrow();
+
+    cluster.getNode("cache-1").getProcess().pause();
+
+    assertThat(getEntry(reader)).isEmpty();
+  }
+
+  @Test
+  void doesNotReturnReplacedEntryWhenItsSuccessorIsLostInRestart() {
+    Cache<AccountV1> writer = startCache("writer", OLD_BUILD);
+    Cache<AccountV1> reader = startCache("reader", OLD_BUILD);
+    setEntry(writer, FIRST);
+    simulation.getNetwork().dropTraffic("writer", "cache-3");
+    setEntry(writer, SECOND);
+
+    restartNode("cache-1");
+    cluster.getNode("cache-2").getProcess().kill();
+
+    assertThat(getEntry(reader)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ordersWriteOfSlowClockAboveEntryThatItsMajorityLostInRestart(boolean recoversFromPeers) {
+    Application<AccountV1> fastWriter = startApplication("fast", OLD_BUILD);
+    Cache<AccountV1> slowWriter = startCache("slow", OLD_BUILD);
+    Cache<AccountV1> reader = startCache("reader", OLD_BUILD);
+    fastWriter.process.shiftWallClock(Duration.ofDays(1));
+    simulation.getNetwork().dropTraffic("fast", "cache-3");
+    setEntry(fastWriter.client.getCache(OLD_BUILD), FIRST);
+    simulation
+        .getNetwork()
+        .partitionHosts(
+            List.of("cache-1"),
+            recoversFromPeers ? List.of("coordinator-1", "coordinator-2", "coordinator-3") : List.of("cache-2"));
+    restartNode("cache-1");
+    simulation.getNetwork().dropTraffic("slow", "cache-2");
+
+    setEntry(slowWriter, SECOND);
+
+    simulation.getNetwork().dropTraffic("reader", "cache-1");
+    assertThat(getEntry(reader)).contains(SECOND);
+  }
+
+  @Test
+  void keepsFieldsOfEntryThatOnlyOneAnsweringReplicaHolds() {
+    Cache<AccountV1> oldCache = startCache("old", OLD_BUILD);
+    Cache<AccountV2> newCache = startCache("dual", DUAL_BUILD);
+    Cache<AccountV2> reader = startCache("reader", DUAL_BUILD);
+    simulation.getNetwork().dropTraffic("dual", "cache-3");
+    setEntry(newCache, new AccountV2(1, "email"));
+    cluster.getNode("cache-1").getProcess().pause();
+
+    setEntry(oldCache, SECOND);
+
+    assertThat(getEntry(reader)).contains(new AccountV2(2, "email"));
+  }
+
+  @Test
+  void hitsKeyThatIsWrittenContinuously() {
+    Cache<AccountV1> writer = startCache("writer", OLD_BUILD);
+    Cache<AccountV1> reader = startCache("reader", OLD_BUILD);
+    setEntry(writer, FIRST);
+    simulation.getNetwork().setFaultRates(0, 0, 1);
+    List<CompletableFuture<ReadResult<AccountV1>>> reads = new ArrayList<>();
+    for (int index = 0; index < 1000; index++) {
+      writer.setAsync("key", new AccountV1(index, ""));
+      reads.add(reader.getAsync("key"));
+      simulation.runFor(Duration.ofMillis(1));
+    }
+
+    assertThat(reads.stream().filter(read -> simulation.awaitResult(read).getOrThrow().isEmpty()).count())
+        .isZero();
+  }
+
+  private void restartNode(String nodeId) {
+    cluster.getNode(nodeId).restart();
+    simulation.runUntil(cluster.getNode(nodeId)::isReady, Duration.ofSeconds(5));
+  }
+
+  private <T> Optional<T> getEntry(Cache<T> cache) {
+    long startNanos = simulation.getNowNanos();
+    Optional<T> value = simulation.awaitResult(cache.getAsync("key")).getOrThrow();
+    assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
+        .as("simulated duration of the read that returned value=%s", value)
+        .isLessThan(MAX_READ_DURATION);
+    return value;
+  }
+}
