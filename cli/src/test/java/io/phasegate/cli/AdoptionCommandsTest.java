@@ -1,12 +1,12 @@
 package io.phasegate.cli;
 
-import io.phasegate.core.store.ReplicaStart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.FencedStore;
+import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.harness.servers.RedisServer;
 import io.phasegate.postgres.PostgresProvider;
@@ -104,7 +104,9 @@ class AdoptionCommandsTest {
         CacheStore cache =
             new RedisProvider()
                 .openStore(StoreKind.CACHE, cluster.getStore(StoreKind.CACHE), environment)) {
-      cache.restoreFence(0, () -> CompletableFuture.completedFuture(new ReplicaStart(STATE, 1))).join();
+      cache
+          .restoreFence(0, () -> CompletableFuture.completedFuture(new ReplicaStart(STATE, 1)))
+          .join();
       table.raiseFence(RaiseFenceRequest.newBuilder().setState(STATE).build()).join();
     }
   }

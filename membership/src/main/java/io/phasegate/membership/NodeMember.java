@@ -1,8 +1,8 @@
 package io.phasegate.membership;
 
-import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.Heartbeat;

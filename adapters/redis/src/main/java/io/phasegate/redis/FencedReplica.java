@@ -1,7 +1,7 @@
 package io.phasegate.redis;
 
-import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import java.util.concurrent.CompletableFuture;
@@ -88,7 +88,10 @@ final class FencedReplica {
                       start ->
                           connection.callFunction(
                               session,
-                              createFenceCall(start.fence()).addIdentifier(incarnation).addIdentifier(start.startNumber()), start.fence().getEpoch()));
+                              createFenceCall(start.fence())
+                                  .addIdentifier(incarnation)
+                                  .addIdentifier(start.startNumber()),
+                              start.fence().getEpoch()));
             });
   }
 

@@ -1,12 +1,12 @@
 package io.phasegate.redis;
 
-import io.phasegate.protocol.WriteOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.MessageLite;
 import io.phasegate.protocol.EntryAddress;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FillToken;
+import io.phasegate.protocol.WriteOrder;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;

@@ -1,15 +1,15 @@
 package io.phasegate.redis;
 
-import java.nio.ByteBuffer;
-import io.phasegate.core.store.WriteOrders;
-import io.phasegate.protocol.WriteOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.WriteOrders;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FillToken;
+import io.phasegate.protocol.WriteOrder;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;

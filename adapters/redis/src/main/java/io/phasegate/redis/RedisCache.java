@@ -1,7 +1,5 @@
 package io.phasegate.redis;
 
-import io.phasegate.core.store.WriteOrders;
-import io.phasegate.core.store.ReplicaStart;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
@@ -14,6 +12,7 @@ import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.FenceRules;
+import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.protocol.AdmitProcessRequest;
 import io.phasegate.protocol.CacheEntry;
 import io.phasegate.protocol.CacheReplicaMap;
@@ -159,7 +158,9 @@ final class RedisCache implements CacheStore {
         .thenApply(
             reply -> {
               ReadEntryResponse.Builder response =
-                  ReadEntryResponse.newBuilder().setToken(reply.readToken()).setOrder(reply.readOrder());
+                  ReadEntryResponse.newBuilder()
+                      .setToken(reply.readToken())
+                      .setOrder(reply.readOrder());
               if (reply.hasRemaining()) {
                 CacheEntry entry =
                     CacheEntry.newBuilder()
@@ -239,8 +240,7 @@ final class RedisCache implements CacheStore {
     return replicas
         .get(request.getAddress().getShard())
         .runOperation(
-            new FunctionCall("invalidate_entry").addAddress(request.getAddress()),
-            fence -> {})
+            new FunctionCall("invalidate_entry").addAddress(request.getAddress()), fence -> {})
         .thenApply(reply -> EMPTY);
   }
 

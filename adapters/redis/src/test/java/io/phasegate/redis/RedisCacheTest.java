@@ -1,6 +1,5 @@
 package io.phasegate.redis;
 
-import io.phasegate.core.store.ReplicaStart;
 import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static io.phasegate.store.conformance.StoreFixtures.createState;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.CacheStore;
+import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.harness.servers.RedisServer;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EntryAddress;
@@ -190,7 +190,10 @@ class RedisCacheTest extends CacheConformance {
   private void restoreFence(int shard, FleetState state) {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        awaitResult(store.restoreFence(shard, () -> CompletableFuture.completedFuture(new ReplicaStart(state, ++startNumber))));
+        awaitResult(
+            store.restoreFence(
+                shard,
+                () -> CompletableFuture.completedFuture(new ReplicaStart(state, ++startNumber))));
         return;
       } catch (PhasegateException e) {
         if (attemptCount == 100) {

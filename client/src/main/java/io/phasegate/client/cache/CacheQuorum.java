@@ -1,8 +1,5 @@
 package io.phasegate.client.cache;
 
-import java.util.function.Function;
-import io.phasegate.protocol.CacheEntry;
-import io.phasegate.protocol.Envelope;
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
@@ -10,11 +7,12 @@ import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.CacheStore;
+import io.phasegate.protocol.CacheEntry;
 import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.FillToken;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.InvalidateEntryRequest;
@@ -23,7 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Reads, writes and invalidates envelopes on a majority of cache replicas. Thread-safe. */
@@ -58,12 +56,15 @@ public final class CacheQuorum {
   }
 
   private CompletableFuture<Empty> invalidateKey(CacheReplicaMap replicaMap, CacheKey key) {
-    ReplicaGroup group = new ReplicaGroup(environment, store, replicaMap, key.getFormat(), key.getKey());
+    ReplicaGroup group =
+        new ReplicaGroup(environment, store, replicaMap, key.getFormat(), key.getKey());
     return QuorumRound.start(
             group,
             index ->
                 store.invalidateEntry(
-                    InvalidateEntryRequest.newBuilder().setAddress(group.getAddress(index)).build()),
+                    InvalidateEntryRequest.newBuilder()
+                        .setAddress(group.getAddress(index))
+                        .build()),
             replies -> true)
         .getMajorityReplies()
         .thenApply(replies -> Empty.getDefaultInstance())
@@ -113,12 +114,17 @@ public final class CacheQuorum {
   }
 
   private CacheEntry createEntry(Envelope envelope) {
-    return CacheEntry.newBuilder().setRevision(lastRevision.incrementAndGet()).setEnvelope(envelope).build();
+    return CacheEntry.newBuilder()
+        .setRevision(lastRevision.incrementAndGet())
+        .setEnvelope(envelope)
+        .build();
   }
 
   /** Replicas apply a write independently, so a refusal by some does not exclude an effect. */
   private CompletableFuture<Long> runWrite(
-      ReplicaGroup group, WriteEntryRequest.Builder request, Function<Envelope, CacheEntry> merger) {
+      ReplicaGroup group,
+      WriteEntryRequest.Builder request,
+      Function<Envelope, CacheEntry> merger) {
     return retryOperation(new QuorumWrite(group, knowledge, clock, request, merger)::runRounds)
         .exceptionally(
             error -> {

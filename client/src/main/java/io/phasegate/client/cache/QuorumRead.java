@@ -1,6 +1,5 @@
 package io.phasegate.client.cache;
 
-import java.util.Comparator;
 import io.phasegate.core.store.WriteOrders;
 import io.phasegate.protocol.CacheEntry;
 import io.phasegate.protocol.ConvertRequest;
@@ -11,6 +10,7 @@ import io.phasegate.protocol.FillEntryRequest;
 import io.phasegate.protocol.ReadEntryRequest;
 import io.phasegate.protocol.ReadEntryResponse;
 import io.phasegate.protocol.RequestHeader;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +74,9 @@ final class QuorumRead {
     }
     return replies.stream()
         .map(Reply::response)
-        .filter(response -> response.hasEntry() && !response.getEntry().getTableBacked() && isCurrent(response))
+        .filter(
+            response ->
+                response.hasEntry() && !response.getEntry().getTableBacked() && isCurrent(response))
         .min(Comparator.comparing(ReadEntryResponse::getOrder, WriteOrders::compareOrders))
         .map(ReadEntryResponse::getEntry)
         .orElse(null);
@@ -84,13 +86,15 @@ final class QuorumRead {
   boolean isConclusive() {
     return findCurrentEntry() != null
         || isAbsent(group, replies)
-        || Reply.countReplies(replies, response -> response.getDeleted() && isCurrent(response)) > 0;
+        || Reply.countReplies(replies, response -> response.getDeleted() && isCurrent(response))
+            > 0;
   }
 
   private boolean isCurrent(ReadEntryResponse candidate) {
     // An entry that release 0.1.0 wrote to an external server has no order.
     return candidate.getOrder().getTimestampMicros() != 0
-        && Reply.countReplies(replies, other -> !mayReplace(other, candidate)) >= group.store.getQuorumSize();
+        && Reply.countReplies(replies, other -> !mayReplace(other, candidate))
+            >= group.store.getQuorumSize();
   }
 
   private static boolean mayReplace(ReadEntryResponse other, ReadEntryResponse candidate) {

@@ -1,8 +1,8 @@
 package io.phasegate.client.cache;
 
-import io.phasegate.protocol.ErrorCode;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Cancellable;
+import io.phasegate.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

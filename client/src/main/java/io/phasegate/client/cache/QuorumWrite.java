@@ -70,15 +70,21 @@ final class QuorumWrite {
     if (getStartNumber() > request.getOrder().getStartNumber()) {
       raiseOrder(request.getOrder());
     }
-    QuorumRound<WriteEntryResponse> round = QuorumRound.start(group, this::sendRequest, this::isDecided);
-    return round.getMajorityReplies().thenCompose(replies -> handleReplies(round, roundNumber, replies));
+    QuorumRound<WriteEntryResponse> round =
+        QuorumRound.start(group, this::sendRequest, this::isDecided);
+    return round
+        .getMajorityReplies()
+        .thenCompose(replies -> handleReplies(round, roundNumber, replies));
   }
 
   private CompletableFuture<WriteEntryResponse> sendRequest(int replicaIndex) {
     WriteEntryResponse applied = appliedResponses[replicaIndex];
     return applied != null
         ? CompletableFuture.completedFuture(applied)
-        : group.store.writeEntry(createRequest(replicaIndex)).thenApply(response -> recordResponse(replicaIndex, response));
+        : group
+            .store
+            .writeEntry(createRequest(replicaIndex))
+            .thenApply(response -> recordResponse(replicaIndex, response));
   }
 
   private synchronized WriteEntryRequest createRequest(int replicaIndex) {
@@ -87,11 +93,13 @@ final class QuorumWrite {
     return request
         .setAddress(group.getAddress(replicaIndex))
         .setToken(token)
-        .setFirstCounter(firstToken.getIncarnation() == token.getIncarnation() ? firstToken.getCounter() : 0)
+        .setFirstCounter(
+            firstToken.getIncarnation() == token.getIncarnation() ? firstToken.getCounter() : 0)
         .build();
   }
 
-  private synchronized WriteEntryResponse recordResponse(int replicaIndex, WriteEntryResponse response) {
+  private synchronized WriteEntryResponse recordResponse(
+      int replicaIndex, WriteEntryResponse response) {
     FillToken token = response.getToken();
     knowledge.recordToken(group.getShard(replicaIndex), token);
     knowledge.recordStartNumber(group.getShard(replicaIndex), response.getStartNumber());
@@ -101,16 +109,21 @@ final class QuorumWrite {
     return response;
   }
 
-  /** Another reply is needed only to learn whether an entry that one replica returned is current. */
+  /**
+   * Another reply is needed only to learn whether an entry that one replica returned is current.
+   */
   private boolean isDecided(List<Reply<WriteEntryResponse>> replies) {
     return Reply.countReplies(replies, WriteEntryResponse::hasUnmergedEnvelope) == 0
         || findEnvelopeToMerge(replies) != null;
   }
 
   private CompletableFuture<Long> handleReplies(
-      QuorumRound<WriteEntryResponse> round, int roundNumber, List<Reply<WriteEntryResponse>> replies) {
+      QuorumRound<WriteEntryResponse> round,
+      int roundNumber,
+      List<Reply<WriteEntryResponse>> replies) {
     request.setOrderConfirmed(true);
-    if (Reply.countReplies(replies, WriteEntryResponse::getApplied) >= group.store.getQuorumSize()) {
+    if (Reply.countReplies(replies, WriteEntryResponse::getApplied)
+        >= group.store.getQuorumSize()) {
       long revision = request.getEntry().getRevision();
       round.getAllReplies().thenAccept(this::repairReplicas);
       return CompletableFuture.completedFuture(revision);
@@ -141,8 +154,7 @@ final class QuorumWrite {
     if (Reply.countReplies(replies, WriteEntryResponse::hasUnmergedEnvelope) > 0) {
       request.clearMergeBelowVersion();
     }
-    if (previous != null
-        || WriteOrders.compareOrders(highestRefusal, request.getOrder()) >= 0) {
+    if (previous != null || WriteOrders.compareOrders(highestRefusal, request.getOrder()) >= 0) {
       raiseOrder(WriteOrders.getHigherOrder(highestRefusal, request.getOrder()));
     }
   }
@@ -157,7 +169,8 @@ final class QuorumWrite {
       WriteEntryResponse response = reply.response();
       if (response.hasUnmergedEnvelope()
           && (latest == null
-              || WriteOrders.compareOrders(response.getPreviousOrder(), latest.getPreviousOrder()) > 0)) {
+              || WriteOrders.compareOrders(response.getPreviousOrder(), latest.getPreviousOrder())
+                  > 0)) {
         latest = response;
       }
     }
@@ -166,7 +179,8 @@ final class QuorumWrite {
     }
     WriteOrder order = latest.getPreviousOrder();
     int notHigherCount =
-        Reply.countReplies(replies, other -> WriteOrders.compareOrders(other.getPreviousOrder(), order) <= 0);
+        Reply.countReplies(
+            replies, other -> WriteOrders.compareOrders(other.getPreviousOrder(), order) <= 0);
     return notHigherCount >= group.store.getQuorumSize() ? latest.getUnmergedEnvelope() : null;
   }
 
@@ -194,7 +208,8 @@ final class QuorumWrite {
   private void repairReplicas(List<Reply<WriteEntryResponse>> replies) {
     for (Reply<WriteEntryResponse> reply : replies) {
       if (!reply.response().getApplied()
-          && WriteOrders.compareOrders(reply.response().getPreviousOrder(), request.getOrder()) < 0) {
+          && WriteOrders.compareOrders(reply.response().getPreviousOrder(), request.getOrder())
+              < 0) {
         request.clearMergeBelowVersion();
         sendRequest(reply.replicaIndex());
       }

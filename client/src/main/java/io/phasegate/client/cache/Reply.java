@@ -1,7 +1,8 @@
 package io.phasegate.client.cache;
 
-import java.util.function.Predicate;
 import java.util.List;
+import java.util.function.Predicate;
+
 /** The response of the replica at {@code replicaIndex} of its group. */
 record Reply<R>(int replicaIndex, R response) {
   static <R> int countReplies(List<Reply<R>> replies, Predicate<R> condition) {

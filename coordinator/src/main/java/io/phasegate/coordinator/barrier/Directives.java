@@ -1,9 +1,9 @@
 package io.phasegate.coordinator.barrier;
 
-import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.liveness.Connection;
 import io.phasegate.coordinator.liveness.ConnectionTable;
 import io.phasegate.coordinator.liveness.FailureDetector;
+import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.state.Steps;
 import io.phasegate.coordinator.term.SessionTiming;
 import io.phasegate.membership.SessionMethods;
@@ -23,7 +23,10 @@ public final class Directives {
   private Directive lastPush = Directive.getDefaultInstance();
 
   public Directives(
-      CoordinatorState state, SessionTiming timing, ConnectionTable connections, FailureDetector detector) {
+      CoordinatorState state,
+      SessionTiming timing,
+      ConnectionTable connections,
+      FailureDetector detector) {
     this.state = state;
     this.steps = state.getSteps();
     this.connections = connections;

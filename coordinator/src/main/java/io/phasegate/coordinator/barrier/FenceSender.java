@@ -1,10 +1,10 @@
 package io.phasegate.coordinator.barrier;
 
-import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.coordinator.log.LogCommand;
 import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.FencedStore;
+import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RaiseFenceRequest;
@@ -67,7 +67,11 @@ final class FenceSender {
     return CompletableFuture.completedFuture(
             LogCommand.newBuilder().setPropose(Empty.getDefaultInstance()))
         .thenComposeAsync(term::appendCommand, term)
-        .thenApplyAsync(result -> new ReplicaStart(term.getState().getSteps().getFence(), term.getState().getStartNumber()), term);
+        .thenApplyAsync(
+            result ->
+                new ReplicaStart(
+                    term.getState().getSteps().getFence(), term.getState().getStartNumber()),
+            term);
   }
 
   private CompletableFuture<?> raiseFence(FencedStore store, int shard) {

@@ -1,6 +1,5 @@
 package io.phasegate.coordinator.state;
 
-import io.phasegate.protocol.MemberKind;
 import io.phasegate.coordinator.backfill.BackfillState;
 import io.phasegate.coordinator.log.CoordinatorSnapshot;
 import io.phasegate.coordinator.log.Eviction;
@@ -8,6 +7,7 @@ import io.phasegate.coordinator.log.LogCommand;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.AdminResult;
 import io.phasegate.protocol.BackfillCommand;
+import io.phasegate.protocol.MemberKind;
 import io.phasegate.protocol.MemberStatus.Verdict;
 import java.util.Optional;
 
@@ -34,7 +34,9 @@ public final class CoordinatorState {
   private final BackfillState backfill = new BackfillState();
   private long termCount;
 
-  /** Not in snapshots: only a leader reads it, and a leader has applied every command of its term. */
+  /**
+   * Not in snapshots: only a leader reads it, and a leader has applied every command of its term.
+   */
   private long startCountInTerm;
 
   /** Creates the state of a new cluster. */
@@ -97,8 +99,9 @@ public final class CoordinatorState {
   }
 
   /**
-   * Returns the start number for a cache replica, which rises with each node's registration and each
-   * PROPOSE command. The low 16 bits are left to replicas that restart without the coordinator.
+   * Returns the start number for a cache replica, which rises with each node's registration and
+   * each PROPOSE command. The low 16 bits are left to replicas that restart without the
+   * coordinator.
    */
   public long getStartNumber() {
     return (termCount << 40) + (startCountInTerm << 16);

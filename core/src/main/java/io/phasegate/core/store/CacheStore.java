@@ -3,7 +3,6 @@ package io.phasegate.core.store;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FillEntryRequest;
-import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InvalidateEntryRequest;
 import io.phasegate.protocol.ReadEntryRequest;
 import io.phasegate.protocol.ReadEntryResponse;
@@ -81,8 +80,8 @@ public interface CacheStore extends FencedStore {
    * <ol>
    *   <li>The stored entry has the same revision: its order is raised; applied.
    *   <li>The stored entry must be merged: not applied, and the entry is returned.
-   *   <li>The request's order is not above the key's: not applied, unless the order is confirmed and
-   *       the key has a cache-only entry.
+   *   <li>The request's order is not above the key's: not applied, unless the order is confirmed
+   *       and the key has a cache-only entry.
    *   <li>The stored entry has a higher order, or the same order and a higher revision than the
    *       request's entry: applied, and the entry stays.
    *   <li>The request is a delete: the entry is dropped and every earlier token revoked; applied.

@@ -1,10 +1,9 @@
 package io.phasegate.simulator.cluster;
 
-import java.time.Duration;
-import io.phasegate.client.cache.Cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.client.Phasegate;
+import io.phasegate.client.cache.Cache;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.client.table.Table;
 import io.phasegate.core.format.Format;
@@ -14,6 +13,7 @@ import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.IntStream;
 

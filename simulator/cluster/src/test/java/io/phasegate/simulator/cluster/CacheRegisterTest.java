@@ -14,7 +14,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Seeded histories of one cache-only key, from clients with skewed clocks that each lose a link. */
+/**
+ * Seeded histories of one cache-only key, from clients with skewed clocks that each lose a link.
+ */
 class CacheRegisterTest extends AccountFixture {
   private static final int CLIENT_COUNT = 4;
   private static final int OPERATION_COUNT = 1500;
@@ -96,7 +98,10 @@ class CacheRegisterTest extends AccountFixture {
     int clientIndex = random.nextInt(CLIENT_COUNT);
     Cache<AccountV1> cache = caches.get(clientIndex);
     if (random.nextInt(4) == 0) {
-      applications.get(clientIndex).process.shiftWallClock(Duration.ofSeconds(random.nextInt(-20, 60)));
+      applications
+          .get(clientIndex)
+          .process
+          .shiftWallClock(Duration.ofSeconds(random.nextInt(-20, 60)));
     }
     if (random.nextInt(3) > 0) {
       reads.add(new Read(simulation.getNowNanos(), cache.getAsync("key")));
@@ -105,7 +110,8 @@ class CacheRegisterTest extends AccountFixture {
     } else {
       recordWrite(cache.setAsync("key", new AccountV1(writes.size(), "")));
     }
-    simulation.runFor(Duration.ofNanos(random.nextInt(random.nextBoolean() ? 300_000 : 60_000_000)));
+    simulation.runFor(
+        Duration.ofNanos(random.nextInt(random.nextBoolean() ? 300_000 : 60_000_000)));
   }
 
   private CompletableFuture<?> recordWrite(CompletableFuture<WriteResult> result) {
@@ -128,8 +134,13 @@ class CacheRegisterTest extends AccountFixture {
       if (simulation.awaitResult(read.result()) instanceof ReadResult.Value<AccountV1> hit) {
         Write source = writes.get((int) hit.value().balance());
         assertThat(writes)
-            .as("writes that replaced value=%s before readStartNanos=%d", hit.value(), read.startNanos())
-            .noneMatch(write -> write.startNanos > source.acknowledgedNanos && write.acknowledgedNanos < read.startNanos());
+            .as(
+                "writes that replaced value=%s before readStartNanos=%d",
+                hit.value(), read.startNanos())
+            .noneMatch(
+                write ->
+                    write.startNanos > source.acknowledgedNanos
+                        && write.acknowledgedNanos < read.startNanos());
         hitCount++;
       }
     }

@@ -1,18 +1,17 @@
 package io.phasegate.simulator.cluster;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.result.ReadResult;
-import io.phasegate.core.format.Format;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads of cache-only entries while the replicas differ and one of them does not answer. */
 class CacheReplicaLossTest extends AccountFixture {
@@ -85,7 +84,9 @@ class CacheReplicaLossTest extends AccountFixture {
         .getNetwork()
         .partitionHosts(
             List.of("cache-1"),
-            recoversFromPeers ? List.of("coordinator-1", "coordinator-2", "coordinator-3") : List.of("cache-2"));
+            recoversFromPeers
+                ? List.of("coordinator-1", "coordinator-2", "coordinator-3")
+                : List.of("cache-2"));
     restartNode("cache-1");
     simulation.getNetwork().dropTraffic("slow", "cache-2");
 
@@ -122,7 +123,10 @@ class CacheReplicaLossTest extends AccountFixture {
       simulation.runFor(Duration.ofMillis(1));
     }
 
-    assertThat(reads.stream().filter(read -> simulation.awaitResult(read).getOrThrow().isEmpty()).count())
+    assertThat(
+            reads.stream()
+                .filter(read -> simulation.awaitResult(read).getOrThrow().isEmpty())
+                .count())
         .isZero();
   }
 

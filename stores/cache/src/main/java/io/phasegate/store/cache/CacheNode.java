@@ -1,8 +1,8 @@
 package io.phasegate.store.cache;
 
-import com.google.protobuf.UInt64Value;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.UInt64Value;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.phasegate.core.PhasegateException;
@@ -14,7 +14,6 @@ import io.phasegate.protocol.ConfirmProposalResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FillEntryRequest;
-import io.phasegate.protocol.InvalidateEntryRequest;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.WriteEntryRequest;
@@ -96,8 +95,7 @@ public final class CacheNode implements NodeService {
         });
     registerWrite(CacheMethods.FILL_ENTRY, FillEntryRequest::getHeader, operations::fillEntry);
     registerWrite(CacheMethods.WRITE_ENTRY, WriteEntryRequest::getHeader, operations::writeEntry);
-    registerMethod(CacheMethods.INVALIDATE_ENTRY,
-        operations::invalidateEntry);
+    registerMethod(CacheMethods.INVALIDATE_ENTRY, operations::invalidateEntry);
   }
 
   private void registerRecoveryMethods() {

@@ -1,23 +1,22 @@
 package io.phasegate.store.cache;
 
-import io.phasegate.core.store.WriteOrders;
-import io.phasegate.protocol.WriteOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.phasegate.core.Limits;
 import io.phasegate.core.store.FenceRules;
+import io.phasegate.core.store.WriteOrders;
 import io.phasegate.protocol.CacheEntry;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EntryAddress;
 import io.phasegate.protocol.FillEntryRequest;
 import io.phasegate.protocol.FillToken;
-import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InvalidateEntryRequest;
 import io.phasegate.protocol.ReadEntryRequest;
 import io.phasegate.protocol.ReadEntryResponse;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.WriteEntryRequest;
 import io.phasegate.protocol.WriteEntryResponse;
+import io.phasegate.protocol.WriteOrder;
 import io.phasegate.store.cache.StoredEntry.Field;
 import io.phasegate.store.cache.StoredEntry.Flag;
 import java.util.concurrent.TimeUnit;
@@ -173,7 +172,8 @@ final class EntryOperations {
 
   private static boolean isMergeRequired(WriteEntryRequest request, StoredEntry stored) {
     return request.getMergeBelowVersion() != 0
-        && (stored.getVersion() < request.getMergeBelowVersion() || stored.hasFlag(Flag.HAS_RESIDUALS))
+        && (stored.getVersion() < request.getMergeBelowVersion()
+            || stored.hasFlag(Flag.HAS_RESIDUALS))
         && request.getReadableVersionsList().contains(stored.getVersion());
   }
 

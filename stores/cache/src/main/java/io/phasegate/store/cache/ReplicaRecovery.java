@@ -1,13 +1,12 @@
 package io.phasegate.store.cache;
 
 import com.google.protobuf.UInt64Value;
-import java.util.Collections;
-import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.core.runtime.Futures;
+import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
@@ -16,11 +15,11 @@ import io.phasegate.store.driver.CacheDriver;
 import io.phasegate.store.driver.CacheMethods;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BinaryOperator;
 
 /**
  * Gives a started replica its fence and start number, from the coordinator or from all its peers,
@@ -37,7 +36,11 @@ final class ReplicaRecovery {
   private final StartNumbers startNumbers;
 
   ReplicaRecovery(
-      EventLoop eventLoop, List<NodeConfig> peers, ChannelPool channels, ReplicaFence fence, StartNumbers startNumbers) {
+      EventLoop eventLoop,
+      List<NodeConfig> peers,
+      ChannelPool channels,
+      ReplicaFence fence,
+      StartNumbers startNumbers) {
     this.eventLoop = eventLoop;
     this.peers = peers;
     this.channels = channels;
@@ -68,7 +71,8 @@ final class ReplicaRecovery {
       return;
     }
     Futures.collectResults(peers.stream().map(peer -> requestFence(peer.address())).toList())
-        .thenApply(fences -> Collections.max(fences, Comparator.comparingLong(FleetState::getEpoch)))
+        .thenApply(
+            fences -> Collections.max(fences, Comparator.comparingLong(FleetState::getEpoch)))
         .thenCombine(
             requestHighestStartNumber(),
             (highestFence, highestNumber) -> new ReplicaStart(highestFence, highestNumber + 1))
@@ -89,7 +93,10 @@ final class ReplicaRecovery {
                     peer ->
                         channels
                             .getChannel(peer.address())
-                            .call(CacheMethods.GET_START_NUMBER, Empty.getDefaultInstance(), CALL_TIMEOUT)
+                            .call(
+                                CacheMethods.GET_START_NUMBER,
+                                Empty.getDefaultInstance(),
+                                CALL_TIMEOUT)
                             .thenApply(UInt64Value::getValue))
                 .toList())
         .thenApply(Collections::max);
@@ -99,7 +106,8 @@ final class ReplicaRecovery {
   private void announceUntilReceived(NodeConfig peer) {
     channels
         .getChannel(CacheDriver.getReplicaAddress(fence.getFence().getCacheReplicaMap(), peer))
-        .call(CacheMethods.ANNOUNCE_START, UInt64Value.of(startNumbers.getOwnNumber()), CALL_TIMEOUT)
+        .call(
+            CacheMethods.ANNOUNCE_START, UInt64Value.of(startNumbers.getOwnNumber()), CALL_TIMEOUT)
         .whenComplete(
             (unused, error) -> {
               if (error == null) {

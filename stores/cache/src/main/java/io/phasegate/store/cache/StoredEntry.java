@@ -1,13 +1,13 @@
 package io.phasegate.store.cache;
 
-import io.phasegate.core.store.WriteOrders;
-import io.phasegate.protocol.WriteOrder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.phasegate.core.store.WriteOrders;
 import io.phasegate.protocol.CacheEntry;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.Residual;
 import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.protocol.WriteOrder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -87,7 +87,9 @@ final class StoredEntry {
 
   WriteOrder getOrder() {
     return WriteOrders.createOrder(
-        getField(Field.ORDER_GENERATION), getField(Field.ORDER_START_NUMBER), getField(Field.ORDER_TIMESTAMP_MICROS));
+        getField(Field.ORDER_GENERATION),
+        getField(Field.ORDER_START_NUMBER),
+        getField(Field.ORDER_TIMESTAMP_MICROS));
   }
 
   void setOrder(WriteOrder order) {

@@ -1,6 +1,5 @@
 package io.phasegate.store.cache;
 
-import io.phasegate.core.store.ReplicaStart;
 import static io.phasegate.store.conformance.StoreFixtures.FORMAT;
 import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static io.phasegate.store.conformance.StoreFixtures.createState;
@@ -15,6 +14,7 @@ import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.CacheStore;
+import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.EntryAddress;
 import io.phasegate.protocol.Envelope;
@@ -58,7 +58,11 @@ class CacheNodeTest extends CacheConformance {
   @BeforeEach
   void startNodes() {
     IntStream.range(0, 3)
-        .forEach(shard -> startNode(shard).recovery.adoptStart(new ReplicaStart(FleetState.getDefaultInstance(), 1)));
+        .forEach(
+            shard ->
+                startNode(shard)
+                    .recovery
+                    .adoptStart(new ReplicaStart(FleetState.getDefaultInstance(), 1)));
     advanceTime(Duration.ofSeconds(1));
   }
 

@@ -1,13 +1,12 @@
 package io.phasegate.store.conformance;
 
-import io.phasegate.core.store.WriteOrders;
-import io.phasegate.protocol.WriteOrder;
 import static io.phasegate.store.conformance.StoreFixtures.FORMAT;
 import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static io.phasegate.store.conformance.StoreFixtures.createHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.core.store.CacheStore;
+import io.phasegate.core.store.WriteOrders;
 import io.phasegate.protocol.CacheEntry;
 import io.phasegate.protocol.EntryAddress;
 import io.phasegate.protocol.Envelope;
@@ -19,6 +18,7 @@ import io.phasegate.protocol.ReadEntryRequest;
 import io.phasegate.protocol.ReadEntryResponse;
 import io.phasegate.protocol.WriteEntryRequest;
 import io.phasegate.protocol.WriteEntryResponse;
+import io.phasegate.protocol.WriteOrder;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
@@ -53,7 +53,13 @@ public abstract class CacheConformance extends FencedStoreConformance {
     return getStore()
         .writeEntry(request.build())
         .thenCompose(
-            response -> getStore().writeEntry(request.setToken(response.getToken()).setOrder(addMicros(response.getPreviousOrder(), 1)).build()));
+            response ->
+                getStore()
+                    .writeEntry(
+                        request
+                            .setToken(response.getToken())
+                            .setOrder(addMicros(response.getPreviousOrder(), 1))
+                            .build()));
   }
 
   @Test
@@ -105,7 +111,8 @@ public abstract class CacheConformance extends FencedStoreConformance {
   void fencesDeleteButNotInvalidation() {
     raiseFence(2, 1, 1);
     fillEntry(readEntry().getToken(), 7);
-    assertFailure(getStore().writeEntry(createDelete().setHeader(createHeader(1)).build()),
+    assertFailure(
+        getStore().writeEntry(createDelete().setHeader(createHeader(1)).build()),
         ErrorCode.STALE_EPOCH);
     assertThat(readRevision()).isEqualTo(7);
     invalidateEntry();
@@ -137,7 +144,8 @@ public abstract class CacheConformance extends FencedStoreConformance {
     assertThat(applyWrite(winner)).isTrue();
     assertThat(applyWrite(winner)).isTrue();
     assertThat(applyWrite(loser.setToken(readEntry().getToken()))).isFalse();
-    assertThat(applyWrite(createWrite(readEntry().getToken(), 9).setOrder(winner.getOrder()))).isFalse();
+    assertThat(applyWrite(createWrite(readEntry().getToken(), 9).setOrder(winner.getOrder())))
+        .isFalse();
     assertThat(applyWrite(createDelete().setOrder(loser.getOrder()))).isFalse();
     assertThat(applyWrite(loser.setOrderConfirmed(true))).isTrue();
     assertThat(readRevision()).isEqualTo(8);
@@ -156,7 +164,8 @@ public abstract class CacheConformance extends FencedStoreConformance {
     assertKeyOrderIsAtLeast(delete.getOrder());
     restartReplica();
     assertKeyOrderIsAtLeast(delete.getOrder());
-    assertThat(applyWrite(write.setToken(readEntry().getToken()).setOrderConfirmed(true))).isFalse();
+    assertThat(applyWrite(write.setToken(readEntry().getToken()).setOrderConfirmed(true)))
+        .isFalse();
   }
 
   @Test

@@ -1,16 +1,15 @@
 package io.phasegate.store.driver;
 
-import io.phasegate.core.store.ReplicaStart;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UInt64Value;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.CacheStore;
+import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FillEntryRequest;
-import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InvalidateEntryRequest;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.ReadEntryRequest;

@@ -71,11 +71,23 @@ public final class CacheMethods {
 
   /** Returns the highest start number that the replica knows to a restarted peer. */
   public static final RpcMethod<Empty, UInt64Value> GET_START_NUMBER =
-      new RpcMethod<>(556, "cache.getStartNumber", Empty.parser(), UInt64Value.parser(), Priority.CONTROL, Set.of(Role.NODE));
+      new RpcMethod<>(
+          556,
+          "cache.getStartNumber",
+          Empty.parser(),
+          UInt64Value.parser(),
+          Priority.CONTROL,
+          Set.of(Role.NODE));
 
   /** Tells a peer the caller's start number. */
   public static final RpcMethod<UInt64Value, Empty> ANNOUNCE_START =
-      new RpcMethod<>(557, "cache.announceStart", UInt64Value.parser(), Empty.parser(), Priority.CONTROL, Set.of(Role.NODE));
+      new RpcMethod<>(
+          557,
+          "cache.announceStart",
+          UInt64Value.parser(),
+          Empty.parser(),
+          Priority.CONTROL,
+          Set.of(Role.NODE));
 
   private CacheMethods() {}
 }
