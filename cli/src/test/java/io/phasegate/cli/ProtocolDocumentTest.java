@@ -14,6 +14,7 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.VersionLayout;
 import io.phasegate.relay.RelayMethods;
+import io.phasegate.rpc.LeaderMethods;
 import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.rpc.Transport;
@@ -63,6 +64,7 @@ class ProtocolDocumentTest {
     Map<Integer, String> rows = new TreeMap<>();
     for (Class<?> holder :
         List.of(
+            LeaderMethods.class,
             SessionMethods.class,
             BackfillMethods.class,
             AdminMethods.class,

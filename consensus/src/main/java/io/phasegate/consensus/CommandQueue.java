@@ -54,6 +54,11 @@ final class CommandQueue<R> {
     return result;
   }
 
+  /** Returns whether any command is queued or awaits its commit. */
+  boolean hasPendingCommands() {
+    return !pendingBytes.isEmpty();
+  }
+
   /** Removes the commands for one entry, in priority order. */
   synchronized List<Proposal<R>> takeBatch() {
     List<Proposal<R>> batch = new ArrayList<>();

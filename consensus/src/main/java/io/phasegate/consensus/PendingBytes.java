@@ -43,6 +43,10 @@ final class PendingBytes {
     total.addAndGet(byteCount);
   }
 
+  boolean isEmpty() {
+    return byteCounts.values().stream().allMatch(byteCount -> byteCount.get() == 0);
+  }
+
   void releaseBytes(Priority priority, long byteCount) {
     requireNonNull(byteCounts.get(priority)).addAndGet(-byteCount);
     if (parent != null) {

@@ -9,6 +9,8 @@ import io.phasegate.consensus.protocol.TrustDiskResponse;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.DiskFile;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.LeaderProbeResponse;
+import io.phasegate.rpc.LeaderMethods;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.RpcHandlers;
@@ -62,6 +64,17 @@ final class RaftService {
         restrictMethod(RaftMethods.READ_CHUNK, role),
         (peer, request) -> callReplica(request.getGroup(), replica -> replica.readChunk(request)));
     handlers.register(RaftMethods.TRUST_DISK, (peer, request) -> trustDisk(request));
+    handlers.register(LeaderMethods.PROBE, (peer, request) -> answerProbe(request.getGroupId()));
+  }
+
+  private CompletableFuture<LeaderProbeResponse> answerProbe(int groupId) {
+    Replica<?> replica = replicas.get(groupId);
+    if (replica == null) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "node=" + host.nodeId() + " has no replica of group=" + groupId);
+    }
+    return replica.answerProbe();
   }
 
   private static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> restrictMethod(

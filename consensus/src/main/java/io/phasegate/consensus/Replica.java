@@ -15,6 +15,7 @@ import io.phasegate.consensus.protocol.ReplicaReport;
 import io.phasegate.consensus.protocol.SnapshotManifest;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.protocol.LeaderProbeResponse;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.RpcChannel;
 import java.util.List;
@@ -103,6 +104,15 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
         .or(group.host().sharedLog()::findFailure)
         .or(() -> Optional.ofNullable(unreadyReason))
         .map(reason -> "group=" + group.groupId() + ": " + reason);
+  }
+
+  /** Responds after the reads that arrived earlier, and only as the leader. Thread-safe. */
+  CompletableFuture<LeaderProbeResponse> answerProbe() {
+    return readLinearizable(
+        () ->
+            LeaderProbeResponse.newBuilder()
+                .setHasPendingCommands(requests.hasPendingCommands())
+                .build());
   }
 
   GroupContext getContext() {

@@ -43,6 +43,10 @@ final class RequestQueues<R> {
     return reads.takeReads();
   }
 
+  boolean hasPendingCommands() {
+    return commands.hasPendingCommands();
+  }
+
   void acceptRequests() {
     refusal = null;
   }

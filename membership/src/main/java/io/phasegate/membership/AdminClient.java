@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Sends operator commands and linearizable queries to the coordinator's leader. Thread-safe. */
 public final class AdminClient {
-  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PROBE_DELAY = Duration.ofSeconds(1);
 
   private final Environment environment;
   private final LeaderClient leader;
@@ -82,6 +82,6 @@ public final class AdminClient {
   /** Calls any idempotent method of the leader. */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       RpcMethod<Q, R> method, Q request) {
-    return leader.call(method, request, ATTEMPT_TIMEOUT, timeout);
+    return leader.call(method, request, PROBE_DELAY, timeout);
   }
 }

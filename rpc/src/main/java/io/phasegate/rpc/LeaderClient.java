@@ -5,15 +5,20 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.rpc.LeaderLocator.Confirmation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Calls the leader of one replica group, and repeats the unchanged request after each retryable
- * failure. Requests must therefore be idempotent or deduplicated. Thread-safe.
+ * Calls the leader of one replica group. It may repeat the unchanged request, so requests must be
+ * idempotent or deduplicated. Thread-safe.
+ *
+ * <p>A slow response alone never repeats a request, because each copy would make a busy leader
+ * slower (journal/leader-client.md). An overdue call probes the replicas instead. It is repeated
+ * after a retryable failure, if another replica leads, or if the leader is idle and so has not
+ * received it. Earlier attempts stay open, and the first response completes the call.
  */
 public final class LeaderClient {
   private static final long MAX_BACKOFF_MILLIS = 50;
@@ -21,108 +26,166 @@ public final class LeaderClient {
   private static final int MAX_OVERLOADED_ATTEMPTS = 4;
 
   private final Environment environment;
-  private final List<NodeConfig> replicas;
-  private final List<RpcChannel> channels;
-  private final AtomicInteger leaderIndex = new AtomicInteger();
+  private final LeaderLocator locator;
+  private final CallMonitor<Call<?, ?>> monitor;
 
+  /** Creates a client of the only group of {@code replicas}, such as the coordinator. */
   public LeaderClient(Environment environment, ChannelPool channelPool, List<NodeConfig> replicas) {
+    this(environment, channelPool, 0, replicas);
+  }
+
+  public LeaderClient(
+      Environment environment, ChannelPool channelPool, int groupId, List<NodeConfig> replicas) {
     this.environment = environment;
-    this.replicas = List.copyOf(replicas);
-    this.channels = replicas.stream().map(node -> channelPool.getChannel(node.address())).toList();
+    this.locator =
+        new LeaderLocator(environment, channelPool, groupId, replicas, this::resendCalls);
+    this.monitor = new CallMonitor<>(environment, locator::probeReplicas);
   }
 
   /**
    * Calls {@code method} until it succeeds, is refused for good, or {@code totalTimeout} passes. A
-   * failure has an unknown outcome if any attempt had one.
+   * failure has an unknown outcome if any attempt had one or is still open.
    *
-   * @param attemptTimeout how long to wait for a silent replica before trying another; doubles
-   *     after every second timeout, so that a slow leader can still answer
+   * @param probeDelay how long the call waits for a response before it probes the replicas
    */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
-      RpcMethod<Q, R> method, Q request, Duration attemptTimeout, Duration totalTimeout) {
-    Call<Q, R> call = new Call<>(method, request, attemptTimeout, totalTimeout);
-    call.sendAttempt();
+      RpcMethod<Q, R> method, Q request, Duration probeDelay, Duration totalTimeout) {
+    long nowNanos = environment.getMonotonicNanos();
+    Call<Q, R> call = new Call<>(method, request, nowNanos, probeDelay, totalTimeout);
+    monitor.addCall(call);
+    call.sendAttempt(nowNanos);
     return call.result;
   }
 
-  private void selectNextReplica(int failedIndex, String leaderNodeId) {
-    int nextIndex =
-        IntStream.range(0, replicas.size())
-            .filter(index -> replicas.get(index).id().equals(leaderNodeId))
-            .findFirst()
-            .orElse((failedIndex + 1) % replicas.size());
-    leaderIndex.compareAndSet(failedIndex, nextIndex);
+  private void resendCalls(Confirmation confirmation) {
+    for (Call<?, ?> call : monitor.listCalls()) {
+      if (call.supersedeAttempt(confirmation)) {
+        call.resendRequest();
+      }
+    }
   }
 
-  private final class Call<Q extends MessageLite, R extends MessageLite> {
+  private final class Call<Q extends MessageLite, R extends MessageLite> extends CallMonitor.Entry {
     final CompletableFuture<R> result = new CompletableFuture<>();
     private final RpcMethod<Q, R> method;
     private final Q request;
     private final long deadlineNanos;
-    private long attemptTimeoutNanos;
+
+    /** The route of the latest attempt, or null between attempts. */
+    private @Nullable LeaderRoute attemptRoute;
+
+    private long attemptNanos;
+    private int attemptCount;
+    private long resendDelayNanos;
+    private int lostAttemptCount;
     private int failureCount;
-    private int timeoutCount;
     private int overloadedCount;
     private boolean outcomeUnknown;
 
-    Call(RpcMethod<Q, R> method, Q request, Duration attemptTimeout, Duration totalTimeout) {
+    Call(
+        RpcMethod<Q, R> method,
+        Q request,
+        long nowNanos,
+        Duration probeDelay,
+        Duration totalTimeout) {
+      super(nowNanos, probeDelay);
       this.method = method;
       this.request = request;
-      this.attemptTimeoutNanos = attemptTimeout.toNanos();
-      this.deadlineNanos = environment.getMonotonicNanos() + totalTimeout.toNanos();
+      this.resendDelayNanos = probeDelay.toNanos();
+      this.deadlineNanos = nowNanos + totalTimeout.toNanos();
     }
 
-    void sendAttempt() {
-      int index = leaderIndex.get();
-      Duration timeout = Duration.ofNanos(Math.min(attemptTimeoutNanos, getRemainingNanos()));
-      channels
-          .get(index)
-          .call(method, request, timeout)
+    void sendAttempt(long nowNanos) {
+      LeaderRoute route = locator.selectRoute(method);
+      int attemptNumber = beginAttempt(route, nowNanos);
+      route
+          .call(method, request, Duration.ofNanos(Math.max(0, deadlineNanos - nowNanos)))
           .whenComplete(
               (response, error) -> {
                 if (error == null) {
+                  route.recordResponse();
+                  monitor.removeCall(this);
                   result.complete(response);
-                } else {
-                  handleFailure(index, PhasegateException.from(error));
+                } else if (endAttempt(attemptNumber)) {
+                  handleFailure(route, PhasegateException.from(error));
                 }
               });
     }
 
-    private long getRemainingNanos() {
-      return Math.max(0, deadlineNanos - environment.getMonotonicNanos());
+    void resendRequest() {
+      if (result.isDone()) {
+        monitor.removeCall(this);
+      } else {
+        sendAttempt(environment.getMonotonicNanos());
+      }
+    }
+
+    private synchronized int beginAttempt(LeaderRoute route, long nowNanos) {
+      attemptRoute = route;
+      attemptNanos = nowNanos;
+      return ++attemptCount;
+    }
+
+    /** Returns false if the attempt was superseded, so that its failure no longer matters. */
+    private synchronized boolean endAttempt(int attemptNumber) {
+      if (attemptRoute == null || attemptNumber != attemptCount) {
+        return false;
+      }
+      attemptRoute = null;
+      return true;
+    }
+
+    /** Returns true if the leader will not answer the latest attempt; the caller then resends. */
+    synchronized boolean supersedeAttempt(Confirmation confirmation) {
+      LeaderRoute route = attemptRoute;
+      if (route == null) {
+        return false;
+      }
+      if (route.targetIndex == confirmation.route().targetIndex) {
+        boolean isLost =
+            route.equals(confirmation.route())
+                ? confirmation.isIdle()
+                : LeaderMethods.isForwardable(method);
+        if (!isLost || confirmation.probeNanos() - attemptNanos < resendDelayNanos) {
+          return false;
+        }
+        // A leader counts as idle while it runs a scan, so the copies must become rarer.
+        if (method.priority() == Priority.BACKGROUND && ++lostAttemptCount % 2 == 0) {
+          resendDelayNanos *= 2;
+        }
+      }
+      attemptRoute = null;
+      outcomeUnknown = true;
+      return true;
+    }
+
+    /** Runs between attempts, when no other thread uses the call's counters. */
+    private void handleFailure(LeaderRoute route, PhasegateException failure) {
+      locator.handleFailure(route, failure);
+      outcomeUnknown |= failure.isOutcomeUnknown();
+      if (failure.getCode() == ErrorCode.OVERLOADED) {
+        overloadedCount++;
+      }
+      Duration backoff = computeBackoff(failure.getCode());
+      if (!failure.isRetryable()
+          || overloadedCount >= MAX_OVERLOADED_ATTEMPTS
+          || deadlineNanos - environment.getMonotonicNanos() <= backoff.toNanos()) {
+        monitor.removeCall(this);
+        result.completeExceptionally(outcomeUnknown ? failure.withUnknownOutcome() : failure);
+      } else {
+        environment.schedule(backoff, this::resendRequest);
+      }
     }
 
     private Duration computeBackoff(ErrorCode code) {
       if (code == ErrorCode.OVERLOADED && method.priority() == Priority.BACKGROUND) {
-        // A node receives a whole batch before refusing it, so quick retries would take all its
-        // CPU.
+        // A node receives a whole batch before refusing it, so quick retries would use all its CPU.
         long minMillis = BULK_BACKOFF_MILLIS << overloadedCount;
         return Duration.ofMillis(
             minMillis + Math.floorMod(environment.nextRandomLong(), minMillis));
       }
       return Duration.ofMillis(
           Math.min(MAX_BACKOFF_MILLIS, (1L << Math.min(failureCount++, 8)) - 1));
-    }
-
-    private void handleFailure(int index, PhasegateException failure) {
-      outcomeUnknown |= failure.isOutcomeUnknown();
-      switch (failure.getCode()) {
-        case NOT_LEADER, UNAVAILABLE, TIMEOUT ->
-            selectNextReplica(index, failure.getFailure().getLeaderNodeId());
-        case OVERLOADED -> overloadedCount++;
-        default -> {}
-      }
-      if (failure.getCode() == ErrorCode.TIMEOUT && ++timeoutCount % 2 == 0) {
-        attemptTimeoutNanos *= 2;
-      }
-      Duration backoff = computeBackoff(failure.getCode());
-      if (!failure.isRetryable()
-          || overloadedCount >= MAX_OVERLOADED_ATTEMPTS
-          || getRemainingNanos() <= backoff.toNanos()) {
-        result.completeExceptionally(outcomeUnknown ? failure.withUnknownOutcome() : failure);
-      } else {
-        environment.schedule(backoff, this::sendAttempt);
-      }
     }
   }
 }

@@ -49,16 +49,21 @@ public final class RpcHandlers {
         });
   }
 
-  /**
-   * Returns the binding of {@code methodId}, or throws if none exists or {@code peer} may not call
-   * it.
-   */
-  public Binding<?, ?> getAuthorizedBinding(int methodId, Peer peer) {
+  Binding<?, ?> getBinding(int methodId) {
     Binding<?, ?> binding = bindings.get(methodId);
     if (binding == null) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT, "methodId=" + methodId + " is not served at this address");
     }
+    return binding;
+  }
+
+  /**
+   * Returns the binding of {@code methodId}, or throws if none exists or {@code peer} may not call
+   * it.
+   */
+  public Binding<?, ?> getAuthorizedBinding(int methodId, Peer peer) {
+    Binding<?, ?> binding = getBinding(methodId);
     for (Role role : binding.method().allowedRoles()) {
       if (peer.hasRole(role)) {
         return binding;

@@ -1,5 +1,6 @@
 package io.phasegate.rpc;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -22,6 +23,13 @@ public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
     Parser<R> responseParser,
     Priority priority,
     Set<Role> allowedRoles) {
+  /** Returns a future that holds the response in {@code body}, or has failed if it is malformed. */
+  public CompletableFuture<R> parseResponse(ByteString body) {
+    CompletableFuture<R> response = new CompletableFuture<>();
+    completeCall(response, body.newCodedInput());
+    return response;
+  }
+
   /** Completes {@code call} with the response in {@code body}, for use by transports. */
   public void completeCall(CompletableFuture<R> call, CodedInputStream body) {
     try {

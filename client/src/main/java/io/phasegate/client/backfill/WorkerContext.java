@@ -18,7 +18,7 @@ record WorkerContext(
     LeaderClient coordinator,
     WorkerPool executor,
     ConverterPool converters) {
-  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PROBE_DELAY = Duration.ofSeconds(1);
   private static final Duration TOTAL_TIMEOUT = Duration.ofSeconds(5);
 
   long getNowNanos() {
@@ -31,6 +31,6 @@ record WorkerContext(
 
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callCoordinator(
       RpcMethod<Q, R> method, Q request) {
-    return coordinator.call(method, request, ATTEMPT_TIMEOUT, TOTAL_TIMEOUT);
+    return coordinator.call(method, request, PROBE_DELAY, TOTAL_TIMEOUT);
   }
 }

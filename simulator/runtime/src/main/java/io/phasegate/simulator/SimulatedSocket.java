@@ -1,11 +1,14 @@
 package io.phasegate.simulator;
 
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.runtime.Cancellable;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.LeaderForwardRequest;
 import io.phasegate.rpc.Peer;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.RpcHandlers;
@@ -102,12 +105,37 @@ final class SimulatedSocket implements Peer {
           handlers
               .getAuthorizedBinding(method.id(), this)
               .invokeHandler(this, request.toByteString().newCodedInput());
-      network.reportDelivery(
-          new DeliveredCall(
-              Objects.requireNonNull(remoteSocket).process, process, method, request, response));
+      reportDelivery(method, request, response);
+      if (request instanceof LeaderForwardRequest forward
+          && !forward.getTargetNodeId().equals(process.getHost())) {
+        reportForwardedCall(forward, response);
+      }
       return response;
     } catch (PhasegateException e) {
       return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private void reportDelivery(
+      RpcMethod<?, ?> method,
+      MessageLite request,
+      CompletableFuture<? extends MessageLite> response) {
+    network.reportDelivery(
+        new DeliveredCall(
+            Objects.requireNonNull(remoteSocket).process, process, method, request, response));
+  }
+
+  /** Reports the wrapped call at its first hop, where the sender is the original caller. */
+  private void reportForwardedCall(
+      LeaderForwardRequest forward, CompletableFuture<? extends MessageLite> response) {
+    RpcMethod<?, ?> method = handlers.getAuthorizedBinding(forward.getMethodId(), this).method();
+    try {
+      reportDelivery(
+          method,
+          method.requestParser().parseFrom(forward.getRequest()),
+          response.thenCompose(body -> method.parseResponse(((BytesValue) body).getValue())));
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError("malformed forwarded request of method=" + method.name(), e);
     }
   }
 

@@ -26,7 +26,7 @@ public final class QueueDriver extends ReplicatedStoreDriver implements QueueSto
   private static final int MIN_BULK_MESSAGE_COUNT = 100;
 
   /** Long, because repeating a receive that was only slow leaves its messages leased to nobody. */
-  private static final Duration RECEIVE_ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RECEIVE_PROBE_DELAY = Duration.ofSeconds(5);
 
   private static final Duration AWAIT_TIMEOUT_MARGIN = Duration.ofSeconds(1);
 
@@ -60,7 +60,7 @@ public final class QueueDriver extends ReplicatedStoreDriver implements QueueSto
   @Override
   public CompletableFuture<ReceiveResponse> receiveMessages(ReceiveRequest request) {
     return call(
-        request.getPartition().getShard(), QueueMethods.RECEIVE, request, RECEIVE_ATTEMPT_TIMEOUT);
+        request.getPartition().getShard(), QueueMethods.RECEIVE, request, RECEIVE_PROBE_DELAY);
   }
 
   @Override

@@ -36,10 +36,12 @@ public abstract class ReplicatedStoreDriver extends StoreDriver {
     return callShard(shard, client -> client.call(method, request));
   }
 
-  /** Calls an idempotent method whose attempts may each take {@code attemptTimeout}. */
+  /**
+   * Calls an idempotent method whose response can take up to {@code probeDelay} on a healthy shard.
+   */
   protected final <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
-      int shard, RpcMethod<Q, R> method, Q request, Duration attemptTimeout) {
-    return callShard(shard, client -> client.call(method, request, attemptTimeout));
+      int shard, RpcMethod<Q, R> method, Q request, Duration probeDelay) {
+    return callShard(shard, client -> client.call(method, request, probeDelay));
   }
 
   /** Calls a method that the store registered as deduplicated. It takes effect at most once. */
@@ -58,7 +60,9 @@ public abstract class ReplicatedStoreDriver extends StoreDriver {
 
   private ShardClient createShardClient(int shard) {
     return new ShardClient(
-        environment, new LeaderClient(environment, channelPool, config.getReplicas(shard)), shard);
+        environment,
+        new LeaderClient(environment, channelPool, shard, config.getReplicas(shard)),
+        shard);
   }
 
   @Override

@@ -17,14 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls the leader of one table or queue shard. Thread-safe. */
 final class ShardClient {
-  private static final Duration FOREGROUND_ATTEMPT_TIMEOUT = Duration.ofMillis(400);
-  private static final Duration BACKGROUND_ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration FOREGROUND_PROBE_DELAY = Duration.ofMillis(300);
+  private static final Duration BACKGROUND_PROBE_DELAY = Duration.ofSeconds(3);
   private static final Duration FOREGROUND_TOTAL_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration BACKGROUND_TOTAL_TIMEOUT = Duration.ofSeconds(30);
-
-  // A large request can queue for seconds on a busy leader, and each copy lengthens that queue.
-  private static final int MIN_BULK_REQUEST_BYTES = 16 << 10;
-  private static final Duration BULK_ATTEMPT_TIMEOUT = Duration.ofSeconds(15);
 
   /** Keeps requests well inside the shard's history. Safety does not depend on this duration. */
   private static final Duration MAX_POSITION_AGE = Duration.ofSeconds(10);
@@ -48,19 +44,14 @@ final class ShardClient {
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       RpcMethod<Q, R> method, Q request) {
     if (method.priority() != Priority.BACKGROUND) {
-      return leader.call(method, request, FOREGROUND_ATTEMPT_TIMEOUT, FOREGROUND_TOTAL_TIMEOUT);
+      return leader.call(method, request, FOREGROUND_PROBE_DELAY, FOREGROUND_TOTAL_TIMEOUT);
     }
-    Duration attemptTimeout =
-        request.getSerializedSize() < MIN_BULK_REQUEST_BYTES
-            ? BACKGROUND_ATTEMPT_TIMEOUT
-            : BULK_ATTEMPT_TIMEOUT;
-    return leader.call(method, request, attemptTimeout, BACKGROUND_TOTAL_TIMEOUT);
+    return leader.call(method, request, BACKGROUND_PROBE_DELAY, BACKGROUND_TOTAL_TIMEOUT);
   }
 
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
-      RpcMethod<Q, R> method, Q request, Duration attemptTimeout) {
-    return leader.call(
-        method, request, attemptTimeout, FOREGROUND_TOTAL_TIMEOUT.plus(attemptTimeout));
+      RpcMethod<Q, R> method, Q request, Duration probeDelay) {
+    return leader.call(method, request, probeDelay, FOREGROUND_TOTAL_TIMEOUT.plus(probeDelay));
   }
 
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callDeduplicated(

@@ -16,6 +16,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
+import io.phasegate.rpc.RequestForwarder;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
 import io.phasegate.store.replicated.storage.RocksEngine;
 import io.phasegate.store.replicated.storage.StorageEngine;
@@ -34,15 +35,22 @@ public final class StoreNode implements NodeService {
   private final RaftHost raftHost;
   private final WorkerPool scanPool;
   private final NodeMember member;
+  private final RequestForwarder forwarder;
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   private final List<KeyValueStorage> storages = new ArrayList<>();
 
-  private StoreNode(NodeContext context, Disk disk, StorageEngine engine, RaftOptions raftOptions) {
+  private StoreNode(
+      NodeContext context,
+      StoreKind kind,
+      Disk disk,
+      StorageEngine engine,
+      RaftOptions raftOptions) {
     Environment environment = context.environment();
     this.context = context;
     this.engine = engine;
     this.raftHost = RaftHost.open(context, disk, raftOptions);
     this.member = NodeMember.start(context);
+    this.forwarder = RequestForwarder.start(context, context.cluster().getStore(kind).nodes());
     this.scanPool =
         environment.createWorkerPool(
             "scan", Math.max(1, environment.getProcessorCount() / PROCESSORS_PER_SCAN_THREAD));
@@ -69,7 +77,7 @@ public final class StoreNode implements NodeService {
       Disk disk,
       StorageEngine engine,
       RaftOptions raftOptions) {
-    StoreNode node = new StoreNode(context, disk, engine, raftOptions);
+    StoreNode node = new StoreNode(context, kind, disk, engine, raftOptions);
     try {
       node.startReplicas(kind, logic, disk);
       return node;
@@ -87,6 +95,7 @@ public final class StoreNode implements NodeService {
   @Override
   public void close() {
     member.close();
+    forwarder.close();
     raftHost.close();
     scanPool.close();
     storages.forEach(KeyValueStorage::close);
