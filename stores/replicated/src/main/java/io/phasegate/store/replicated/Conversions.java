@@ -1,5 +1,6 @@
 package io.phasegate.store.replicated;
 
+import java.util.Optional;
 import io.phasegate.core.Limits;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.ConvertRequest;
@@ -13,9 +14,9 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Stores converted records. The leader packs a request into pages, off the shard's loop. If no
- * command changed the request's span since its scan, each replica then swaps the span's pages with
- * no work per record. Otherwise it checks each record's condition.
+ * Stores converted records. The leader packs a request into pages, off the shard's loop. Each replica
+ * then drops the records that changed since the scan, and swaps the span's pages with no work for the
+ * other records. If it cannot tell which ones changed, it checks each record's condition.
  */
 final class Conversions {
   /** Below this size, lookups and point deletions cost less than a range tombstone. */
@@ -65,28 +66,20 @@ final class Conversions {
     LocatorSpan span =
         new LocatorSpan(
             conversion.getFormat(), conversion.getFirstLocator(), conversion.getLastLocator());
-    if (canReplaceSpan(transaction, conversion, span)) {
-      transaction
-          .getRecords()
-          .replaceSpan(span, conversion.getSourcesList(), conversion.getTargetsList());
-      return response.setConvertedCount(conversion.getExpectedVersionsCount()).build();
-    }
+    Optional<SpanReplacement> replacement = planReplacement(transaction, conversion, span);
+if (replacement.isPresent()) { return response.setConvertedCount(replacement.get().replaceRecords()).build(); }
     return response
         .setConvertedCount(convertEachRecord(transaction.getRecords(), conversion))
         .build();
   }
 
-  private static boolean canReplaceSpan(
-      ShardTransaction transaction, PackedConversion conversion, LocatorSpan span) {
-    return conversion.hasScanSequence()
-        && conversion.getScanSequence() < transaction.getCommandSequence()
-        && conversion.getTargetsList().stream().mapToInt(PackedRecords::getRecordBytes).sum()
-            >= MIN_SPAN_BYTES
-        && transaction
-            .getState()
-            .getRecentChanges()
-            .isUnchangedSince(conversion.getScanSequence(), span);
-  }
+  private static Optional<SpanReplacement> planReplacement(ShardTransaction transaction, PackedConversion conversion, LocatorSpan span) {
+ if (!conversion.hasScanSequence() || conversion.getScanSequence() >= transaction.getCommandSequence()
+   || conversion.getTargetsList().stream().mapToInt(PackedRecords::getRecordBytes).sum() < MIN_SPAN_BYTES) { return Optional.empty(); }
+ SpanReplacement replacement = new SpanReplacement(transaction.getRecords(), conversion, span);
+ return transaction.getState().getRecentChanges().findChangedLocators(conversion.getScanSequence(), span)
+   .filter(locators -> locators.stream().allMatch(replacement::tryExcludeRecord)).map(locators -> replacement);
+}
 
   private static int convertEachRecord(VersionedRecords records, PackedConversion conversion) {
     String format = conversion.getFormat();

@@ -1,86 +1,54 @@
 package io.phasegate.store.replicated;
 
-import com.google.protobuf.ByteString;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.ScannedRecord;
-import io.phasegate.store.replicated.storage.Cursor;
-import java.util.List;
-import java.util.function.Function;
 
-/** Reads the records in a range from either the pages or the record keys of one version group. */
+/** Reads the records of one version group in a range. A record key hides the copy in a page. */
 final class GroupCursor implements AutoCloseable {
-  private final Cursor cursor;
-  private final Function<Cursor, List<ScannedRecord>> decoder;
-  private final ByteString end;
-  private final ByteString start;
-  private List<ScannedRecord> records = List.of();
-  private int index;
-  private boolean reachedEnd;
+  private final KeySpaceCursor keys;
+  private final KeySpaceCursor pages;
+  private boolean keyRemains;
+  private boolean pageRemains;
 
-  private GroupCursor(
-      Cursor cursor, LocatorRange range, Function<Cursor, List<ScannedRecord>> decoder) {
-    this.cursor = cursor;
-    this.decoder = decoder;
-    this.start = range.getStart();
-    this.end = range.getEnd();
-  }
+  /** Negative if only {@code keys} is at the current locator, positive if only {@code pages} is. */
+  private int order;
 
-  static GroupCursor openRecordKeys(
-      ShardTransaction transaction, VersionGroup group, LocatorRange range) {
-    KeySpace keys = group.getRecordKeys();
-    return new GroupCursor(
-        keys.openCursor(transaction, range.getStart(), range.getEnd()),
-        LocatorRange.getDefaultInstance(),
-        cursor ->
-            List.of(
-                RecordValues.decodeRecord(
-                    keys.extractLocator(cursor.getKey()), cursor.getValue())));
-  }
-
-  static GroupCursor openPages(
-      ShardTransaction transaction, VersionGroup group, LocatorRange range) {
-    // The key of the range's last page can be above the range.
-    return new GroupCursor(
-        group.getPageKeys().openCursor(transaction, range.getStart(), ByteString.EMPTY),
-        range,
-        cursor -> PageCodec.decodePage(cursor.getValue()));
+  GroupCursor(ShardTransaction transaction, VersionGroup group, LocatorRange range) {
+    this.keys = KeySpaceCursor.openRecordKeys(transaction, group, range);
+    this.pages = KeySpaceCursor.openPages(transaction, group, range);
   }
 
   /** Moves to the first or next record, and returns whether there is one. */
   boolean advance() {
-    index++;
-    while (index >= records.size()) {
-      if (reachedEnd || !cursor.advance()) {
+    do {
+      if (order <= 0) {
+        keyRemains = keys.advance();
+      }
+      if (order >= 0) {
+        pageRemains = pages.advance();
+      }
+      if (keyRemains && pageRemains) {
+        order = LocatorSpan.ORDER.compare(keys.getRecord().getLocator(), pages.getRecord().getLocator());
+      } else if (keyRemains || pageRemains) {
+        order = keyRemains ? -1 : 1;
+      } else {
         return false;
       }
-      selectRecordsInRange(decoder.apply(cursor));
-    }
+    } while (!getRecord().hasEnvelope());
     return true;
   }
 
   ScannedRecord getRecord() {
-    return records.get(index);
+    return order <= 0 ? keys.getRecord() : pages.getRecord();
+  }
+
+  boolean isAtPageEnd() {
+    return order >= 0 && pages.isAtEntryEnd();
   }
 
   @Override
   public void close() {
-    cursor.close();
-  }
-
-  private void selectRecordsInRange(List<ScannedRecord> decoded) {
-    int endIndex = decoded.size();
-    while (!end.isEmpty() && endIndex > 0 && !isBelow(decoded.get(endIndex - 1), end)) {
-      endIndex--;
-      reachedEnd = true;
-    }
-    records = reachedEnd ? decoded.subList(0, endIndex) : decoded;
-    index = 0;
-    while (index < endIndex && isBelow(records.get(index), start)) {
-      index++;
-    }
-  }
-
-  private static boolean isBelow(ScannedRecord record, ByteString bound) {
-    return LocatorSpan.ORDER.compare(record.getLocator(), bound) < 0;
+    keys.close();
+    pages.close();
   }
 }

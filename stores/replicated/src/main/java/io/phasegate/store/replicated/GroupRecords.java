@@ -27,39 +27,43 @@ final class GroupRecords {
   }
 
   Optional<ScannedRecord> findByKey(ByteString locator) {
-    return Optional.ofNullable(transaction.get(recordKeys.createKey(locator)))
+    return findValue(locator).filter(value -> !RecordValues.isTombstone(value))
         .map(value -> RecordValues.decodeRecord(locator, value));
   }
 
   Optional<ScannedRecord> findInPages(ByteString locator) {
-    return pages.findRecord(locator);
+    return findValue(locator).isPresent() ? Optional.empty() : pages.findRecord(locator);
   }
 
   void insert(ScannedRecord record) {
-    putRecord(record);
-    countDelta++;
+    putNewRecord(record); countDelta++;
   }
 
   void insertAll(PackedRecords packed) {
     if (!pages.tryInsert(packed)) {
-      PageCodec.decodeRecords(packed).forEach(this::putRecord);
+      PageCodec.decodeRecords(packed).forEach(this::putNewRecord);
     }
     countDelta += packed.getRecordCount();
   }
 
   /** Replaces the existing record that has the locator of {@code record}. */
   void replace(ScannedRecord record) {
-    removeFromPage(record.getLocator());
-    putRecord(record);
+    putRecord(record, hasPageCopy(record.getLocator()));
   }
 
-  /** Deletes the existing record at {@code locator}. */
-  void delete(ByteString locator) {
-    if (!removeFromPage(locator)) {
-      transaction.delete(recordKeys.createKey(locator));
-    }
-    countDelta--;
-  }
+  /** Deletes the existing record at {@code locator}, and unpacks its page to release the space. */
+void delete(ByteString locator) {
+  if (hasPageCopy(locator)) { pages.unpackPage(locator).forEach(this::keepUnpackedRecord); }
+  transaction.delete(recordKeys.createKey(locator));
+  countDelta--;
+}
+
+/** Deletes an existing record that moves to another group. The backfill will remove its page. */
+void deleteMovedRecord(ByteString locator) {
+  if (hasPageCopy(locator)) { transaction.put(recordKeys.createKey(locator), RecordValues.TOMBSTONE); }
+  else { transaction.delete(recordKeys.createKey(locator)); }
+  countDelta--;
+}
 
   /** Deletes all {@code recordCount} records in {@code span}. */
   void deleteSpan(LocatorSpan span, long recordCount) {
@@ -73,24 +77,30 @@ final class GroupRecords {
   void commitCount(GroupCounts counts, Consumer<Mutation> output) {
     if (countDelta != 0) {
       output.accept(counts.addToCount(group, countDelta));
-      if (counts.getCount(group) == 0) {
-        pages.removeAll();
-      }
+      if (counts.getCount(group) == 0 && pages.mayExist()) {
+ // Only empty pages, outdated copies and their tombstones remain.
+ pages.removeAll();
+ recordKeys.deleteAll(transaction); }
     }
   }
 
-  /** If the record is in a page, removes the page and gives its other records their own keys. */
-  private boolean removeFromPage(ByteString locator) {
-    boolean inPage = transaction.get(recordKeys.createKey(locator)) == null;
-    if (inPage) {
-      pages.unpackPage(locator).forEach(this::putRecord);
-    }
-    return inPage;
-  }
+  private Optional<byte[]> findValue(ByteString locator) {
+ return Optional.ofNullable(transaction.get(recordKeys.createKey(locator))); }
 
-  private void putRecord(ScannedRecord record) {
-    transaction.put(
-        recordKeys.createKey(record.getLocator()),
-        RecordValues.encodeValue(record.getRevision(), record.getEnvelope()));
-  }
+/** Returns whether a page holds the existing record at {@code locator}, or an outdated copy. */
+private boolean hasPageCopy(ByteString locator) {
+ return pages.mayExist() && findValue(locator).map(RecordValues::hidesPageCopy).orElse(true); }
+
+private void keepUnpackedRecord(ScannedRecord pageCopy) {
+ ByteString locator = pageCopy.getLocator();
+ ScannedRecord record = findValue(locator).map(value -> RecordValues.decodeRecord(locator, value)).orElse(pageCopy);
+ if (record.hasEnvelope()) { putRecord(record, /* hidesPageCopy= */ false); } else { transaction.delete(recordKeys.createKey(locator)); }
+}
+
+private void putNewRecord(ScannedRecord record) {
+ // The key of an absent record can hold only a tombstone.
+ putRecord(record, pages.mayExist() && findValue(record.getLocator()).isPresent()); }
+
+private void putRecord(ScannedRecord record, boolean hidesPageCopy) {
+ transaction.put(recordKeys.createKey(record.getLocator()), RecordValues.encodeValue(record, hidesPageCopy)); }
 }

@@ -31,4 +31,6 @@ final class KeySpace {
   Cursor openCursor(ShardTransaction transaction, ByteString start, ByteString end) {
     return transaction.openCursor(createKey(start), createEndKey(end));
   }
+
+void deleteAll(ShardTransaction transaction) { transaction.deleteRange(prefix, Keys.getPrefixEnd(prefix)); }
 }

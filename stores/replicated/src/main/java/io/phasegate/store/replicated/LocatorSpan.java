@@ -7,7 +7,9 @@ import java.util.Comparator;
 record LocatorSpan(String format, ByteString first, ByteString last) {
   static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
 
-  boolean startsAfter(ByteString locator) {
+  boolean isSingleLocator() { return first.equals(last); }
+
+boolean startsAfter(ByteString locator) {
     return ORDER.compare(first, locator) > 0;
   }
 
@@ -28,9 +30,7 @@ record LocatorSpan(String format, ByteString first, ByteString last) {
 
   /** Returns a span that does not keep the buffer of its request reachable. */
   LocatorSpan copy() {
-    return new LocatorSpan(
-        format,
-        ByteString.copyFrom(first.asReadOnlyByteBuffer()),
-        ByteString.copyFrom(last.asReadOnlyByteBuffer()));
+    ByteString firstCopy = ByteString.copyFrom(first.asReadOnlyByteBuffer());
+return new LocatorSpan(format, firstCopy, isSingleLocator() ? firstCopy : ByteString.copyFrom(last.asReadOnlyByteBuffer()));
   }
 }

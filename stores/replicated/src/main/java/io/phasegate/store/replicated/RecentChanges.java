@@ -1,5 +1,9 @@
 package io.phasegate.store.replicated;
 
+import com.google.protobuf.ByteString;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.Optional;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -39,14 +43,21 @@ final class RecentChanges {
   }
 
   /**
-   * Returns true only if no command after {@code commandSequence} changed a record in {@code span}.
-   */
-  boolean isUnchangedSince(long commandSequence, LocatorSpan span) {
-    return commandSequence >= completeAfterSequence
-        && newestFirst.stream()
-            .takeWhile(change -> change.commandSequence() > commandSequence)
-            .noneMatch(change -> change.span().overlaps(span));
+ * Returns the locators in {@code span} that commands after {@code commandSequence} changed, or
+ * empty if they are not known individually.
+ */
+Optional<Set<ByteString>> findChangedLocators(long commandSequence, LocatorSpan span) {
+ if (commandSequence < completeAfterSequence) { return Optional.empty(); }
+ Set<ByteString> locators = new TreeSet<>(LocatorSpan.ORDER);
+ for (Change change : newestFirst) {
+  if (change.commandSequence() <= commandSequence) { break; }
+  if (change.span().overlaps(span)) {
+    if (!change.span().isSingleLocator()) { return Optional.empty(); }
+    locators.add(change.span().first());
   }
+ }
+ return Optional.of(locators);
+}
 
   private static Collection<LocatorSpan> mergeByFormat(List<LocatorSpan> spans) {
     Map<String, LocatorSpan> merged = new LinkedHashMap<>();

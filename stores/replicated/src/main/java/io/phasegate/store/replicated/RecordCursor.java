@@ -18,7 +18,10 @@ public final class RecordCursor implements AutoCloseable {
   /** What a record adds to a batch besides its locator and envelope. */
   private static final int RECORD_OVERHEAD_BYTES = 16;
 
-  private final List<GroupCursor> sources = new ArrayList<>();
+  /** A batch with less than this share of its bytes left ends with a page, which it then need not split. */
+private static final double PAGE_ALIGNMENT_SHARE = 0.125;
+
+private final List<GroupCursor> sources = new ArrayList<>();
   private final PriorityQueue<GroupCursor> heads =
       new PriorityQueue<>(
           Comparator.comparing(source -> source.getRecord().getLocator(), LocatorSpan.ORDER));
@@ -26,8 +29,7 @@ public final class RecordCursor implements AutoCloseable {
 
   RecordCursor(ShardTransaction transaction, List<VersionGroup> groups, LocatorRange range) {
     for (VersionGroup group : groups) {
-      sources.add(GroupCursor.openRecordKeys(transaction, group, range));
-      sources.add(GroupCursor.openPages(transaction, group, range));
+      sources.add(new GroupCursor(transaction, group, range));
     }
   }
 
@@ -58,15 +60,15 @@ public final class RecordCursor implements AutoCloseable {
    */
   public List<ScannedRecord> readBatch(int maxBytes) {
     long remainingBytes = Math.min(Integer.toUnsignedLong(maxBytes), Limits.MAX_BATCH_BYTES / 2);
-    List<ScannedRecord> records = new ArrayList<>();
+    long alignmentBytes = Math.min(2 * PageCodec.PAGE_BYTES, (long) (PAGE_ALIGNMENT_SHARE * (double) remainingBytes));
+List<ScannedRecord> records = new ArrayList<>();
     while (hasNext()
         && (records.isEmpty() || (remainingBytes > 0 && records.size() < MAX_BATCH_RECORD_COUNT))) {
-      ScannedRecord record = readNext();
-      records.add(record);
-      remainingBytes -=
-          RECORD_OVERHEAD_BYTES
-              + record.getLocator().size()
-              + record.getEnvelope().getSerializedSize();
+      boolean endsPage = heads.element().isAtPageEnd();
+ScannedRecord record = readNext();
+records.add(record);
+remainingBytes -= RECORD_OVERHEAD_BYTES + record.getLocator().size() + record.getEnvelope().getSerializedSize();
+if (endsPage && remainingBytes < alignmentBytes) { break; }
     }
     return records;
   }

@@ -1,5 +1,7 @@
 package io.phasegate.store.replicated;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.store.replicated.protocol.PackedPage;
@@ -15,7 +17,7 @@ import java.util.function.Predicate;
  * A transaction's access to the pages of one version group. A page packs neighbouring records from
  * a bulk write into one value, which compaction never rewrites.
  *
- * <p>A record is either in one page or under its own key. A page's key is the locator of its last
+ * <p>A record is in at most one page, and its own key, if it has one, hides that copy. A page's key is the locator of its last
  * record, and no other page's key lies between its first and last record. So only the first page at
  * or after a locator can hold that locator.
  */
@@ -30,12 +32,20 @@ final class RecordPages {
   private final Set<ByteString> unpackedKeys = new HashSet<>();
   private boolean changed;
 
+// The page of the last lookup, which is also that of every locator from the lookup's to its key.
+private ByteString lastLookupLocator = ByteString.EMPTY;
+private @Nullable Page lastPage;
+
   RecordPages(ShardTransaction transaction, VersionGroup group) {
     this.transaction = transaction;
     this.group = group;
   }
 
-  Optional<ScannedRecord> findRecord(ByteString locator) {
+  /** Returns false only if the group has no page, not even an empty one. */
+boolean mayExist() {
+ return getPagePresence().computeIfAbsent(group, unused -> seekPage(ByteString.EMPTY) != null); }
+
+Optional<ScannedRecord> findRecord(ByteString locator) {
     return findPage(locator)
         .filter(page -> !unpackedKeys.contains(page.key()))
         .flatMap(
@@ -61,7 +71,7 @@ final class RecordPages {
         || !tryReserveSpan(new LocatorSpan(group.getFormat(), packed.getFirstLocator(), last))) {
       return false;
     }
-    packed.getPagesList().forEach(this::putPage);
+    packed.getPagesList().forEach(this::putPage); getPagePresence().put(group, true);
     changed = true;
     return true;
   }
@@ -78,17 +88,11 @@ final class RecordPages {
     // An empty page stops a lookup, which would otherwise cross the tombstones of all later spans.
     transaction.put(lastKey, new byte[0]);
     putPage(selectRecords(firstPage.get(), span::startsAfter));
-    findPage(span.last()).ifPresent(lastPage -> putPage(selectRecords(lastPage, span::endsBefore)));
+    findPage(span.last()).ifPresent(page -> putPage(selectRecords(page, span::endsBefore)));
   }
 
-  /** Removes the empty pages that remain after the group's last record is gone. */
-  void removeAll() {
-    if (findPage(ByteString.EMPTY).isPresent()) {
-      transaction.deleteRange(
-          group.getPageKeys().createKey(ByteString.EMPTY),
-          group.getPageKeys().createEndKey(ByteString.EMPTY));
-    }
-  }
+  /** Removes every page, in a transaction that is certain to commit. */
+void removeAll() { group.getPageKeys().deleteAll(transaction); getPagePresence().put(group, false); }
 
   /** Deletes the empty pages in {@code span}, and returns whether no other page overlaps it. */
   private boolean tryReserveSpan(LocatorSpan span) {
@@ -108,11 +112,17 @@ final class RecordPages {
     return true;
   }
 
-  private Optional<Page> findPage(ByteString locator) {
-    try (Cursor cursor = group.getPageKeys().openCursor(transaction, locator, ByteString.EMPTY)) {
-      return cursor.advance() ? Optional.of(readPage(cursor)) : Optional.empty();
-    }
-  }
+  private Map<VersionGroup, Boolean> getPagePresence() { return transaction.getState().getPagePresence(); }
+
+private Optional<Page> findPage(ByteString locator) {
+ if (lastPage == null || LocatorSpan.ORDER.compare(locator, lastLookupLocator) < 0 || LocatorSpan.ORDER.compare(locator, lastPage.key()) > 0) {
+   lastLookupLocator = locator;
+   lastPage = mayExist() ? seekPage(locator) : null; }
+ return Optional.ofNullable(lastPage); }
+
+private @Nullable Page seekPage(ByteString locator) {
+ try (Cursor cursor = group.getPageKeys().openCursor(transaction, locator, ByteString.EMPTY)) {
+  return cursor.advance() ? readPage(cursor) : null; } }
 
   private Page readPage(Cursor cursor) {
     return new Page(

@@ -11,11 +11,26 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** The stored value of a versioned record: an 8-byte revision, then the serialized envelope. */
+/**
+ * The value of a record key: an 8-byte revision, then the serialized envelope. The revision's highest
+ * bit is set if a page holds an outdated copy of the record. An empty value is a tombstone, which
+ * hides such a copy of a record that has moved to another version group.
+ */
 final class RecordValues {
-  private RecordValues() {}
+static final byte[] TOMBSTONE = {};
 
-  static byte[] encodeValue(long revision, Envelope envelope) {
+private static final long PAGE_COPY_FLAG = Long.MIN_VALUE;
+
+private RecordValues() {}
+
+static boolean isTombstone(byte[] value) { return value.length == 0; }
+
+static boolean hidesPageCopy(byte[] value) {
+ return isTombstone(value) || (ByteBuffer.wrap(value).getLong() & PAGE_COPY_FLAG) != 0; }
+
+  static byte[] encodeValue(ScannedRecord record, boolean hidesPageCopy) {
+long revision = (record.getRevision() & ~PAGE_COPY_FLAG) | (hidesPageCopy ? PAGE_COPY_FLAG : 0);
+Envelope envelope = record.getEnvelope();
     int envelopeBytes = envelope.getSerializedSize();
     byte[] value = ByteBuffer.allocate(Long.BYTES + envelopeBytes).putLong(revision).array();
     try {
@@ -26,12 +41,14 @@ final class RecordValues {
     return value;
   }
 
-  static ScannedRecord decodeRecord(ByteString locator, byte[] value) {
+  /** Decodes {@code value}. A tombstone gives a record with no envelope. */
+static ScannedRecord decodeRecord(ByteString locator, byte[] value) {
+if (isTombstone(value)) { return ScannedRecord.newBuilder().setLocator(locator).build(); }
     ByteString envelope =
         UnsafeByteOperations.unsafeWrap(value, Long.BYTES, value.length - Long.BYTES);
     return ScannedRecord.newBuilder()
         .setLocator(locator)
-        .setRevision(ByteBuffer.wrap(value).getLong())
+        .setRevision(ByteBuffer.wrap(value).getLong() & ~PAGE_COPY_FLAG)
         .setEnvelope(Messages.parseMessage(Envelope.parser(), envelope))
         .build();
   }

@@ -1,5 +1,7 @@
 package io.phasegate.store.replicated;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.phasegate.protocol.ShardControlState;
 import io.phasegate.store.driver.Messages;
 import io.phasegate.store.replicated.protocol.ShardProgress;
@@ -11,8 +13,10 @@ import io.phasegate.store.replicated.storage.Mutation;
  * loop.
  */
 final class ShardState {
-  /** The version of the storage keys, values and log commands. */
-  static final int LAYOUT_VERSION = 1;
+  /** The version of the storage keys and values. Data of an older version is also valid in this one. */
+static final int LAYOUT_VERSION = 2;
+
+static final int MIN_LAYOUT_VERSION = 1;
 
   private static final byte[] CONTROL_KEY = Keys.createKey(Keys.CONTROL);
   private static final byte[] PROGRESS_KEY = Keys.createKey(Keys.PROGRESS);
@@ -20,7 +24,8 @@ final class ShardState {
   private final KeyValueStorage storage;
   private final GroupCounts groupCounts;
   private final RecentChanges recentChanges;
-  private volatile ShardControlState control;
+  private final Map<VersionGroup, Boolean> pagePresence = new HashMap<>();
+private volatile ShardControlState control;
   private ShardProgress progress;
 
   ShardState(KeyValueStorage storage) {
@@ -41,11 +46,11 @@ final class ShardState {
   }
 
   static void checkLayoutVersion(int layoutVersion) {
-    if (layoutVersion != LAYOUT_VERSION) {
+    if (layoutVersion < MIN_LAYOUT_VERSION || layoutVersion > LAYOUT_VERSION) {
       throw new IllegalStateException(
           "the shard's data has layoutVersion="
               + layoutVersion
-              + ", but this build supports only "
+              + ", but this build supports only " + MIN_LAYOUT_VERSION + " to "
               + LAYOUT_VERSION);
     }
   }
@@ -62,7 +67,10 @@ final class ShardState {
     return recentChanges;
   }
 
-  /** Thread-safe. */
+  /** Returns the cached results of {@link RecordPages#mayExist}. */
+Map<VersionGroup, Boolean> getPagePresence() { return pagePresence; }
+
+/** Thread-safe. */
   ShardControlState getControl() {
     return control;
   }
@@ -83,7 +91,7 @@ final class ShardState {
    */
   Mutation advanceProgress(long index, int entryCommandCount) {
     ShardProgress.Builder next =
-        progress.toBuilder()
+        progress.toBuilder().setLayoutVersion(LAYOUT_VERSION)
             .setCommandSequence(progress.getCommandSequence() + 1)
             .setPartialCommandCount(progress.getPartialCommandCount() + 1);
     if (next.getPartialCommandCount() == entryCommandCount) {

@@ -66,12 +66,14 @@ public final class ShardTransaction {
       return mutation instanceof Mutation.Put put ? put.value() : null;
     }
     for (Mutation.DeleteRange range : deletedRanges) {
-      if (Arrays.compareUnsigned(range.key(), key) <= 0
-          && Arrays.compareUnsigned(key, range.end()) < 0) {
+      if (range.containsKey(key)) {
         return null;
       }
     }
-    return state.getStorage().get(key);
+    byte[] value = state.getStorage().get(key);
+// An operation usually reads a key again before it changes it.
+pointMutations.put(key, value == null ? new Mutation.Delete(key) : new Mutation.Put(key, value));
+return value;
   }
 
   /** Returns the Protobuf message stored at {@code key}. */

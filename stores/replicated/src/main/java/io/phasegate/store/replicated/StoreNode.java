@@ -1,5 +1,6 @@
 package io.phasegate.store.replicated;
 
+import io.phasegate.store.replicated.storage.BufferedStorage;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.phasegate.consensus.RaftHost;
@@ -119,9 +120,7 @@ public final class StoreNode implements NodeService {
       List<NodeConfig> nodes = store.getReplicas(shard);
       if (nodes.stream().anyMatch(node -> node.id().equals(context.node().id()))) {
         KeyValueStorage storage =
-            engine.openStorage(
-                disk,
-                context.getDataDirectory().resolve("shards").resolve(Integer.toString(shard)));
+            new BufferedStorage(engine.openStorage(disk, context.getDataDirectory().resolve("shards").resolve(Integer.toString(shard))));
         storages.add(storage);
         ShardStateMachine stateMachine =
             new ShardStateMachine(storage, operations.getCommandHandlers());

@@ -94,7 +94,7 @@ public final class VersionedRecords {
     if (source.equals(target)) {
       target.replace(createRecord(locator, revision, envelope));
     } else {
-      source.delete(locator);
+      source.deleteMovedRecord(locator);
       target.insert(createRecord(locator, revision, envelope));
     }
     changedSpans.add(new LocatorSpan(format, locator, locator));
@@ -109,7 +109,7 @@ public final class VersionedRecords {
   }
 
   /**
-   * Replaces records with no lookup, as the transaction's only access to records. {@code sources}
+   * Replaces records with no lookup, as the transaction's only change of records. {@code sources}
    * must count all the records that their version groups have in {@code span}.
    */
   void replaceSpan(LocatorSpan span, List<PackedRecords> sources, List<PackedRecords> targets) {

@@ -1,5 +1,6 @@
 package io.phasegate.store.replicated;
 
+import io.phasegate.store.replicated.storage.BufferedStorage;
 import static io.phasegate.store.conformance.StoreFixtures.FORMAT;
 import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -53,7 +54,7 @@ class VersionedRecordsTest {
   private ShardState state;
 
   static LongStream listSeeds() {
-    return LongStream.range(0, 8);
+    return LongStream.range(0, Long.getLong("seeds", 12));
   }
 
   @ParameterizedTest
@@ -65,7 +66,7 @@ class VersionedRecordsTest {
             StoreConfig.BUILT_IN, 1, 1, List.of(), JsonNodeFactory.instance.objectNode());
     try (StorageEngine engine = seed % 4 == 0 ? new RocksEngine(store, 2) : MemoryStorage::new;
         KeyValueStorage storage =
-            engine.openStorage(new SystemDisk(), directory.resolve("shard"))) {
+            new BufferedStorage(engine.openStorage(new SystemDisk(), directory.resolve("shard")))) {
       state = new ShardState(storage);
       FleetState fence =
           FleetState.newBuilder()
