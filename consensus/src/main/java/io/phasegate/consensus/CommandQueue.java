@@ -17,6 +17,10 @@ final class CommandQueue<R> {
   private static final int MAX_COMMAND_BYTES = Limits.MAX_FRAME_BYTES / 2;
   private static final long MAX_PENDING_BYTES = 16 << 20;
   private static final int TARGET_ENTRY_BYTES = 512 << 10;
+  private static final int TARGET_BACKGROUND_BYTES = 32 << 10;
+
+  /** With this many foreground commands, an entry gains little by waiting for more. */
+  private static final int FULL_BATCH_COUNT = 16;
 
   /** The heap that a command takes besides its bytes, which also bounds the number of commands. */
   private static final int COMMAND_OVERHEAD_BYTES = 256;
@@ -59,12 +63,26 @@ final class CommandQueue<R> {
     return !pendingBytes.isEmpty();
   }
 
+  synchronized EntryPacer.Urgency getUrgency() {
+    EntryPacer.Urgency urgency = EntryPacer.Urgency.NONE;
+    for (Map.Entry<Priority, Queue<Proposal<R>>> queue : queues.entrySet()) {
+      int count = queue.getValue().size();
+      if (count >= (queue.getKey() == Priority.FOREGROUND ? FULL_BATCH_COUNT : 1)) {
+        return EntryPacer.Urgency.IMMEDIATE;
+      }
+      if (count > 0) {
+        urgency = EntryPacer.Urgency.DEFERRABLE;
+      }
+    }
+    return urgency;
+  }
+
   /** Removes the commands for one entry, in priority order. */
   synchronized List<Proposal<R>> takeBatch() {
     List<Proposal<R>> batch = new ArrayList<>();
     int byteCount = 0;
     for (Queue<Proposal<R>> queue : queues.values()) {
-      while (!queue.isEmpty() && byteCount < TARGET_ENTRY_BYTES) {
+      while (!queue.isEmpty() && byteCount < getTargetBytes(batch)) {
         Proposal<R> proposal = queue.remove();
         batch.add(proposal);
         byteCount += proposal.command().size();
@@ -81,6 +99,13 @@ final class CommandQueue<R> {
       queues.clear();
     }
     proposals.forEach(proposal -> proposal.fail(refusal));
+  }
+
+  /** Foreground commands wait for the entry in flight, so few background commands share one. */
+  private int getTargetBytes(List<Proposal<R>> batch) {
+    return !batch.isEmpty() && batch.get(batch.size() - 1).priority() == Priority.BACKGROUND
+        ? TARGET_BACKGROUND_BYTES
+        : TARGET_ENTRY_BYTES;
   }
 
   private static int getHeapBytes(ByteString command) {

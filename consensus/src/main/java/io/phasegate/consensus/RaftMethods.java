@@ -35,6 +35,10 @@ public final class RaftMethods {
   static final RpcMethod<ChunkRequest, Chunk> READ_CHUNK =
       definePeerMethod(105, "raft.readChunk", ChunkRequest.parser(), Chunk.parser());
 
+  /** Reports only the term, which is 0 while the replica takes no part in Raft. */
+  static final RpcMethod<GroupRequest, ReplicaReport> GET_TERM =
+      definePeerMethod(108, "raft.getTerm", GroupRequest.parser(), ReplicaReport.parser());
+
   /** Ends the wait of a node's restarted replicas. Acknowledged writes may be lost. */
   public static final RpcMethod<TrustDiskRequest, TrustDiskResponse> TRUST_DISK =
       new RpcMethod<>(

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.phasegate.consensus.protocol.GroupRequest;
 import io.phasegate.consensus.protocol.PeerMessage;
+import io.phasegate.consensus.protocol.ReplicaReport;
 import io.phasegate.consensus.protocol.TrustDiskRequest;
 import io.phasegate.consensus.protocol.TrustDiskResponse;
 import io.phasegate.core.PhasegateException;
@@ -63,6 +64,14 @@ final class RaftService {
     handlers.register(
         restrictMethod(RaftMethods.READ_CHUNK, role),
         (peer, request) -> callReplica(request.getGroup(), replica -> replica.readChunk(request)));
+    handlers.register(
+        restrictMethod(RaftMethods.GET_TERM, role),
+        (peer, request) ->
+            CompletableFuture.completedFuture(
+                ReplicaReport.newBuilder()
+                    .setTerm(
+                        getReplica(request.getGroupId(), request.getSenderId()).getEngineTerm())
+                    .build()));
     handlers.register(RaftMethods.TRUST_DISK, (peer, request) -> trustDisk(request));
     handlers.register(LeaderMethods.PROBE, (peer, request) -> answerProbe(request.getGroupId()));
   }

@@ -36,6 +36,9 @@ final class ReadQueue {
   }
 
   synchronized List<Read<?>> takeReads() {
+    if (reads.isEmpty()) {
+      return List.of();
+    }
     List<Read<?>> taken = reads;
     reads = new ArrayList<>();
     return taken;

@@ -48,6 +48,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
   private final RestartRecovery recovery;
   private final SnapshotInstaller installer;
   private final RequestQueues<R> requests;
+  private final TermVerifier termVerifier;
   private @Nullable Engine engine;
   private @Nullable Leader<R> leader;
   private long engineTickCount;
@@ -55,7 +56,12 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
   private long leaderlessTickCount;
   private boolean caughtUp;
 
-  private volatile boolean serving;
+  /** Published before each message is sent, so no peer counts a vote of a later term. */
+  private volatile int engineTerm;
+
+  /** The term in which this replica leads and has committed an entry, or 0. */
+  private volatile int servingTerm;
+
   private volatile @Nullable String leaderId;
   private volatile @Nullable String unreadyReason = "replaying the log";
   private volatile @Nullable String stopReason;
@@ -70,6 +76,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
         new RestartRecovery(group, this::createReport, floor -> restartEngine(floor.term()));
     this.installer = new SnapshotInstaller(group, applier, this);
     this.requests = new RequestQueues<>(group, () -> runOrStop(this::serveRequests));
+    this.termVerifier = new TermVerifier(group);
     applier.loadState();
   }
 
@@ -80,7 +87,14 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
 
   @Override
   public <T> CompletableFuture<T> readLinearizable(Supplier<T> query) {
-    return requests.addRead(query);
+    int term = servingTerm;
+    if (term == 0) {
+      return requests.addRead(query);
+    }
+    return termVerifier
+        .verifyTerm(term)
+        .thenCompose(
+            confirmed -> confirmed ? requests.addConfirmedRead(query) : requests.addRead(query));
   }
 
   @Override
@@ -90,7 +104,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
 
   @Override
   public boolean isLeader() {
-    return serving;
+    return servingTerm != 0;
   }
 
   @Override
@@ -108,11 +122,16 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
 
   /** Responds after the reads that arrived earlier, and only as the leader. Thread-safe. */
   CompletableFuture<LeaderProbeResponse> answerProbe() {
-    return readLinearizable(
+    return requests.addRead(
         () ->
             LeaderProbeResponse.newBuilder()
                 .setHasPendingCommands(requests.hasPendingCommands())
                 .build());
+  }
+
+  /** Returns the term, or 0 before the restart rule has restored a forgotten one. Thread-safe. */
+  int getEngineTerm() {
+    return engineTerm;
   }
 
   GroupContext getContext() {
@@ -140,7 +159,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
         .setTerm(log.getState().getTerm())
         .setPosition(log.getPosition(log.getLastIndex()))
         .setDataLost(log.getState().getDataLost())
-        .setLeader(serving)
+        .setLeader(isLeader())
         .build();
   }
 
@@ -243,7 +262,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
 
   /** Stops without notifying the listener. Call after the loop has been closed. */
   void close() {
-    serving = false;
+    servingTerm = 0;
     stop("closed");
   }
 
@@ -349,6 +368,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
   }
 
   private void updateRole() {
+    engineTerm = engine == null ? 0 : engine.getTerm();
     leaderId = engine == null ? null : engine.getLeaderId();
     Leader<R> previousLeader = leader;
     if (engine != null && engine.isLeader()) {
@@ -366,14 +386,14 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
   }
 
   private void setServing(boolean value) {
-    if (serving != value) {
+    if (isLeader() != value) {
       LOGGER.info(
           "Replica of group={} on node={} has isLeader={} in term={}",
           group.groupId(),
           group.getNodeId(),
           value,
           log.getState().getTerm());
-      serving = value;
+      servingTerm = value ? engineTerm : 0;
       publishReadiness();
       listener.onLeadershipChange(value);
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestQueues<R> {
   private final CommandQueue<R> commands;
   private final ReadQueue reads = new ReadQueue();
+  private final ReadQueue confirmedReads = new ReadQueue();
   private final Executor loop;
   private final Runnable requestListener;
   private final AtomicBoolean listenerScheduled = new AtomicBoolean();
@@ -33,6 +34,15 @@ final class RequestQueues<R> {
 
   <T> CompletableFuture<T> addRead(Supplier<T> query) {
     return addRequest(() -> reads.addRead(query));
+  }
+
+  /** Adds a read that needs no quorum round, because its leader's term is confirmed. */
+  <T> CompletableFuture<T> addConfirmedRead(Supplier<T> query) {
+    return addRequest(() -> confirmedReads.addRead(query));
+  }
+
+  void runConfirmedReads() {
+    confirmedReads.takeReads().forEach(ReadQueue.Read::runQuery);
   }
 
   List<CommandQueue.Proposal<R>> takeBatch() {
@@ -85,5 +95,15 @@ final class RequestQueues<R> {
   private void failQueuedRequests(PhasegateException error) {
     commands.refuseCommands(error);
     ReadQueue.refuseReads(reads.takeReads(), error);
+    ReadQueue.refuseReads(confirmedReads.takeReads(), error);
+  }
+
+  EntryPacer.Urgency getUrgency() {
+    return commands.getUrgency();
+  }
+
+  /** Call on the loop. */
+  void notifyListener() {
+    requestListener.run();
   }
 }

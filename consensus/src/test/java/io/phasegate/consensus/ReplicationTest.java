@@ -47,6 +47,35 @@ final class ReplicationTest {
   }
 
   @Test
+  void deposedLeaderServesNoReadAfterPause() {
+    cluster.processes.get(0).pause();
+    cluster.commitValues(1);
+
+    CompletableFuture<Integer> read = cluster.getGroup(0).readLinearizable(() -> 1);
+    cluster.processes.get(0).resume();
+
+    assertThat(awaitFailure(read).getCode()).isEqualTo(ErrorCode.NOT_LEADER);
+  }
+
+  @Test
+  void readDoesNotWaitForSyncOfEntryInFlight() {
+    cluster.nodesWithHungDisk.addAll(List.of(0, 1, 2));
+    CompletableFuture<Integer> append = cluster.appendValue(0);
+    simulation.runFor(Duration.ofMillis(10));
+
+    assertThat(simulation.awaitResult(cluster.getGroup(0).readLinearizable(() -> 1))).isEqualTo(1);
+    assertThat(append).isNotDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void servesReadWithOnePausedFollower(int follower) {
+    cluster.processes.get(follower).pause();
+
+    assertThat(simulation.awaitResult(cluster.getGroup(0).readLinearizable(() -> 1))).isEqualTo(1);
+  }
+
+  @Test
   void throwingQueryFailsOnlyItsOwnRead() {
     CompletableFuture<Integer> failing =
         cluster.getGroup(0).readLinearizable(() -> Integer.parseInt("x"));

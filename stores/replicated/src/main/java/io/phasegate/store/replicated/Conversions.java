@@ -1,6 +1,5 @@
 package io.phasegate.store.replicated;
 
-import java.util.Optional;
 import io.phasegate.core.Limits;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.ConvertRequest;
@@ -12,11 +11,13 @@ import io.phasegate.store.replicated.protocol.PackedRecords;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * Stores converted records. The leader packs a request into pages, off the shard's loop. Each replica
- * then drops the records that changed since the scan, and swaps the span's pages with no work for the
- * other records. If it cannot tell which ones changed, it checks each record's condition.
+ * Stores converted records. The leader packs a request into pages, off the shard's loop. Each
+ * replica then drops the records that changed since the scan, and swaps the span's pages with no
+ * work for the other records. If it cannot tell which ones changed, it checks each record's
+ * condition.
  */
 final class Conversions {
   /** Below this size, lookups and point deletions cost less than a range tombstone. */
@@ -67,19 +68,30 @@ final class Conversions {
         new LocatorSpan(
             conversion.getFormat(), conversion.getFirstLocator(), conversion.getLastLocator());
     Optional<SpanReplacement> replacement = planReplacement(transaction, conversion, span);
-if (replacement.isPresent()) { return response.setConvertedCount(replacement.get().replaceRecords()).build(); }
+    if (replacement.isPresent()) {
+      return response.setConvertedCount(replacement.get().replaceRecords()).build();
+    }
     return response
         .setConvertedCount(convertEachRecord(transaction.getRecords(), conversion))
         .build();
   }
 
-  private static Optional<SpanReplacement> planReplacement(ShardTransaction transaction, PackedConversion conversion, LocatorSpan span) {
- if (!conversion.hasScanSequence() || conversion.getScanSequence() >= transaction.getCommandSequence()
-   || conversion.getTargetsList().stream().mapToInt(PackedRecords::getRecordBytes).sum() < MIN_SPAN_BYTES) { return Optional.empty(); }
- SpanReplacement replacement = new SpanReplacement(transaction.getRecords(), conversion, span);
- return transaction.getState().getRecentChanges().findChangedLocators(conversion.getScanSequence(), span)
-   .filter(locators -> locators.stream().allMatch(replacement::tryExcludeRecord)).map(locators -> replacement);
-}
+  private static Optional<SpanReplacement> planReplacement(
+      ShardTransaction transaction, PackedConversion conversion, LocatorSpan span) {
+    if (!conversion.hasScanSequence()
+        || conversion.getScanSequence() >= transaction.getCommandSequence()
+        || conversion.getTargetsList().stream().mapToInt(PackedRecords::getRecordBytes).sum()
+            < MIN_SPAN_BYTES) {
+      return Optional.empty();
+    }
+    SpanReplacement replacement = new SpanReplacement(transaction.getRecords(), conversion, span);
+    return transaction
+        .getState()
+        .getRecentChanges()
+        .findChangedLocators(conversion.getScanSequence(), span)
+        .filter(locators -> locators.stream().allMatch(replacement::tryExcludeRecord))
+        .map(locators -> replacement);
+  }
 
   private static int convertEachRecord(VersionedRecords records, PackedConversion conversion) {
     String format = conversion.getFormat();

@@ -28,7 +28,9 @@ final class GroupCursor implements AutoCloseable {
         pageRemains = pages.advance();
       }
       if (keyRemains && pageRemains) {
-        order = LocatorSpan.ORDER.compare(keys.getRecord().getLocator(), pages.getRecord().getLocator());
+        order =
+            LocatorSpan.ORDER.compare(
+                keys.getRecord().getLocator(), pages.getRecord().getLocator());
       } else if (keyRemains || pageRemains) {
         order = keyRemains ? -1 : 1;
       } else {

@@ -27,7 +27,8 @@ final class GroupRecords {
   }
 
   Optional<ScannedRecord> findByKey(ByteString locator) {
-    return findValue(locator).filter(value -> !RecordValues.isTombstone(value))
+    return findValue(locator)
+        .filter(value -> !RecordValues.isTombstone(value))
         .map(value -> RecordValues.decodeRecord(locator, value));
   }
 
@@ -36,7 +37,8 @@ final class GroupRecords {
   }
 
   void insert(ScannedRecord record) {
-    putNewRecord(record); countDelta++;
+    putNewRecord(record);
+    countDelta++;
   }
 
   void insertAll(PackedRecords packed) {
@@ -52,18 +54,23 @@ final class GroupRecords {
   }
 
   /** Deletes the existing record at {@code locator}, and unpacks its page to release the space. */
-void delete(ByteString locator) {
-  if (hasPageCopy(locator)) { pages.unpackPage(locator).forEach(this::keepUnpackedRecord); }
-  transaction.delete(recordKeys.createKey(locator));
-  countDelta--;
-}
+  void delete(ByteString locator) {
+    if (hasPageCopy(locator)) {
+      pages.unpackPage(locator).forEach(this::keepUnpackedRecord);
+    }
+    transaction.delete(recordKeys.createKey(locator));
+    countDelta--;
+  }
 
-/** Deletes an existing record that moves to another group. The backfill will remove its page. */
-void deleteMovedRecord(ByteString locator) {
-  if (hasPageCopy(locator)) { transaction.put(recordKeys.createKey(locator), RecordValues.TOMBSTONE); }
-  else { transaction.delete(recordKeys.createKey(locator)); }
-  countDelta--;
-}
+  /** Deletes an existing record that moves to another group. The backfill will remove its page. */
+  void deleteMovedRecord(ByteString locator) {
+    if (hasPageCopy(locator)) {
+      transaction.put(recordKeys.createKey(locator), RecordValues.TOMBSTONE);
+    } else {
+      transaction.delete(recordKeys.createKey(locator));
+    }
+    countDelta--;
+  }
 
   /** Deletes all {@code recordCount} records in {@code span}. */
   void deleteSpan(LocatorSpan span, long recordCount) {
@@ -78,29 +85,40 @@ void deleteMovedRecord(ByteString locator) {
     if (countDelta != 0) {
       output.accept(counts.addToCount(group, countDelta));
       if (counts.getCount(group) == 0 && pages.mayExist()) {
- // Only empty pages, outdated copies and their tombstones remain.
- pages.removeAll();
- recordKeys.deleteAll(transaction); }
+        // Only empty pages, outdated copies and their tombstones remain.
+        pages.removeAll();
+        recordKeys.deleteAll(transaction);
+      }
     }
   }
 
   private Optional<byte[]> findValue(ByteString locator) {
- return Optional.ofNullable(transaction.get(recordKeys.createKey(locator))); }
+    return Optional.ofNullable(transaction.get(recordKeys.createKey(locator)));
+  }
 
-/** Returns whether a page holds the existing record at {@code locator}, or an outdated copy. */
-private boolean hasPageCopy(ByteString locator) {
- return pages.mayExist() && findValue(locator).map(RecordValues::hidesPageCopy).orElse(true); }
+  /** Returns whether a page holds the existing record at {@code locator}, or an outdated copy. */
+  private boolean hasPageCopy(ByteString locator) {
+    return pages.mayExist() && findValue(locator).map(RecordValues::hidesPageCopy).orElse(true);
+  }
 
-private void keepUnpackedRecord(ScannedRecord pageCopy) {
- ByteString locator = pageCopy.getLocator();
- ScannedRecord record = findValue(locator).map(value -> RecordValues.decodeRecord(locator, value)).orElse(pageCopy);
- if (record.hasEnvelope()) { putRecord(record, /* hidesPageCopy= */ false); } else { transaction.delete(recordKeys.createKey(locator)); }
-}
+  private void keepUnpackedRecord(ScannedRecord pageCopy) {
+    ByteString locator = pageCopy.getLocator();
+    ScannedRecord record =
+        findValue(locator).map(value -> RecordValues.decodeRecord(locator, value)).orElse(pageCopy);
+    if (record.hasEnvelope()) {
+      putRecord(record, /* hidesPageCopy= */ false);
+    } else {
+      transaction.delete(recordKeys.createKey(locator));
+    }
+  }
 
-private void putNewRecord(ScannedRecord record) {
- // The key of an absent record can hold only a tombstone.
- putRecord(record, pages.mayExist() && findValue(record.getLocator()).isPresent()); }
+  private void putNewRecord(ScannedRecord record) {
+    // The key of an absent record can hold only a tombstone.
+    putRecord(record, pages.mayExist() && findValue(record.getLocator()).isPresent());
+  }
 
-private void putRecord(ScannedRecord record, boolean hidesPageCopy) {
- transaction.put(recordKeys.createKey(record.getLocator()), RecordValues.encodeValue(record, hidesPageCopy)); }
+  private void putRecord(ScannedRecord record, boolean hidesPageCopy) {
+    transaction.put(
+        recordKeys.createKey(record.getLocator()), RecordValues.encodeValue(record, hidesPageCopy));
+  }
 }

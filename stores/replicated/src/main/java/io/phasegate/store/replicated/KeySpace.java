@@ -32,5 +32,7 @@ final class KeySpace {
     return transaction.openCursor(createKey(start), createEndKey(end));
   }
 
-void deleteAll(ShardTransaction transaction) { transaction.deleteRange(prefix, Keys.getPrefixEnd(prefix)); }
+  void deleteAll(ShardTransaction transaction) {
+    transaction.deleteRange(prefix, Keys.getPrefixEnd(prefix));
+  }
 }

@@ -63,9 +63,12 @@ final class KeySpaceCursor implements AutoCloseable {
   }
 
   /** Returns whether the current record is the last one of its storage entry. */
-boolean isAtEntryEnd() { return index == records.size() - 1; }
+  boolean isAtEntryEnd() {
+    return index == records.size() - 1;
+  }
 
-@Override public void close() {
+  @Override
+  public void close() {
     cursor.close();
   }
 

@@ -7,9 +7,11 @@ import java.util.Comparator;
 record LocatorSpan(String format, ByteString first, ByteString last) {
   static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
 
-  boolean isSingleLocator() { return first.equals(last); }
+  boolean isSingleLocator() {
+    return first.equals(last);
+  }
 
-boolean startsAfter(ByteString locator) {
+  boolean startsAfter(ByteString locator) {
     return ORDER.compare(first, locator) > 0;
   }
 
@@ -31,6 +33,9 @@ boolean startsAfter(ByteString locator) {
   /** Returns a span that does not keep the buffer of its request reachable. */
   LocatorSpan copy() {
     ByteString firstCopy = ByteString.copyFrom(first.asReadOnlyByteBuffer());
-return new LocatorSpan(format, firstCopy, isSingleLocator() ? firstCopy : ByteString.copyFrom(last.asReadOnlyByteBuffer()));
+    return new LocatorSpan(
+        format,
+        firstCopy,
+        isSingleLocator() ? firstCopy : ByteString.copyFrom(last.asReadOnlyByteBuffer()));
   }
 }

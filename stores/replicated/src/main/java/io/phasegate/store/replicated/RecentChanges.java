@@ -1,15 +1,15 @@
 package io.phasegate.store.replicated;
 
 import com.google.protobuf.ByteString;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Optional;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The locator ranges that a shard's latest commands changed. It is local to a replica and only
@@ -43,21 +43,27 @@ final class RecentChanges {
   }
 
   /**
- * Returns the locators in {@code span} that commands after {@code commandSequence} changed, or
- * empty if they are not known individually.
- */
-Optional<Set<ByteString>> findChangedLocators(long commandSequence, LocatorSpan span) {
- if (commandSequence < completeAfterSequence) { return Optional.empty(); }
- Set<ByteString> locators = new TreeSet<>(LocatorSpan.ORDER);
- for (Change change : newestFirst) {
-  if (change.commandSequence() <= commandSequence) { break; }
-  if (change.span().overlaps(span)) {
-    if (!change.span().isSingleLocator()) { return Optional.empty(); }
-    locators.add(change.span().first());
+   * Returns the locators in {@code span} that commands after {@code commandSequence} changed, or
+   * empty if they are not known individually.
+   */
+  Optional<Set<ByteString>> findChangedLocators(long commandSequence, LocatorSpan span) {
+    if (commandSequence < completeAfterSequence) {
+      return Optional.empty();
+    }
+    Set<ByteString> locators = new TreeSet<>(LocatorSpan.ORDER);
+    for (Change change : newestFirst) {
+      if (change.commandSequence() <= commandSequence) {
+        break;
+      }
+      if (change.span().overlaps(span)) {
+        if (!change.span().isSingleLocator()) {
+          return Optional.empty();
+        }
+        locators.add(change.span().first());
+      }
+    }
+    return Optional.of(locators);
   }
- }
- return Optional.of(locators);
-}
 
   private static Collection<LocatorSpan> mergeByFormat(List<LocatorSpan> spans) {
     Map<String, LocatorSpan> merged = new LinkedHashMap<>();

@@ -18,10 +18,13 @@ public final class RecordCursor implements AutoCloseable {
   /** What a record adds to a batch besides its locator and envelope. */
   private static final int RECORD_OVERHEAD_BYTES = 16;
 
-  /** A batch with less than this share of its bytes left ends with a page, which it then need not split. */
-private static final double PAGE_ALIGNMENT_SHARE = 0.125;
+  /**
+   * A batch with less than this share of its bytes left ends with a page, which it then need not
+   * split.
+   */
+  private static final double PAGE_ALIGNMENT_SHARE = 0.125;
 
-private final List<GroupCursor> sources = new ArrayList<>();
+  private final List<GroupCursor> sources = new ArrayList<>();
   private final PriorityQueue<GroupCursor> heads =
       new PriorityQueue<>(
           Comparator.comparing(source -> source.getRecord().getLocator(), LocatorSpan.ORDER));
@@ -60,15 +63,21 @@ private final List<GroupCursor> sources = new ArrayList<>();
    */
   public List<ScannedRecord> readBatch(int maxBytes) {
     long remainingBytes = Math.min(Integer.toUnsignedLong(maxBytes), Limits.MAX_BATCH_BYTES / 2);
-    long alignmentBytes = Math.min(2 * PageCodec.PAGE_BYTES, (long) (PAGE_ALIGNMENT_SHARE * (double) remainingBytes));
-List<ScannedRecord> records = new ArrayList<>();
+    long alignmentBytes =
+        Math.min(2 * PageCodec.PAGE_BYTES, (long) (PAGE_ALIGNMENT_SHARE * (double) remainingBytes));
+    List<ScannedRecord> records = new ArrayList<>();
     while (hasNext()
         && (records.isEmpty() || (remainingBytes > 0 && records.size() < MAX_BATCH_RECORD_COUNT))) {
       boolean endsPage = heads.element().isAtPageEnd();
-ScannedRecord record = readNext();
-records.add(record);
-remainingBytes -= RECORD_OVERHEAD_BYTES + record.getLocator().size() + record.getEnvelope().getSerializedSize();
-if (endsPage && remainingBytes < alignmentBytes) { break; }
+      ScannedRecord record = readNext();
+      records.add(record);
+      remainingBytes -=
+          RECORD_OVERHEAD_BYTES
+              + record.getLocator().size()
+              + record.getEnvelope().getSerializedSize();
+      if (endsPage && remainingBytes < alignmentBytes) {
+        break;
+      }
     }
     return records;
   }

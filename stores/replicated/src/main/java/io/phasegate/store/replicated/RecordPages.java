@@ -1,7 +1,5 @@
 package io.phasegate.store.replicated;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.store.replicated.protocol.PackedPage;
@@ -9,17 +7,19 @@ import io.phasegate.store.replicated.protocol.PackedRecords;
 import io.phasegate.store.replicated.storage.Cursor;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's access to the pages of one version group. A page packs neighbouring records from
  * a bulk write into one value, which compaction never rewrites.
  *
- * <p>A record is in at most one page, and its own key, if it has one, hides that copy. A page's key is the locator of its last
- * record, and no other page's key lies between its first and last record. So only the first page at
- * or after a locator can hold that locator.
+ * <p>A record is in at most one page, and its own key, if it has one, hides that copy. A page's key
+ * is the locator of its last record, and no other page's key lies between its first and last
+ * record. So only the first page at or after a locator can hold that locator.
  */
 final class RecordPages {
 
@@ -32,9 +32,9 @@ final class RecordPages {
   private final Set<ByteString> unpackedKeys = new HashSet<>();
   private boolean changed;
 
-// The page of the last lookup, which is also that of every locator from the lookup's to its key.
-private ByteString lastLookupLocator = ByteString.EMPTY;
-private @Nullable Page lastPage;
+  // The page of the last lookup, which is also that of every locator from the lookup's to its key.
+  private ByteString lastLookupLocator = ByteString.EMPTY;
+  private @Nullable Page lastPage;
 
   RecordPages(ShardTransaction transaction, VersionGroup group) {
     this.transaction = transaction;
@@ -42,10 +42,11 @@ private @Nullable Page lastPage;
   }
 
   /** Returns false only if the group has no page, not even an empty one. */
-boolean mayExist() {
- return getPagePresence().computeIfAbsent(group, unused -> seekPage(ByteString.EMPTY) != null); }
+  boolean mayExist() {
+    return getPagePresence().computeIfAbsent(group, unused -> seekPage(ByteString.EMPTY) != null);
+  }
 
-Optional<ScannedRecord> findRecord(ByteString locator) {
+  Optional<ScannedRecord> findRecord(ByteString locator) {
     return findPage(locator)
         .filter(page -> !unpackedKeys.contains(page.key()))
         .flatMap(
@@ -71,7 +72,8 @@ Optional<ScannedRecord> findRecord(ByteString locator) {
         || !tryReserveSpan(new LocatorSpan(group.getFormat(), packed.getFirstLocator(), last))) {
       return false;
     }
-    packed.getPagesList().forEach(this::putPage); getPagePresence().put(group, true);
+    packed.getPagesList().forEach(this::putPage);
+    getPagePresence().put(group, true);
     changed = true;
     return true;
   }
@@ -92,7 +94,10 @@ Optional<ScannedRecord> findRecord(ByteString locator) {
   }
 
   /** Removes every page, in a transaction that is certain to commit. */
-void removeAll() { group.getPageKeys().deleteAll(transaction); getPagePresence().put(group, false); }
+  void removeAll() {
+    group.getPageKeys().deleteAll(transaction);
+    getPagePresence().put(group, false);
+  }
 
   /** Deletes the empty pages in {@code span}, and returns whether no other page overlaps it. */
   private boolean tryReserveSpan(LocatorSpan span) {
@@ -112,17 +117,25 @@ void removeAll() { group.getPageKeys().deleteAll(transaction); getPagePresence()
     return true;
   }
 
-  private Map<VersionGroup, Boolean> getPagePresence() { return transaction.getState().getPagePresence(); }
+  private Map<VersionGroup, Boolean> getPagePresence() {
+    return transaction.getState().getPagePresence();
+  }
 
-private Optional<Page> findPage(ByteString locator) {
- if (lastPage == null || LocatorSpan.ORDER.compare(locator, lastLookupLocator) < 0 || LocatorSpan.ORDER.compare(locator, lastPage.key()) > 0) {
-   lastLookupLocator = locator;
-   lastPage = mayExist() ? seekPage(locator) : null; }
- return Optional.ofNullable(lastPage); }
+  private Optional<Page> findPage(ByteString locator) {
+    if (lastPage == null
+        || LocatorSpan.ORDER.compare(locator, lastLookupLocator) < 0
+        || LocatorSpan.ORDER.compare(locator, lastPage.key()) > 0) {
+      lastLookupLocator = locator;
+      lastPage = mayExist() ? seekPage(locator) : null;
+    }
+    return Optional.ofNullable(lastPage);
+  }
 
-private @Nullable Page seekPage(ByteString locator) {
- try (Cursor cursor = group.getPageKeys().openCursor(transaction, locator, ByteString.EMPTY)) {
-  return cursor.advance() ? readPage(cursor) : null; } }
+  private @Nullable Page seekPage(ByteString locator) {
+    try (Cursor cursor = group.getPageKeys().openCursor(transaction, locator, ByteString.EMPTY)) {
+      return cursor.advance() ? readPage(cursor) : null;
+    }
+  }
 
   private Page readPage(Cursor cursor) {
     return new Page(

@@ -12,25 +12,28 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * The value of a record key: an 8-byte revision, then the serialized envelope. The revision's highest
- * bit is set if a page holds an outdated copy of the record. An empty value is a tombstone, which
- * hides such a copy of a record that has moved to another version group.
+ * The value of a record key: an 8-byte revision, then the serialized envelope. The revision's
+ * highest bit is set if a page holds an outdated copy of the record. An empty value is a tombstone,
+ * which hides such a copy of a record that has moved to another version group.
  */
 final class RecordValues {
-static final byte[] TOMBSTONE = {};
+  static final byte[] TOMBSTONE = {};
 
-private static final long PAGE_COPY_FLAG = Long.MIN_VALUE;
+  private static final long PAGE_COPY_FLAG = Long.MIN_VALUE;
 
-private RecordValues() {}
+  private RecordValues() {}
 
-static boolean isTombstone(byte[] value) { return value.length == 0; }
+  static boolean isTombstone(byte[] value) {
+    return value.length == 0;
+  }
 
-static boolean hidesPageCopy(byte[] value) {
- return isTombstone(value) || (ByteBuffer.wrap(value).getLong() & PAGE_COPY_FLAG) != 0; }
+  static boolean hidesPageCopy(byte[] value) {
+    return isTombstone(value) || (ByteBuffer.wrap(value).getLong() & PAGE_COPY_FLAG) != 0;
+  }
 
   static byte[] encodeValue(ScannedRecord record, boolean hidesPageCopy) {
-long revision = (record.getRevision() & ~PAGE_COPY_FLAG) | (hidesPageCopy ? PAGE_COPY_FLAG : 0);
-Envelope envelope = record.getEnvelope();
+    long revision = (record.getRevision() & ~PAGE_COPY_FLAG) | (hidesPageCopy ? PAGE_COPY_FLAG : 0);
+    Envelope envelope = record.getEnvelope();
     int envelopeBytes = envelope.getSerializedSize();
     byte[] value = ByteBuffer.allocate(Long.BYTES + envelopeBytes).putLong(revision).array();
     try {
@@ -42,8 +45,10 @@ Envelope envelope = record.getEnvelope();
   }
 
   /** Decodes {@code value}. A tombstone gives a record with no envelope. */
-static ScannedRecord decodeRecord(ByteString locator, byte[] value) {
-if (isTombstone(value)) { return ScannedRecord.newBuilder().setLocator(locator).build(); }
+  static ScannedRecord decodeRecord(ByteString locator, byte[] value) {
+    if (isTombstone(value)) {
+      return ScannedRecord.newBuilder().setLocator(locator).build();
+    }
     ByteString envelope =
         UnsafeByteOperations.unsafeWrap(value, Long.BYTES, value.length - Long.BYTES);
     return ScannedRecord.newBuilder()

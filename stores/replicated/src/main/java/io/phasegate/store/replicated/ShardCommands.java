@@ -17,7 +17,7 @@ final class ShardCommands {
         request.getSerializedSize() >= MIN_COMPRESSED_BYTES
             && !(request instanceof PackedConversion);
     return ShardCommand.newBuilder()
-        .setLayoutVersion(ShardState.MIN_LAYOUT_VERSION)
+        .setLayoutVersion(ShardState.LAYOUT_VERSION)
         .setMethodId(methodId)
         .setWallClockMillis(wallClockMillis)
         .setCompressed(compressed)

@@ -1,22 +1,25 @@
 package io.phasegate.store.replicated;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.phasegate.protocol.ShardControlState;
 import io.phasegate.store.driver.Messages;
 import io.phasegate.store.replicated.protocol.ShardProgress;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
 import io.phasegate.store.replicated.storage.Mutation;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * A replica's storage, and the parts of it that are cached on the heap. Confined to the shard's
  * loop.
  */
 final class ShardState {
-  /** The version of the storage keys and values. Data of an older version is also valid in this one. */
-static final int LAYOUT_VERSION = 2;
+  /**
+   * The version of the storage keys, values and log commands. Data of an older version is also
+   * valid in this one.
+   */
+  static final int LAYOUT_VERSION = 2;
 
-static final int MIN_LAYOUT_VERSION = 1;
+  private static final int MIN_LAYOUT_VERSION = 1;
 
   private static final byte[] CONTROL_KEY = Keys.createKey(Keys.CONTROL);
   private static final byte[] PROGRESS_KEY = Keys.createKey(Keys.PROGRESS);
@@ -25,7 +28,7 @@ static final int MIN_LAYOUT_VERSION = 1;
   private final GroupCounts groupCounts;
   private final RecentChanges recentChanges;
   private final Map<VersionGroup, Boolean> pagePresence = new HashMap<>();
-private volatile ShardControlState control;
+  private volatile ShardControlState control;
   private ShardProgress progress;
 
   ShardState(KeyValueStorage storage) {
@@ -50,7 +53,9 @@ private volatile ShardControlState control;
       throw new IllegalStateException(
           "the shard's data has layoutVersion="
               + layoutVersion
-              + ", but this build supports only " + MIN_LAYOUT_VERSION + " to "
+              + ", but this build supports only "
+              + MIN_LAYOUT_VERSION
+              + " to "
               + LAYOUT_VERSION);
     }
   }
@@ -68,9 +73,11 @@ private volatile ShardControlState control;
   }
 
   /** Returns the cached results of {@link RecordPages#mayExist}. */
-Map<VersionGroup, Boolean> getPagePresence() { return pagePresence; }
+  Map<VersionGroup, Boolean> getPagePresence() {
+    return pagePresence;
+  }
 
-/** Thread-safe. */
+  /** Thread-safe. */
   ShardControlState getControl() {
     return control;
   }
@@ -91,7 +98,8 @@ Map<VersionGroup, Boolean> getPagePresence() { return pagePresence; }
    */
   Mutation advanceProgress(long index, int entryCommandCount) {
     ShardProgress.Builder next =
-        progress.toBuilder().setLayoutVersion(LAYOUT_VERSION)
+        progress.toBuilder()
+            .setLayoutVersion(LAYOUT_VERSION)
             .setCommandSequence(progress.getCommandSequence() + 1)
             .setPartialCommandCount(progress.getPartialCommandCount() + 1);
     if (next.getPartialCommandCount() == entryCommandCount) {

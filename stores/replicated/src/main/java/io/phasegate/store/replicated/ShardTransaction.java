@@ -71,9 +71,10 @@ public final class ShardTransaction {
       }
     }
     byte[] value = state.getStorage().get(key);
-// An operation usually reads a key again before it changes it.
-pointMutations.put(key, value == null ? new Mutation.Delete(key) : new Mutation.Put(key, value));
-return value;
+    // An operation usually reads a key again before it changes it.
+    pointMutations.put(
+        key, value == null ? new Mutation.Delete(key) : new Mutation.Put(key, value));
+    return value;
   }
 
   /** Returns the Protobuf message stored at {@code key}. */

@@ -56,19 +56,27 @@ final class SpanReplacement {
 
   private boolean isInSource(Envelope envelope) {
     List<Integer> residualVersions = RecordValues.listResidualVersions(envelope);
-    return sources.stream().anyMatch(source -> source.getVersion() == envelope.getVersion()
-        && source.getResidualVersionsList().equals(residualVersions));
+    return sources.stream()
+        .anyMatch(
+            source ->
+                source.getVersion() == envelope.getVersion()
+                    && source.getResidualVersionsList().equals(residualVersions));
   }
 
   private Optional<ScannedRecord> removeFromTarget(int targetIndex, ByteString locator) {
     PackedRecords target = targets.get(targetIndex);
-    int pageIndex = (int) target.getPagesList().stream()
-        .takeWhile(page -> LocatorSpan.ORDER.compare(page.getLastLocator(), locator) < 0).count();
+    int pageIndex =
+        (int)
+            target.getPagesList().stream()
+                .takeWhile(page -> LocatorSpan.ORDER.compare(page.getLastLocator(), locator) < 0)
+                .count();
     if (pageIndex == target.getPagesCount()) {
       return Optional.empty();
     }
-    List<ScannedRecord> page = new ArrayList<>(PageCodec.decodePage(target.getPages(pageIndex).getValue().toByteArray()));
-    Optional<ScannedRecord> removed = page.stream().filter(record -> record.getLocator().equals(locator)).findFirst();
+    List<ScannedRecord> page =
+        new ArrayList<>(PageCodec.decodePage(target.getPages(pageIndex).getValue().toByteArray()));
+    Optional<ScannedRecord> removed =
+        page.stream().filter(record -> record.getLocator().equals(locator)).findFirst();
     if (removed.isPresent()) {
       page.remove(removed.get());
       PackedRecords.Builder remaining = decrementCount(target).removePages(pageIndex);

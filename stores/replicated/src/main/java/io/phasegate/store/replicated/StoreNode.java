@@ -1,6 +1,5 @@
 package io.phasegate.store.replicated;
 
-import io.phasegate.store.replicated.storage.BufferedStorage;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.phasegate.consensus.RaftHost;
@@ -18,6 +17,7 @@ import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
 import io.phasegate.rpc.RequestForwarder;
+import io.phasegate.store.replicated.storage.BufferedStorage;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
 import io.phasegate.store.replicated.storage.RocksEngine;
 import io.phasegate.store.replicated.storage.StorageEngine;
@@ -53,7 +53,7 @@ public final class StoreNode implements NodeService {
     this.member = NodeMember.start(context);
     this.forwarder = RequestForwarder.start(context, context.cluster().getStore(kind).nodes());
     this.scanPool =
-        environment.createWorkerPool(
+        environment.createBackgroundPool(
             "scan", Math.max(1, environment.getProcessorCount() / PROCESSORS_PER_SCAN_THREAD));
   }
 
@@ -120,7 +120,10 @@ public final class StoreNode implements NodeService {
       List<NodeConfig> nodes = store.getReplicas(shard);
       if (nodes.stream().anyMatch(node -> node.id().equals(context.node().id()))) {
         KeyValueStorage storage =
-            new BufferedStorage(engine.openStorage(disk, context.getDataDirectory().resolve("shards").resolve(Integer.toString(shard))));
+            new BufferedStorage(
+                engine.openStorage(
+                    disk,
+                    context.getDataDirectory().resolve("shards").resolve(Integer.toString(shard))));
         storages.add(storage);
         ShardStateMachine stateMachine =
             new ShardStateMachine(storage, operations.getCommandHandlers());

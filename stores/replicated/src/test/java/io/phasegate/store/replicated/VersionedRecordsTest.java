@@ -1,6 +1,5 @@
 package io.phasegate.store.replicated;
 
-import io.phasegate.store.replicated.storage.BufferedStorage;
 import static io.phasegate.store.conformance.StoreFixtures.FORMAT;
 import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +22,7 @@ import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.VersionCounts;
 import io.phasegate.store.conformance.StoreFixtures;
+import io.phasegate.store.replicated.storage.BufferedStorage;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
 import io.phasegate.store.replicated.storage.MemoryStorage;
 import io.phasegate.store.replicated.storage.RocksEngine;

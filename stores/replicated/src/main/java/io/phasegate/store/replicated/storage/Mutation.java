@@ -1,6 +1,7 @@
 package io.phasegate.store.replicated.storage;
 
 import java.util.Arrays;
+
 /** One change in an atomic write. Its arrays are never modified. */
 @SuppressWarnings("ArrayRecordComponent") // Mutations are never compared, and copies cost per row.
 public sealed interface Mutation {
@@ -15,5 +16,9 @@ public sealed interface Mutation {
    * Deletes the keys from {@code key} to below {@code end}, at a cost independent of their number.
    */
   record DeleteRange(byte[] key, byte[] end) implements Mutation {
-public boolean containsKey(byte[] otherKey) { return Arrays.compareUnsigned(key, otherKey) <= 0 && Arrays.compareUnsigned(otherKey, end) < 0; } }
+    public boolean containsKey(byte[] otherKey) {
+      return Arrays.compareUnsigned(key, otherKey) <= 0
+          && Arrays.compareUnsigned(otherKey, end) < 0;
+    }
+  }
 }

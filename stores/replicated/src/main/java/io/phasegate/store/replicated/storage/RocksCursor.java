@@ -32,11 +32,7 @@ final class RocksCursor implements Cursor {
       Consumer<RocksCursor> closeListener) {
     this.start = start;
     this.upperBound = new Slice(end);
-    // A scan must not evict the blocks of hot rows. The blocks of bulk keys hold no values.
-    this.readOptions =
-        new ReadOptions()
-            .setIterateUpperBound(upperBound)
-            .setFillCache(KeyValueStorage.isBulkKey(start));
+    this.readOptions = new ReadOptions().setIterateUpperBound(upperBound);
     this.iterator = database.newIterator(family, readOptions);
     this.failureConverter = failureConverter;
     this.closeListener = closeListener;

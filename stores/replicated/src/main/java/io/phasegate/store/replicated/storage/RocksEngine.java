@@ -49,7 +49,8 @@ public final class RocksEngine implements StorageEngine {
   public RocksEngine(StoreConfig store, int processorCount) {
     long memoryBytes = parseMemoryMebibytes(store.options().path("memoryMebibytes")) * MEBIBYTE;
 
-    blockCache = new LRUCache(memoryBytes, 4);
+    // A block enters the protected half on its second use, so a scan cannot evict hot rows.
+    blockCache = new LRUCache(memoryBytes, 4, /* strictCapacityLimit= */ false, 0.5);
     writeBufferManager = new WriteBufferManager(memoryBytes / 2, blockCache);
     filter = new BloomFilter(10);
     options =
@@ -62,7 +63,7 @@ public final class RocksEngine implements StorageEngine {
             // With one writer, the memtable starts each insertion at the previous one's position.
             .setAllowConcurrentMemtableWrite(false)
             .setMaxBackgroundJobs(Math.max(2, Math.min(12, processorCount / 2)))
-            .setBytesPerSync(MEBIBYTE)
+            .setBytesPerSync(MEBIBYTE / 4)
             .setAllowFAllocate(false)
             .setAvoidUnnecessaryBlockingIO(true)
             .setMaxLogFileSize(4 * MEBIBYTE)
