@@ -10,7 +10,7 @@ import java.util.Map;
 /** Serializes a record or bean as JSON with Jackson. Immutable. */
 public final class JsonCodec<T> extends StructuredCodec<T> {
   // An unknown property stays an error, because ignoring it would discard it at the next write.
-  private static final ObjectMapper DEFAULT_MAPPER =
+  static final ObjectMapper DEFAULT_MAPPER =
       JsonMapper.builder()
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)

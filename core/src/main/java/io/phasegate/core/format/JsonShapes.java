@@ -216,7 +216,10 @@ final class JsonShapes {
   }
 
   private Codec<Object> createCodec(JavaType type) {
-    return new ValueCodec(mapper.readerFor(type), mapper.writerFor(type));
+    Codec<Object> codec = new ValueCodec(mapper.readerFor(type), mapper.writerFor(type));
+    return mapper.equals(JsonCodec.DEFAULT_MAPPER)
+        ? DirectJsonCodec.createCodec(mapper, type, codec)
+        : codec;
   }
 
   private record ValueCodec(ObjectReader reader, ObjectWriter writer) implements Codec<Object> {
