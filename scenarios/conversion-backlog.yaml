@@ -5,3 +5,6 @@ variables:
   recordCount: 1500000
   formats: [order]
   datasets: [orders]
+
+data:
+  records: {listings: 0, orders: $recordCount}

@@ -13,7 +13,7 @@ variables:
   bulkOptions: [-Xmx3g, -Xmn2g, -XX:+UseParallelGC]
 
 data:
-  records: {listings: $recordCount, orders: $recordCount}
+  records: {listings: $recordCount}
 
 fleet:
   converter: {datasets: $datasets}

@@ -41,7 +41,7 @@ final class MessageReceiver<T> {
 
   /**
    * Receives up to {@code permitCount} messages and starts their handlers. Each message holds one
-   * of the caller's permits until it is settled; the other permits are released.
+   * of the caller's permits until its settlement is sent; the other permits are released.
    */
   CompletableFuture<ReceiveResponse> receiveMessages(QueuePartition partition, int permitCount) {
     ReceiveRequest.Builder request =
@@ -129,17 +129,19 @@ final class MessageReceiver<T> {
       QueuePartition partition, List<Settlement> batch) {
     SettleRequest.Builder request =
         SettleRequest.newBuilder().setPartition(partition).addAllSettlements(batch);
-    return client
-        .getRunner()
-        .run(
-            attempt ->
-                client.getStore().settleMessages(request.setHeader(attempt.header()).build()))
-        .whenComplete(
-            (response, error) -> {
-              if (error != null) {
-                reportFailure(error);
-              }
-              permits.release(batch.size());
-            });
+    CompletableFuture<Empty> settlement =
+        client
+            .getRunner()
+            .run(
+                attempt ->
+                    client.getStore().settleMessages(request.setHeader(attempt.header()).build()))
+            .whenComplete(
+                (response, error) -> {
+                  if (error != null) {
+                    reportFailure(error);
+                  }
+                });
+    permits.releaseWithSettlement(batch.size(), partition, settlement);
+    return settlement;
   }
 }

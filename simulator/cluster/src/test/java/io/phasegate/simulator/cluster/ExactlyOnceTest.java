@@ -97,6 +97,29 @@ class ExactlyOnceTest extends QueueFixture {
   @Test
   @Tag("C3")
   void invalidatesEntryOfWriterKilledAfterCommit() {
+    Supplier<Optional<Amount>> cachedBalance = killWriterBeforeInvalidation(() -> {});
+
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(cachedBalance.get()).contains(new Amount(2));
+  }
+
+  @Test
+  void invalidatesOnRepeatedWriteWhileCoordinatorIsDown() {
+    Supplier<Optional<Amount>> cachedBalance =
+        killWriterBeforeInvalidation(
+            () -> cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill()));
+    simulation.runFor(Duration.ofSeconds(10));
+    // P5 permits this, because the write that replaced the value was never acknowledged.
+    assertThat(cachedBalance.get()).contains(new Amount(1));
+
+    simulation.awaitResult(worker.balances.putAsync("alice", new Amount(2))).getOrThrow();
+
+    assertThat(cachedBalance.get()).contains(new Amount(2));
+  }
+
+  /** Leaves a row with balance 2 and its cache entry with balance 1. Returns a cache reader. */
+  private Supplier<Optional<Amount>> killWriterBeforeInvalidation(Runnable beforeWrite) {
     simulation.awaitResult(worker.balances.putAsync("alice", new Amount(1))).getOrThrow();
     ReadThroughCache<Amount> cache = worker.client.getReadThroughCache(AMOUNT, "");
     Supplier<Optional<Amount>> cachedBalance =
@@ -104,15 +127,17 @@ class ExactlyOnceTest extends QueueFixture {
     Worker<Payment> writer = new Worker<>(DUAL_BUILD);
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(cachedBalance.get()).contains(new Amount(1));
+    // A hit fills the remaining replica, so that no later read repairs the entry from the table.
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cachedBalance.get()).contains(new Amount(1));
+    simulation.runFor(Duration.ofSeconds(1));
+    beforeWrite.run();
     writer.dropTrafficTo(StoreKind.CACHE);
     writer.balances.putAsync("alice", new Amount(2));
     waitUntil(() -> worker.getBalance("alice") == 2);
     writer.process.kill();
     assertThat(cachedBalance.get()).contains(new Amount(1));
-
-    simulation.runFor(Duration.ofSeconds(3));
-
-    assertThat(cachedBalance.get()).contains(new Amount(2));
+    return cachedBalance;
   }
 
   @Test

@@ -27,8 +27,12 @@ import io.phasegate.protocol.ReceivedMessage;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
 import io.phasegate.protocol.Settlement.Action;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -71,6 +75,42 @@ public abstract class QueueConformance extends FencedStoreConformance {
     settleMessages(Action.ACKNOWLEDGE, second);
     assertThat(getStatus().getPendingCount()).isZero();
     assertThat(countRecords()).isEmpty();
+  }
+
+  @Test
+  void redeliversExactlyTheUnsettledMessagesOfLargeBatch() {
+    enqueuePayloads(
+        IntStream.range(0, 500).mapToObj(index -> index + "-".repeat(100)).toArray(String[]::new));
+    List<ReceivedMessage> received =
+        new ArrayList<>(receiveMessages(createReceive(1).setVisibilityTimeoutMillis(2_000)));
+    assertThat(received).hasSize(500);
+    Collections.shuffle(received, new Random(1));
+
+    for (int index = 0; index < 400; index += 100) {
+      settleMessages(Action.ACKNOWLEDGE, received.subList(index, index + 1));
+      settleMessages(Action.ACKNOWLEDGE, received.subList(index + 1, index + 100));
+    }
+    advanceTime(Duration.ofMillis(2_500));
+
+    List<ReceivedMessage> redelivered = receiveMessages(createReceive(1));
+    assertThat(getPayloads(redelivered))
+        .containsExactlyInAnyOrderElementsOf(getPayloads(received.subList(400, 500)));
+    assertThat(redelivered).allMatch(message -> message.getMessage().getAttemptCount() == 2);
+    assertThat(getStatus().getPendingCount()).isEqualTo(100);
+  }
+
+  @Test
+  void retriesSingleMessagesOfLargeBatchWithTheirIdentity() {
+    enqueuePayloads(IntStream.range(0, 300).mapToObj(Integer::toString).toArray(String[]::new));
+    List<ReceivedMessage> received = receiveMessages(createReceive(1));
+
+    for (int index : List.of(126, 127, 0, 299, 200, 201)) {
+      settleMessages(Action.RETRY, List.of(received.get(index)));
+      List<ReceivedMessage> retried = receiveMessages(createReceive(1));
+
+      assertThat(getPayloads(retried)).containsExactly(Integer.toString(index));
+      assertThat(retried.get(0).getMessage().getProducerSequence()).isEqualTo(index);
+    }
   }
 
   @Test

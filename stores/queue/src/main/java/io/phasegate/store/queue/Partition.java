@@ -19,7 +19,10 @@ import io.phasegate.store.replicated.Keys;
 import io.phasegate.store.replicated.ShardTransaction;
 import io.phasegate.store.replicated.VersionedRecords;
 import io.phasegate.store.replicated.storage.Cursor;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -29,6 +32,9 @@ import java.util.Optional;
  */
 final class Partition {
   private static final int MAX_QUEUE_COUNT = 1_024;
+
+  /** A smaller batch would not fill a page. */
+  private static final int MIN_PACKED_MESSAGE_COUNT = 64;
 
   private final ShardTransaction transaction;
   private final String format;
@@ -86,12 +92,19 @@ final class Partition {
     }
     int firstEnvelopeIndex = (int) (range.start() - request.getFirstProducerSequence());
     VersionedRecords records = transaction.getRecords();
+    long revision = transaction.getCommandSequence();
+    List<ScannedRecord> packedPayloads = new ArrayList<>();
     for (int index = 0; index < messageCount; index++) {
       Envelope envelope = request.getEnvelopes(firstEnvelopeIndex + index);
+      ByteString locator = createLocator(firstSequence + index);
       records.checkWrite(request.getHeader(), format, envelope);
-      records.insert(
-          format, createLocator(firstSequence + index), transaction.getCommandSequence(), envelope);
+      if (messageCount < MIN_PACKED_MESSAGE_COUNT) {
+        records.insert(format, locator, revision, envelope);
+      } else {
+        packedPayloads.add(VersionedRecords.createRecord(locator, revision, envelope));
+      }
     }
+    records.insertAll(format, packedPayloads);
     QueuedMessage firstMessage =
         QueuedMessage.newBuilder()
             .setSequence(firstSequence)
@@ -108,9 +121,18 @@ final class Partition {
     return transaction.getRecords().find(format, createLocator(sequence));
   }
 
-  void settleMessage(Settlement settlement) {
+  void settleMessages(List<Settlement> settlements) {
+    Map<Schedule.Lease, QueuedMessage> leased = schedule.removeLeases(settlements);
+    // In sequence order, the payloads of one page are adjacent.
+    for (Settlement settlement :
+        settlements.stream().sorted(Comparator.comparingLong(Settlement::getSequence)).toList()) {
+      Schedule.Lease lease = new Schedule.Lease(settlement.getLease(), settlement.getSequence());
+      settleMessage(settlement, Optional.ofNullable(leased.remove(lease)));
+    }
+  }
+
+  private void settleMessage(Settlement settlement, Optional<QueuedMessage> leased) {
     long sequence = settlement.getSequence();
-    Optional<QueuedMessage> leased = schedule.removeLease(settlement.getLease(), sequence);
     Optional<ScannedRecord> payload = findPayload(sequence);
     if (payload.isEmpty()) {
       return;

@@ -60,7 +60,7 @@ final class QueueOperations {
   Empty settleMessages(ShardTransaction transaction, SettleRequest request) {
     QueueRules.checkRequest(request);
     Partition partition = new Partition(transaction, request.getPartition());
-    request.getSettlementsList().forEach(partition::settleMessage);
+    partition.settleMessages(request.getSettlementsList());
     partition.saveChanges();
     return Empty.getDefaultInstance();
   }

@@ -37,14 +37,17 @@ final class ReceiveOperation {
     Schedule schedule = partition.getSchedule();
     schedule.removeReadyMessages(this::examineMessage);
     // An unreadable message stays ready, behind the messages that are ready now.
-    unreadable.forEach(message -> schedule.addRun(message, 1, 0));
+    schedule.addMessages(unreadable, 0);
+    long lease =
+        schedule.addMessages(
+            deliverable.stream().map(Candidate::message).toList(),
+            request.getVisibilityTimeoutMillis());
     ReceiveResponse.Builder response = ReceiveResponse.newBuilder().setHasMore(isFull());
     for (Candidate candidate : deliverable) {
-      QueuedMessage message = QueueRules.recordDelivery(candidate.message(), request);
       response.addMessages(
           ReceivedMessage.newBuilder()
-              .setMessage(message)
-              .setLease(schedule.addRun(message, 1, request.getVisibilityTimeoutMillis()))
+              .setMessage(candidate.message())
+              .setLease(lease)
               .setEnvelope(candidate.envelope()));
     }
     return response.build();
@@ -62,7 +65,7 @@ final class ReceiveOperation {
       } else if (message.getAttemptCount() >= request.getMaxAttempts()) {
         partition.addDeadLetter(message, QueueRules.ATTEMPTS_EXHAUSTED_REASON);
       } else {
-        deliverable.add(new Candidate(message, envelope));
+        deliverable.add(new Candidate(QueueRules.recordDelivery(message, request), envelope));
       }
     }
     return !isFull();

@@ -2,13 +2,21 @@ package io.phasegate.store.queue;
 
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.QueuedMessage;
+import io.phasegate.protocol.Settlement;
 import io.phasegate.store.driver.Messages;
 import io.phasegate.store.queue.layout.ScheduleBounds;
 import io.phasegate.store.queue.layout.ScheduledRun;
+import io.phasegate.store.replicated.Keys;
 import io.phasegate.store.replicated.ShardTransaction;
 import io.phasegate.store.replicated.storage.Cursor;
 import java.nio.ByteBuffer;
-import java.util.Optional;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -21,6 +29,12 @@ import java.util.function.Predicate;
 final class Schedule {
   /** Bounds the tombstones that a readiness check, which cannot move the head, passes. */
   private static final long MAX_PEEK_MILLIS = 1_000;
+
+  /** No run of leased messages crosses a multiple of this, which bounds the search for a lease. */
+  private static final int LEASE_BLOCK_SIZE = 128;
+
+  /** The delivery of the message at {@code sequence} that times out at {@code readyMillis}. */
+  record Lease(long readyMillis, long sequence) {}
 
   private final ShardTransaction transaction;
   private final byte[] prefix;
@@ -46,18 +60,41 @@ final class Schedule {
     return readyMillis;
   }
 
-  /** Removes and returns the delivered message whose lease ends at {@code leaseMillis}. */
-  Optional<QueuedMessage> removeLease(long leaseMillis, long sequence) {
-    Optional<QueuedMessage> leased =
-        transaction
-            .findMessage(createKey(leaseMillis, sequence), ScheduledRun.parser())
-            .map(ScheduledRun::getFirstMessage)
-            .filter(message -> message.getDeliveryCount() > 0);
-    if (leased.isPresent()) {
-      transaction.delete(createKey(leaseMillis, sequence));
-      bounds.setMaxDeletedMillis(Math.max(bounds.getMaxDeletedMillis(), leaseMillis));
+  /** Schedules {@code messages} in few runs, and returns the time at which they are ready. */
+  long addMessages(List<QueuedMessage> messages, long delayMillis) {
+    int startIndex = 0;
+    for (int endIndex = 1; endIndex <= messages.size(); endIndex++) {
+      if (endIndex == messages.size()
+          || !continuesRun(messages.get(endIndex - 1), messages.get(endIndex))) {
+        addRun(messages.get(startIndex), endIndex - startIndex, delayMillis);
+        startIndex = endIndex;
+      }
     }
-    return leased;
+    return nowMillis + delayMillis;
+  }
+
+  /** Removes and returns the delivered messages that still have the lease of their settlement. */
+  Map<Lease, QueuedMessage> removeLeases(List<Settlement> settlements) {
+    Map<Long, NavigableSet<Long>> sequencesByTime = new TreeMap<>();
+    for (Settlement settlement : settlements) {
+      sequencesByTime
+          .computeIfAbsent(settlement.getLease(), unused -> new TreeSet<>(Long::compareUnsigned))
+          .add(settlement.getSequence());
+    }
+    Map<Lease, QueuedMessage> removed = new HashMap<>();
+    sequencesByTime.forEach(
+        (readyMillis, sequences) -> {
+          try (Cursor cursor =
+              transaction.openCursor(
+                  createKey(readyMillis, sequences.first() & -LEASE_BLOCK_SIZE),
+                  Keys.getSuccessor(createKey(readyMillis, sequences.last())))) {
+            while (cursor.advance()) {
+              ScheduledRun run = Messages.parseMessage(ScheduledRun.parser(), cursor.getValue());
+              removeFromRun(readyMillis, run, sequences, removed);
+            }
+          }
+        });
+    return removed;
   }
 
   /**
@@ -73,11 +110,10 @@ final class Schedule {
         transaction.delete(key);
         for (int index = 0; index < run.getMessageCount(); index++) {
           if (!collector.test(getMessage(run, index))) {
-            QueuedMessage next = getMessage(run, index + 1);
-            if (index + 1 < run.getMessageCount()) {
-              putRun(readyMillis, next, run.getMessageCount() - index - 1);
-            }
-            bounds.setHeadMillis(readyMillis).setHeadSequence(next.getSequence());
+            putPartOfRun(readyMillis, run, index + 1, run.getMessageCount());
+            bounds
+                .setHeadMillis(readyMillis)
+                .setHeadSequence(run.getFirstMessage().getSequence() + index + 1);
             return;
           }
         }
@@ -100,6 +136,37 @@ final class Schedule {
     }
   }
 
+  /**
+   * Moves the delivered messages of {@code run} that are in {@code sequences} to {@code removed}.
+   */
+  private void removeFromRun(
+      long readyMillis,
+      ScheduledRun run,
+      NavigableSet<Long> sequences,
+      Map<Lease, QueuedMessage> removed) {
+    long firstSequence = run.getFirstMessage().getSequence();
+    Set<Long> selected = sequences.subSet(firstSequence, firstSequence + run.getMessageCount());
+    if (selected.isEmpty() || run.getFirstMessage().getDeliveryCount() == 0) {
+      return;
+    }
+    transaction.delete(createKey(readyMillis, firstSequence));
+    bounds.setMaxDeletedMillis(Math.max(bounds.getMaxDeletedMillis(), readyMillis));
+    int startIndex = 0;
+    for (long sequence : selected) {
+      int index = (int) (sequence - firstSequence);
+      removed.put(new Lease(readyMillis, sequence), getMessage(run, index));
+      putPartOfRun(readyMillis, run, startIndex, index);
+      startIndex = index + 1;
+    }
+    putPartOfRun(readyMillis, run, startIndex, run.getMessageCount());
+  }
+
+  private void putPartOfRun(long readyMillis, ScheduledRun run, int startIndex, int endIndex) {
+    if (startIndex < endIndex) {
+      putRun(readyMillis, getMessage(run, startIndex), endIndex - startIndex);
+    }
+  }
+
   private Cursor openReadyCursor() {
     return transaction.openCursor(
         createKey(bounds.getHeadMillis(), bounds.getHeadSequence()), createKey(nowMillis + 1, 0));
@@ -118,8 +185,15 @@ final class Schedule {
     return QueueKeys.appendLong(QueueKeys.appendLong(prefix, readyMillis), sequence);
   }
 
+  private static boolean continuesRun(QueuedMessage previous, QueuedMessage message) {
+    return message.getSequence() % LEASE_BLOCK_SIZE != 0 && message.equals(getMessage(previous, 1));
+  }
+
   private static QueuedMessage getMessage(ScheduledRun run, int index) {
-    QueuedMessage first = run.getFirstMessage();
+    return getMessage(run.getFirstMessage(), index);
+  }
+
+  private static QueuedMessage getMessage(QueuedMessage first, int index) {
     return first.toBuilder()
         .setSequence(first.getSequence() + index)
         .setProducerSequence(first.getProducerSequence() + index)
