@@ -98,7 +98,7 @@ final class Conversions {
     List<ScannedRecord> replacements =
         conversion.getTargetsList().stream()
             .flatMap(PageCodec::decodeRecords)
-            .sorted(Comparator.comparing(ScannedRecord::getLocator, LocatorSpan.ORDER))
+            .sorted(PageCodec.RECORD_ORDER)
             .toList();
     int convertedCount = 0;
     for (int index = 0; index < replacements.size(); index++) {

@@ -14,6 +14,7 @@ final class KeySpaceCursor implements AutoCloseable {
   private final ByteString end;
   private final ByteString start;
   private List<ScannedRecord> records = List.of();
+  private ScannedRecord record = ScannedRecord.getDefaultInstance();
   private int index;
   private boolean reachedEnd;
 
@@ -43,7 +44,7 @@ final class KeySpaceCursor implements AutoCloseable {
     return new KeySpaceCursor(
         group.getPageKeys().openCursor(transaction, range.getStart(), ByteString.EMPTY),
         range,
-        cursor -> PageCodec.decodePage(cursor.getValue()));
+        cursor -> PageFormat.decodeRecords(cursor.getValue()));
   }
 
   /** Moves to the first or next record, and returns whether there is one. */
@@ -55,11 +56,12 @@ final class KeySpaceCursor implements AutoCloseable {
       }
       selectRecordsInRange(decoder.apply(cursor));
     }
+    record = records.get(index);
     return true;
   }
 
   ScannedRecord getRecord() {
-    return records.get(index);
+    return record;
   }
 
   /** Returns whether the current record is the last one of its storage entry. */

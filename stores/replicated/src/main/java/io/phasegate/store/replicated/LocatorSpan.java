@@ -1,11 +1,19 @@
 package io.phasegate.store.replicated;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.store.replicated.protocol.PackedRecords;
 import java.util.Comparator;
 
 /** The locators of one format from {@code first} through {@code last}. */
 record LocatorSpan(String format, ByteString first, ByteString last) {
   static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
+
+  static LocatorSpan fromRecords(String format, PackedRecords packed) {
+    return new LocatorSpan(
+        format,
+        packed.getFirstLocator(),
+        packed.getPages(packed.getPagesCount() - 1).getLastLocator());
+  }
 
   boolean isSingleLocator() {
     return first.equals(last);

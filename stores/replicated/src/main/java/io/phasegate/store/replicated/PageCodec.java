@@ -2,13 +2,14 @@ package io.phasegate.store.replicated;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.phasegate.core.Limits;
 import io.phasegate.protocol.ScannedRecord;
-import io.phasegate.store.driver.Messages;
 import io.phasegate.store.replicated.protocol.PackedPage;
 import io.phasegate.store.replicated.protocol.PackedRecords;
-import io.phasegate.store.replicated.protocol.RecordPage;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -17,12 +18,15 @@ import java.util.stream.Stream;
 /** Packs records into compressed pages, and decodes them. */
 final class PageCodec {
   /**
-   * Larger pages compress better; a point read decodes, and a first update unpacks, a whole page.
+   * Larger pages compress better; a point read decompresses, and a deletion unpacks, a whole page.
    */
   static final int PAGE_BYTES = 8 << 10;
 
   /** Bounds the passes over one batch. */
   static final int MAX_GROUP_COUNT = 256;
+
+  static final Comparator<ScannedRecord> RECORD_ORDER =
+      Comparator.comparing(ScannedRecord::getLocator, LocatorSpan.ORDER);
 
   private PageCodec() {}
 
@@ -53,24 +57,21 @@ final class PageCodec {
     return groups;
   }
 
-  /** Decodes a page. An empty value is a page with no record. */
-  static List<ScannedRecord> decodePage(byte[] value) {
-    return value.length == 0
-        ? List.of()
-        : Messages.parseMessage(RecordPage.parser(), Compression.decompressBytes(value))
-            .getRecordsList();
+  /** Returns the index of {@code locator} in {@code page}, or {@code -insertionIndex - 1}. */
+  static int searchPage(List<ScannedRecord> page, ByteString locator) {
+    return Collections.binarySearch(
+        page, ScannedRecord.newBuilder().setLocator(locator).build(), RECORD_ORDER);
   }
 
   static Stream<ScannedRecord> decodeRecords(PackedRecords packed) {
     return packed.getPagesList().stream()
-        .flatMap(page -> decodePage(page.getValue().toByteArray()).stream());
+        .flatMap(page -> PageFormat.decodeRecords(page.getValue().toByteArray()).stream());
   }
 
   static PackedPage encodePage(List<ScannedRecord> records) {
     return PackedPage.newBuilder()
         .setLastLocator(records.get(records.size() - 1).getLocator())
-        .setValue(
-            Compression.compressMessage(RecordPage.newBuilder().addAllRecords(records).build()))
+        .setValue(PageFormat.encodeRecords(records))
         .build();
   }
 

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordPages {
 
-  private record Page(ByteString key, List<ScannedRecord> records) {}
+  private record Page(ByteString key, List<ScannedRecord> records) {
+    Optional<ScannedRecord> findRecord(ByteString locator) {
+      int index = PageCodec.searchPage(records, locator);
+      return index < 0 ? Optional.empty() : Optional.of(records.get(index));
+    }
+
+    List<ScannedRecord> getRecordsBefore(ByteString locator) {
+      int index = PageCodec.searchPage(records, locator);
+      return records.subList(0, index < 0 ? -index - 1 : index);
+    }
+
+    List<ScannedRecord> getRecordsAfter(ByteString locator) {
+      int index = PageCodec.searchPage(records, locator);
+      return records.subList(index < 0 ? -index - 1 : index + 1, records.size());
+    }
+  }
 
   private final ShardTransaction transaction;
   private final VersionGroup group;
@@ -49,11 +63,7 @@ final class RecordPages {
   Optional<ScannedRecord> findRecord(ByteString locator) {
     return findPage(locator)
         .filter(page -> !unpackedKeys.contains(page.key()))
-        .flatMap(
-            page ->
-                page.records().stream()
-                    .filter(record -> record.getLocator().equals(locator))
-                    .findFirst());
+        .flatMap(page -> page.findRecord(locator));
   }
 
   /** Removes the page that holds {@code locator}, and returns its other records. */
@@ -61,15 +71,15 @@ final class RecordPages {
     Page page = findPage(locator).orElseThrow();
     unpackedKeys.add(page.key());
     transaction.delete(group.getPageKeys().createKey(page.key()));
-    return selectRecords(page, other -> !other.equals(locator));
+    return page.records().stream().filter(record -> !record.getLocator().equals(locator)).toList();
   }
 
   /** Stores the pages, unless they hold too little or overlap existing pages. */
   boolean tryInsert(PackedRecords packed) {
-    ByteString last = packed.getPages(packed.getPagesCount() - 1).getLastLocator();
+
     if (changed
         || packed.getRecordBytes() < PageCodec.PAGE_BYTES / 2
-        || !tryReserveSpan(new LocatorSpan(group.getFormat(), packed.getFirstLocator(), last))) {
+        || !tryReserveSpan(LocatorSpan.fromRecords(group.getFormat(), packed))) {
       return false;
     }
     packed.getPagesList().forEach(this::putPage);
@@ -89,8 +99,8 @@ final class RecordPages {
     transaction.deleteRange(group.getPageKeys().createKey(span.first()), lastKey);
     // An empty page stops a lookup, which would otherwise cross the tombstones of all later spans.
     transaction.put(lastKey, new byte[0]);
-    putPage(selectRecords(firstPage.get(), span::startsAfter));
-    findPage(span.last()).ifPresent(page -> putPage(selectRecords(page, span::endsBefore)));
+    putPage(firstPage.get().getRecordsBefore(span.first()));
+    findPage(span.last()).ifPresent(page -> putPage(page.getRecordsAfter(span.last())));
   }
 
   /** Removes every page, in a transaction that is certain to commit. */
@@ -140,7 +150,7 @@ final class RecordPages {
   private Page readPage(Cursor cursor) {
     return new Page(
         group.getPageKeys().extractLocator(cursor.getKey()),
-        PageCodec.decodePage(cursor.getValue()));
+        PageFormat.decodeRecords(cursor.getValue()));
   }
 
   private void putPage(List<ScannedRecord> records) {
@@ -152,11 +162,5 @@ final class RecordPages {
   private void putPage(PackedPage page) {
     transaction.put(
         group.getPageKeys().createKey(page.getLastLocator()), page.getValue().toByteArray());
-  }
-
-  private static List<ScannedRecord> selectRecords(Page page, Predicate<ByteString> locatorFilter) {
-    return page.records().stream()
-        .filter(record -> locatorFilter.test(record.getLocator()))
-        .toList();
   }
 }

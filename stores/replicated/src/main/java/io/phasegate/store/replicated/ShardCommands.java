@@ -2,7 +2,6 @@ package io.phasegate.store.replicated;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import io.phasegate.store.replicated.protocol.PackedConversion;
 import io.phasegate.store.replicated.protocol.ShardCommand;
 
 /** Encodes requests as log commands, and compresses the large ones, which every replica writes. */
@@ -11,17 +10,25 @@ final class ShardCommands {
 
   private ShardCommands() {}
 
-  static ByteString encodeCommand(int methodId, MessageLite request, long wallClockMillis) {
-    // The pages of a packed conversion are already compressed.
-    boolean compressed =
-        request.getSerializedSize() >= MIN_COMPRESSED_BYTES
-            && !(request instanceof PackedConversion);
-    return ShardCommand.newBuilder()
+  static ShardCommand.Builder wrapRequest(MessageLite request) {
+    return request.getSerializedSize() < MIN_COMPRESSED_BYTES
+        ? wrapPackedRequest(request)
+        : ShardCommand.newBuilder()
+            .setCompressed(true)
+            .setRequest(Compression.compressMessage(request));
+  }
+
+  /** Wraps a request that compression would not shrink. */
+  static ShardCommand.Builder wrapPackedRequest(MessageLite request) {
+    return ShardCommand.newBuilder().setRequest(request.toByteString());
+  }
+
+  static ByteString encodeCommand(
+      int methodId, ShardCommand.Builder request, long wallClockMillis) {
+    return request
         .setLayoutVersion(ShardState.LAYOUT_VERSION)
         .setMethodId(methodId)
         .setWallClockMillis(wallClockMillis)
-        .setCompressed(compressed)
-        .setRequest(compressed ? Compression.compressMessage(request) : request.toByteString())
         .build()
         .toByteString();
   }

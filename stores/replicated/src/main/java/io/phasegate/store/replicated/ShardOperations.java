@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import io.phasegate.core.Limits;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.AdmitProcessRequest;
@@ -28,6 +29,7 @@ import io.phasegate.store.driver.protocol.DeduplicatedRequest;
 import io.phasegate.store.driver.protocol.DeduplicatedResponse;
 import io.phasegate.store.driver.protocol.HistoryPositionRequest;
 import io.phasegate.store.replicated.protocol.PackedConversion;
+import io.phasegate.store.replicated.protocol.ShardCommand;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -142,27 +144,48 @@ public final class ShardOperations {
       ToIntFunction<Q> shardOf,
       BiFunction<ShardTransaction, Q, R> operation,
       Consumer<Q> successListener) {
-    Function<DeduplicatedRequest, Q> unwrap =
-        wrapped -> Messages.parseMessage(method.requestParser(), wrapped.getRequest());
-    commandHandlers.put(
-        method.id(),
-        (transaction, bytes) -> {
-          DeduplicatedRequest wrapped = Messages.parseMessage(DeduplicatedRequest.parser(), bytes);
-          return history.applyOnce(
-              transaction, wrapped, () -> runFenced(transaction, unwrap.apply(wrapped), operation));
-        });
+    addDeduplicatedCommand(method, method.requestParser(), operation);
     RpcMethod<DeduplicatedRequest, DeduplicatedResponse> wrappedMethod =
         Deduplication.wrapMethod(method);
     handlers.register(
         wrappedMethod,
         (peer, wrapped) -> {
-          Q request = unwrap.apply(wrapped);
+          Q request = Messages.parseMessage(method.requestParser(), wrapped.getRequest());
           return runWrite(wrappedMethod, wrapped, shardOf.applyAsInt(request), findHeader(request))
               .thenApply(
                   response -> {
                     successListener.accept(request);
                     return response;
                   });
+        });
+  }
+
+  /**
+   * Serves a deduplicated write whose request the leader turns into pages, off the shard's loop.
+   */
+  public <Q extends Message, C extends Message, R extends MessageLite> void addPackedWrite(
+      RpcMethod<Q, R> method,
+      ToIntFunction<Q> shardOf,
+      Function<Q, C> packer,
+      Parser<C> commandParser,
+      BiFunction<ShardTransaction, C, R> operation) {
+    addDeduplicatedCommand(method, commandParser, operation);
+    RpcMethod<DeduplicatedRequest, DeduplicatedResponse> wrappedMethod =
+        Deduplication.wrapMethod(method);
+    handlers.register(
+        wrappedMethod,
+        (peer, wrapped) -> {
+          Q request = Messages.parseMessage(method.requestParser(), wrapped.getRequest());
+          return runCommand(
+              wrappedMethod,
+              wrapped,
+              shardOf.applyAsInt(request),
+              findHeader(request),
+              () ->
+                  ShardCommands.wrapPackedRequest(
+                      wrapped.toBuilder()
+                          .setRequest(packer.apply(request).toByteString())
+                          .build()));
         });
   }
 
@@ -210,7 +233,7 @@ public final class ShardOperations {
       MessageLite request,
       int shard,
       @Nullable RequestHeader header,
-      Supplier<MessageLite> command) {
+      Supplier<ShardCommand.Builder> command) {
     ShardReplica replica = replicas.apply(shard);
     Limits.checkSize("requestBytes", request.getSerializedSize(), Limits.MAX_BATCH_BYTES);
     observer.recordRequest(header);
@@ -220,7 +243,10 @@ public final class ShardOperations {
       // stale process cannot occupy the disks.
       ShardStateMachine.CommandHandler handler = requireNonNull(commandHandlers.get(method.id()));
       return replica.read(
-          transaction -> (R) handler.applyRequest(transaction, command.get().toByteString()));
+          transaction ->
+              (R)
+                  handler.applyRequest(
+                      transaction, ShardCommands.decodeRequest(command.get().build())));
     }
     // Encoding a large batch would delay the foreground requests of this I/O thread.
     Executor executor =
@@ -232,7 +258,22 @@ public final class ShardOperations {
 
   private <R extends MessageLite> CompletableFuture<R> runWrite(
       RpcMethod<?, R> method, MessageLite request, int shard, @Nullable RequestHeader header) {
-    return runCommand(method, request, shard, header, () -> request);
+    return runCommand(method, request, shard, header, () -> ShardCommands.wrapRequest(request));
+  }
+
+  private <C extends Message, R extends MessageLite> void addDeduplicatedCommand(
+      RpcMethod<?, R> method, Parser<C> parser, BiFunction<ShardTransaction, C, R> operation) {
+    commandHandlers.put(
+        method.id(),
+        (transaction, bytes) -> {
+          DeduplicatedRequest wrapped = Messages.parseMessage(DeduplicatedRequest.parser(), bytes);
+          return history.applyOnce(
+              transaction,
+              wrapped,
+              () ->
+                  runFenced(
+                      transaction, Messages.parseMessage(parser, wrapped.getRequest()), operation));
+        });
   }
 
   private void addConversion() {
@@ -252,7 +293,7 @@ public final class ShardOperations {
                 request,
                 request.getShard(),
                 request.getHeader(),
-                () -> Conversions.packRequest(request)));
+                () -> ShardCommands.wrapPackedRequest(Conversions.packRequest(request))));
   }
 
   private static <Q extends Message, T> T runFenced(

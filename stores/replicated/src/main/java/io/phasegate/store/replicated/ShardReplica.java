@@ -8,6 +8,7 @@ import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.rpc.RpcMethod;
+import io.phasegate.store.replicated.protocol.ShardCommand;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -29,7 +30,7 @@ record ShardReplica(
         });
   }
 
-  CompletableFuture<MessageLite> write(RpcMethod<?, ?> method, MessageLite request) {
+  CompletableFuture<MessageLite> write(RpcMethod<?, ?> method, ShardCommand.Builder request) {
     ByteString command =
         ShardCommands.encodeCommand(method.id(), request, environment.getWallClockMillis());
     return group.proposeCommand(command, method.priority()).thenCompose(result -> result);

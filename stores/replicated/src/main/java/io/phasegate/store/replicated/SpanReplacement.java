@@ -74,7 +74,8 @@ final class SpanReplacement {
       return Optional.empty();
     }
     List<ScannedRecord> page =
-        new ArrayList<>(PageCodec.decodePage(target.getPages(pageIndex).getValue().toByteArray()));
+        new ArrayList<>(
+            PageFormat.decodeRecords(target.getPages(pageIndex).getValue().toByteArray()));
     Optional<ScannedRecord> removed =
         page.stream().filter(record -> record.getLocator().equals(locator)).findFirst();
     if (removed.isPresent()) {

@@ -67,12 +67,12 @@ public final class VersionedRecords {
    * The transaction must not access them afterwards.
    */
   public void insertAll(String format, List<ScannedRecord> records) {
-    PageCodec.packRecords(records).forEach(packed -> openGroup(format, packed).insertAll(packed));
-    if (!records.isEmpty()) {
-      changedSpans.add(
-          new LocatorSpan(
-              format, records.get(0).getLocator(), records.get(records.size() - 1).getLocator()));
-    }
+    PageCodec.packRecords(records).forEach(packed -> insertAll(format, packed));
+  }
+
+  void insertAll(String format, PackedRecords packed) {
+    openGroup(format, packed).insertAll(packed);
+    changedSpans.add(LocatorSpan.fromRecords(format, packed));
   }
 
   /** Deletes {@code record}, which the caller has read and not changed since. */

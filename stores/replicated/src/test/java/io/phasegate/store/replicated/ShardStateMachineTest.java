@@ -124,7 +124,7 @@ class ShardStateMachineTest {
   }
 
   private static ByteString encodeCommand(MessageLite request) {
-    return ShardCommands.encodeCommand(METHOD_ID, request, 0);
+    return ShardCommands.encodeCommand(METHOD_ID, ShardCommands.wrapRequest(request), 0);
   }
 
   private static DeduplicatedRequest createRequest(long position) {

@@ -136,11 +136,20 @@ class VersionedRecordsTest {
     List<ScannedRecord> records =
         IntStream.range(startIndex, startIndex + 60)
             .mapToObj(VersionedRecordsTest::createLocator)
-            .filter(locator -> !expected.containsKey(locator))
             .map(locator -> createRecord(transaction, locator, version))
             .toList();
-    transaction.getRecords().insertAll(FORMAT, records);
-    records.forEach(record -> expected.put(record.getLocator(), record));
+    int previousCount = expected.size();
+    records.forEach(record -> expected.putIfAbsent(record.getLocator(), record));
+    assertThat(
+            BulkLoads.insertAbsentRecords(
+                transaction,
+                HEADER,
+                FORMAT,
+                BulkLoads.packRecords(
+                    records.stream()
+                        .map(record -> record.toBuilder().clearRevision().build())
+                        .toList())))
+        .isEqualTo(expected.size() - previousCount);
   }
 
   private ConvertRequest prepareConversion(ShardTransaction transaction) {

@@ -1,30 +1,21 @@
 package io.phasegate.store.table;
 
-import com.google.protobuf.ByteString;
 import io.phasegate.core.Limits;
 import io.phasegate.core.store.TableRules;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.GetMarkerResponse;
-import io.phasegate.protocol.LoadRowsRequest;
-import io.phasegate.protocol.LoadRowsResponse;
-import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.Residual;
-import io.phasegate.protocol.Row;
 import io.phasegate.protocol.RowWrite;
 import io.phasegate.protocol.ScannedRecord;
-import io.phasegate.store.replicated.Keys;
-import io.phasegate.store.replicated.RecordCursor;
 import io.phasegate.store.replicated.ShardTransaction;
 import io.phasegate.store.replicated.VersionedRecords;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 
-/** Applies commits and bulk loads. */
+/** Applies commits. */
 final class RowWrites {
 
   private final int shardCount;
@@ -85,33 +76,6 @@ final class RowWrites {
         .build();
   }
 
-  LoadRowsResponse loadRows(ShardTransaction transaction, LoadRowsRequest request) {
-    VersionedRecords records = transaction.getRecords();
-    String format = request.getFormat();
-    NavigableMap<ByteString, Envelope> rows =
-        new TreeMap<>(ByteString.unsignedLexicographicalComparator());
-    TableRules.checkRequest(
-        request,
-        shardCount,
-        (rowFormat, envelope) -> records.checkWrite(request.getHeader(), rowFormat, envelope));
-    for (Row row : request.getRowsList()) {
-      rows.put(TableKeys.createRowLocator(row.getKey()), row.getEnvelope());
-    }
-    if (!rows.isEmpty() && containsRow(records, format, rows.firstKey(), rows.lastKey())) {
-      rows.keySet().removeIf(locator -> records.find(format, locator).isPresent());
-    }
-    long revision = transaction.getCommandSequence();
-    records.insertAll(
-        format,
-        rows.entrySet().stream()
-            .map(row -> VersionedRecords.createRecord(row.getKey(), revision, row.getValue()))
-            .toList());
-    return LoadRowsResponse.newBuilder()
-        .setInsertedCount(rows.size())
-        .setRevision(revision)
-        .build();
-  }
-
   private static boolean meetsConditions(RowWrite write, Optional<ScannedRecord> row) {
     if (write.hasExpectedRevision()
         && write.getExpectedRevision() != row.map(ScannedRecord::getRevision).orElse(0L)
@@ -149,18 +113,6 @@ final class RowWrites {
       }
     }
     return merged;
-  }
-
-  private static boolean containsRow(
-      VersionedRecords records, String format, ByteString first, ByteString last) {
-    LocatorRange range =
-        LocatorRange.newBuilder()
-            .setStart(first)
-            .setEnd(ByteString.copyFrom(Keys.getSuccessor(last.toByteArray())))
-            .build();
-    try (RecordCursor cursor = records.openCursor(format, range)) {
-      return cursor.hasNext();
-    }
   }
 
   private static void applyWrite(

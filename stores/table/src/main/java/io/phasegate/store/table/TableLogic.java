@@ -20,6 +20,7 @@ import io.phasegate.store.driver.TableMethods;
 import io.phasegate.store.replicated.ShardLogic;
 import io.phasegate.store.replicated.ShardOperations;
 import io.phasegate.store.replicated.ShardTransaction;
+import io.phasegate.store.replicated.protocol.PackedLoad;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -78,8 +79,12 @@ final class TableLogic implements ShardLogic {
                     write ->
                         reservations.releaseRow(
                             request.getHeader(), write.getFormat(), write.getKey())));
-    operations.addDeduplicatedWrite(
-        TableMethods.LOAD_ROWS, LoadRowsRequest::getShard, writes::loadRows, request -> {});
+    operations.addPackedWrite(
+        TableMethods.LOAD_ROWS,
+        LoadRowsRequest::getShard,
+        request -> RowLoads.packRequest(request, shardCount),
+        PackedLoad.parser(),
+        RowLoads::applyLoad);
     operations.addRead(
         TableMethods.GET_MARKER,
         GetMarkerRequest::getShard,

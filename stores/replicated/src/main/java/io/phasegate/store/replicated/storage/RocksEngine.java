@@ -19,10 +19,13 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteBufferManager;
 
 /**
@@ -33,6 +36,9 @@ public final class RocksEngine implements StorageEngine {
   private static final long MEBIBYTE = 1 << 20;
   private static final int DEFAULT_MEMORY_MEBIBYTES = 512;
   private static final int MIN_MEMORY_MEBIBYTES = 32;
+  private static final int MAX_BACKGROUND_JOB_COUNT = 6;
+  private static final long WRITEBACK_BYTES = 256 << 10;
+  private static final long DELETED_BYTES_PER_SECOND = 256 * MEBIBYTE;
 
   static {
     loadNativeLibrary();
@@ -41,6 +47,7 @@ public final class RocksEngine implements StorageEngine {
   private final LRUCache blockCache;
   private final WriteBufferManager writeBufferManager;
   private final BloomFilter filter;
+  private final SstFileManager fileManager;
   private final DBOptions options;
   private final ColumnFamilyOptions defaultFamily;
   private final ColumnFamilyOptions bulkFamily;
@@ -53,6 +60,7 @@ public final class RocksEngine implements StorageEngine {
     blockCache = new LRUCache(memoryBytes, 4, /* strictCapacityLimit= */ false, 0.5);
     writeBufferManager = new WriteBufferManager(memoryBytes / 2, blockCache);
     filter = new BloomFilter(10);
+    fileManager = createFileManager();
     options =
         new DBOptions()
             .setCreateIfMissing(true)
@@ -62,8 +70,13 @@ public final class RocksEngine implements StorageEngine {
             .setWriteBufferManager(writeBufferManager)
             // With one writer, the memtable starts each insertion at the previous one's position.
             .setAllowConcurrentMemtableWrite(false)
-            .setMaxBackgroundJobs(Math.max(2, Math.min(12, processorCount / 2)))
-            .setBytesPerSync(MEBIBYTE / 4)
+            // One flush thread and a short queue of writes keep the log's fsync from waiting long.
+            .setMaxBackgroundJobs(
+                Math.max(2, Math.min(MAX_BACKGROUND_JOB_COUNT, processorCount / 2)))
+            .setWritableFileMaxBufferSize(WRITEBACK_BYTES)
+            .setBytesPerSync(WRITEBACK_BYTES)
+            .setStrictBytesPerSync(true)
+            .setSstFileManager(fileManager)
             .setAllowFAllocate(false)
             .setAvoidUnnecessaryBlockingIO(true)
             .setMaxLogFileSize(4 * MEBIBYTE)
@@ -111,6 +124,7 @@ public final class RocksEngine implements StorageEngine {
     defaultFamily.close();
     bulkFamily.close();
     filter.close();
+    fileManager.close();
     writeBufferManager.close();
     blockCache.close();
   }
@@ -126,6 +140,22 @@ public final class RocksEngine implements StorageEngine {
       new SystemDisk().deleteRecursively(directory);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot extract the RocksDB library: " + e, e);
+    }
+  }
+
+  /**
+   * Deletes files a mebibyte at a time, because a disk that discards blocks delays other writes.
+   */
+  private static SstFileManager createFileManager() {
+    try {
+      return new SstFileManager(
+          Env.getDefault(),
+          null,
+          DELETED_BYTES_PER_SECOND,
+          SstFileManager.MAX_TRASH_DB_RATION_DEFAULT,
+          MEBIBYTE);
+    } catch (RocksDBException e) {
+      throw new IllegalStateException("cannot create the RocksDB file manager: " + e, e);
     }
   }
 

@@ -141,6 +141,36 @@ class KeyValueStorageTest {
   }
 
   @Nested
+  class Buffered extends Contract {
+    @Override
+    StorageEngine createEngine() {
+      return (storageDisk, path) -> new BufferedStorage(new MemoryStorage(storageDisk, path));
+    }
+
+    @Test
+    void forgetsCachedValueWhenSnapshotIsRestored() {
+      storage.createSnapshot(directory.resolve("snapshot"));
+      writeEntries(1);
+      storage.flush();
+      assertThat(storage.get(createKey(0))).isNotNull();
+
+      storage.restoreSnapshot(directory.resolve("snapshot"));
+
+      assertThat(storage.get(createKey(0))).isNull();
+    }
+
+    @Test
+    void flushesPendingWrites() {
+      writeEntries(3);
+      storage.flush();
+
+      reopenStorage();
+
+      assertThat(countEntries(createKey(0), createKey(20))).isEqualTo(3);
+    }
+  }
+
+  @Nested
   class OnRocksDb extends Contract {
     @Override
     StorageEngine createEngine() {
