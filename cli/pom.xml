@@ -74,6 +74,17 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- One JVM per 8 cores, and at least one. -->
+          <forkCount>0.125C</forkCount>
+          <!-- Replaces the default, which excludes the nested classes of SmallScenarioShard. -->
+          <excludes>
+            <exclude/>
+          </excludes>
+        </configuration>
+      </plugin>
       <!-- bin/phasegate reads the class path from this file. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
