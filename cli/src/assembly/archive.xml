@@ -16,6 +16,7 @@
         <include>*.md</include>
         <include>docs/**</include>
         <include>scenarios/**</include>
+        <include>examples/monitoring/**</include>
         <include>core/src/main/protobuf/**</include>
         <include>examples/marketplace/target/releases/*.jar</include>
       </includes>

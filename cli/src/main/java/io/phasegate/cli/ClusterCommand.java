@@ -92,7 +92,7 @@ final class ClusterCommand {
   }
 
   private static LocalNodes loadLocalNodes(CommonOptions options) throws IOException {
-    return new LocalNodes(ClusterFile.load(options.getClusterFile()));
+    return new LocalNodes(options.loadCluster());
   }
 
   private void printNodes(CommonOptions options, String state, Map<String, Long> pids) {

@@ -1,5 +1,9 @@
 package io.phasegate.cli;
 
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.rpc.config.ClusterFile;
+import io.phasegate.rpc.config.YamlFiles;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -26,6 +30,15 @@ final class CommonOptions {
 
   Path getClusterFile() {
     return clusterFile;
+  }
+
+  ClusterConfig loadCluster() {
+    if (Files.notExists(clusterFile)) {
+      throw YamlFiles.createError(
+          clusterFile,
+          "the file does not exist; pass --cluster FILE, or create one with `phasegate cluster init`");
+    }
+    return ClusterFile.load(clusterFile);
   }
 
   boolean isJson() {

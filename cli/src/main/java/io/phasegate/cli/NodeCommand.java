@@ -5,7 +5,6 @@ import io.phasegate.node.ClusterNode;
 import io.phasegate.node.Node;
 import io.phasegate.node.PidFile;
 import io.phasegate.rpc.SystemEnvironment;
-import io.phasegate.rpc.config.ClusterFile;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
@@ -27,7 +26,7 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Logger logger = LoggerFactory.getLogger(NodeCommand.class);
-    ClusterConfig cluster = ClusterFile.load(options.getClusterFile());
+    ClusterConfig cluster = options.loadCluster();
     ClusterNode clusterNode = ClusterNode.getNode(cluster, nodeId);
     try (PidFile pidFile = PidFile.acquire(cluster, nodeId)) {
       Node node = Node.start(cluster, clusterNode, new SystemEnvironment());

@@ -12,7 +12,6 @@ import io.phasegate.protocol.FleetStatus;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.SystemEnvironment;
-import io.phasegate.rpc.config.ClusterFile;
 import io.phasegate.rpc.netty.NettyTransport;
 import io.phasegate.store.driver.StoreConnector;
 import java.io.IOException;
@@ -44,7 +43,7 @@ abstract class OperatorCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    ClusterConfig cluster = ClusterFile.load(options.getClusterFile());
+    ClusterConfig cluster = options.loadCluster();
     try (SystemEnvironment environment = new SystemEnvironment();
         NettyTransport transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
         ChannelPool channels = new ChannelPool(transport)) {
@@ -69,7 +68,7 @@ abstract class OperatorCommand implements Callable<Integer> {
 
   /** Opens the cluster's stores for the duration of {@code operation}. */
   final <R> R callStores(BiFunction<Environment, Stores, R> operation) {
-    ClusterConfig cluster = ClusterFile.load(options.getClusterFile());
+    ClusterConfig cluster = options.loadCluster();
     try (SystemEnvironment environment = new SystemEnvironment();
         NettyTransport transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
         Stores stores = StoreConnector.openStores(cluster, environment, transport)) {

@@ -2,6 +2,7 @@ package io.phasegate.cli;
 
 import io.phasegate.core.config.Durations;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -25,52 +26,69 @@ import picocli.CommandLine.TypeConversionException;
       "4:Timeout",
       "5:The cluster is unavailable",
       "6:Permission denied"
-    },
-    subcommands = {
-      StartCommand.class,
-      StatusCommand.class,
-      WaitCommand.class,
-      PromoteCommand.class,
-      ContractCommand.class,
-      RollbackCommand.class,
-      PauseCommand.class,
-      ResumeCommand.class,
-      ThrottleCommand.class,
-      MembersCommand.class,
-      EvictCommand.class,
-      HistoryCommand.class,
-      QuarantineCommand.class,
-      DeadLettersCommand.class,
-      PlanCommand.class,
-      ManifestCommand.class,
-      CanDeployCommand.class,
-      RecordBuildCommand.class,
-      RetireCommand.class,
-      BaselineCommand.class,
-      EnforceCommand.class,
-      CacheCommand.class,
-      ReplicaCommand.class,
-      CompletionCommand.class,
-      DemoCommand.class,
-      ClusterCommand.class,
-      NodeCommand.class,
-      ScenarioCommand.class,
-      HelpCommand.class,
     })
 public final class PhasegateCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          StartCommand.class,
+          StatusCommand.class,
+          WaitCommand.class,
+          PromoteCommand.class,
+          ContractCommand.class,
+          RollbackCommand.class,
+          PauseCommand.class,
+          ResumeCommand.class,
+          ThrottleCommand.class,
+          MembersCommand.class,
+          EvictCommand.class,
+          HistoryCommand.class,
+          QuarantineCommand.class,
+          DeadLettersCommand.class,
+          PlanCommand.class,
+          ManifestCommand.class,
+          CanDeployCommand.class,
+          RecordBuildCommand.class,
+          RetireCommand.class,
+          BaselineCommand.class,
+          EnforceCommand.class,
+          CacheCommand.class,
+          ReplicaCommand.class,
+          CompletionCommand.class,
+          DemoCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          ScenarioCommand.class,
+          HelpCommand.class);
+
   private PhasegateCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(arguments).execute(arguments));
   }
 
-  static CommandLine createCommandLine() {
-    return new CommandLine(new PhasegateCommand())
+  static CommandLine createCommandLine(String... arguments) {
+    CommandLine commandLine = new CommandLine(new PhasegateCommand());
+    selectSubcommands(arguments.length == 0 ? "" : arguments[0])
+        .forEach(commandLine::addSubcommand);
+    return commandLine
         .registerConverter(Duration.class, PhasegateCommand::parseDuration)
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .setParameterExceptionHandler((error, arguments) -> ErrorPrinter.printUsageError(error))
+        .setParameterExceptionHandler(ErrorPrinter::printUsageError)
         .setExecutionExceptionHandler(
             (error, command, parseResult) -> ErrorPrinter.printExecutionError(error, command));
+  }
+
+  /**
+   * Omits the subcommands that {@code name} does not need, because their reflection delays
+   * start-up.
+   */
+  private static List<Class<?>> selectSubcommands(String name) {
+    List<Class<?>> selected =
+        SUBCOMMANDS.stream()
+            .filter(type -> type != HelpCommand.class && type != CompletionCommand.class)
+            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+            .toList();
+    return selected.isEmpty() ? SUBCOMMANDS : selected;
   }
 
   private static Duration parseDuration(String text) {

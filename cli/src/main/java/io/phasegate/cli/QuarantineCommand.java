@@ -145,6 +145,11 @@ final class QuarantineCommand {
 
     @Override
     int runCommand(AdminClient admin) throws IOException {
+      if (!Files.isRegularFile(payloadFile)) {
+        throw new PhasegateException(
+            ErrorCode.INVALID_ARGUMENT,
+            "file=" + payloadFile + " does not exist or is not a regular file");
+      }
       Limits.checkSize("payloadBytes", Files.size(payloadFile), Limits.MAX_ENVELOPE_BYTES);
       ByteString payload = ByteString.copyFrom(Files.readAllBytes(payloadFile));
       return replaceRecord(

@@ -1,19 +1,17 @@
 package io.phasegate.cli;
 
-import com.google.protobuf.util.JsonFormat;
 import io.phasegate.consensus.RaftMethods;
 import io.phasegate.consensus.protocol.TrustDiskRequest;
 import io.phasegate.consensus.protocol.TrustDiskResponse;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.node.ClusterNode;
+import io.phasegate.node.http.AdminJson;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.Transport;
-import io.phasegate.rpc.config.ClusterFile;
 import io.phasegate.rpc.netty.NettyTransport;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -60,8 +58,8 @@ final class ReplicaCommand {
     private boolean dataLossAccepted;
 
     @Override
-    public Integer call() throws IOException {
-      ClusterConfig cluster = ClusterFile.load(options.getClusterFile());
+    public Integer call() {
+      ClusterConfig cluster = options.loadCluster();
       ClusterNode node = ClusterNode.getNode(cluster, nodeId);
       if (!node.kind().isDurable()) {
         throw new PhasegateException(
@@ -89,14 +87,10 @@ final class ReplicaCommand {
       return ExitCode.SUCCESS;
     }
 
-    private void printResponse(TrustDiskResponse response) throws IOException {
+    private void printResponse(TrustDiskResponse response) {
       PrintWriter output = spec.commandLine().getOut();
       if (options.isJson()) {
-        output.println(
-            JsonFormat.printer()
-                .alwaysPrintFieldsWithNoPresence()
-                .omittingInsignificantWhitespace()
-                .print(response));
+        output.println(AdminJson.toJson(response));
       } else if (response.getGroupIdsCount() == 0) {
         output.println("No change: no replica on node=" + nodeId + " is waiting.");
       } else {

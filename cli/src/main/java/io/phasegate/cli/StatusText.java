@@ -1,5 +1,6 @@
 package io.phasegate.cli;
 
+import io.phasegate.membership.ChangePhases;
 import io.phasegate.protocol.BackfillProgress;
 import io.phasegate.protocol.Blocker;
 import io.phasegate.protocol.BuildStatus;
@@ -37,7 +38,7 @@ final class StatusText {
     addSection(lines, "Formats", formatVersions(status.getCommittedState(), selectedFormat));
     for (ChangeStatus change : status.getChangesList()) {
       lines.add("");
-      lines.add(formatHeading(change.getChange()));
+      lines.add(ChangePhases.describePhase(change.getChange()));
       addIndentedLines(lines, formatProgress(change));
       addIndentedLines(lines, formatBlockers(change.getBlockersList()));
     }
@@ -65,15 +66,6 @@ final class StatusText {
                             writer.getSessionId(), writer.getEpoch(), writer.getRefusedCount()))
             .toList());
     return lines;
-  }
-
-  static String formatHeading(Change change) {
-    return "%s v%d -> v%d: %s"
-        .formatted(
-            change.getFormat(),
-            change.getFromVersion(),
-            change.getTargetVersion(),
-            change.getPhase());
   }
 
   static List<String> formatBlockers(List<Blocker> blockers) {

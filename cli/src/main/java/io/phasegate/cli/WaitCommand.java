@@ -2,6 +2,7 @@ package io.phasegate.cli;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.membership.AdminClient;
+import io.phasegate.membership.ChangePhases;
 import io.phasegate.protocol.Blocker;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ChangeStatus;
@@ -68,11 +69,11 @@ final class WaitCommand extends OperatorCommand {
       if (status != null) {
         Change change = status.getChange();
         if (hasReachedPhase(change, expectedPhase)) {
-          printResult(status, List.of(StatusText.formatHeading(change)));
+          printResult(status, List.of(ChangePhases.describePhase(change)));
           return ExitCode.SUCCESS;
         }
         if (change.getPhase() != reportedPhase) {
-          printProgress(StatusText.formatHeading(change));
+          printProgress(ChangePhases.describePhase(change));
         }
         reportedPhase = change.getPhase();
         blockers = status.getBlockersList();

@@ -1,7 +1,9 @@
 package io.phasegate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.phasegate.harness.servers.FreePorts;
 import io.phasegate.rpc.config.ClusterFile;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -37,10 +39,6 @@ class ClusterCommandTest {
                 .formatted(port));
   }
 
-  private static ServerSocket bindFreePort() throws IOException {
-    return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-  }
-
   @AfterEach
   void stopNodes() {
     runCommand("cluster", "down").expectExitCode(ExitCode.SUCCESS);
@@ -48,9 +46,7 @@ class ClusterCommandTest {
 
   @Test
   void everyCommandIsSafeToRepeat() throws IOException {
-    try (ServerSocket socket = bindFreePort()) {
-      writeClusterFile(socket.getLocalPort());
-    }
+    writeClusterFile(FreePorts.allocatePort());
     runCommand("cluster", "init").expectExitCode(ExitCode.SUCCESS);
 
     String firstOutput = runCommand("cluster", "up").expectExitCode(ExitCode.SUCCESS);
@@ -66,7 +62,7 @@ class ClusterCommandTest {
 
   @Test
   void upNamesTheCauseWhenANodeExits() throws IOException {
-    try (ServerSocket socket = bindFreePort()) {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       writeClusterFile(socket.getLocalPort());
       runCommand("cluster", "init").expectExitCode(ExitCode.SUCCESS);
 
@@ -86,6 +82,19 @@ class ClusterCommandTest {
     assertThat(runCommand("cluster", "init").expectExitCode(ExitCode.SUCCESS))
         .startsWith("Already initialized");
     assertThat(nodeDirectory).doesNotExist();
+  }
+
+  @Test
+  void upStartsNodeOfReplacementMachineWithoutDataDirectory() throws IOException {
+    writeClusterFile(FreePorts.allocatePort());
+    runCommand("cluster", "init").expectExitCode(ExitCode.SUCCESS);
+    FileUtils.deleteDirectory(ClusterFile.load(clusterFile).dataDirectory().toFile());
+
+    assertThat(runCommand("cluster", "up", "--timeout=1s").expectExitCode(ExitCode.TIMEOUT))
+        .contains("running but not ready");
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> runCommand("cluster", "down").output().contains("stopped"));
   }
 
   @Test

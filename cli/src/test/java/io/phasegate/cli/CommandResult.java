@@ -10,11 +10,12 @@ import java.util.stream.Stream;
 record CommandResult(int exitCode, String output) {
   static CommandResult runCommand(Object... arguments) {
     StringWriter output = new StringWriter();
+    String[] texts = Stream.of(arguments).map(Object::toString).toArray(String[]::new);
     int exitCode =
-        PhasegateCommand.createCommandLine()
+        PhasegateCommand.createCommandLine(texts)
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(output))
-            .execute(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
+            .execute(texts);
     return new CommandResult(exitCode, output.toString());
   }
 

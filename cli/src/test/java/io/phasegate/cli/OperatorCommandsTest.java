@@ -109,13 +109,25 @@ class OperatorCommandsTest {
         "evict",
         "evict --session xyz",
         "throttle cart --rate 5 --unlimited",
-        "cache replace"
+        "cache replace",
+        "quarantine repair cart 1 missing.json",
+        "quarantine repair cart 1 ."
       })
-  void rejectsInvalidArguments(String commandLine) {
-    Execution execution = cluster.runCommand(commandLine);
+  void rejectsInvalidArguments(String commandLine) throws IOException {
+    Execution execution = cluster.runCommand(commandLine + " --json");
 
     assertThat(execution.exitCode()).isEqualTo(ExitCode.USAGE);
-    assertThat(execution.errors()).startsWith("error: ");
+    assertThat(execution.errors()).startsWith("error: ").doesNotContain("Error: ", "Exception");
+    assertThat(execution.parseJson().path("error").asText()).isEqualTo("INVALID_ARGUMENT");
+  }
+
+  @Test
+  void namesPathThatCannotBeCreated() {
+    assertThat(
+            CommandResult.runCommand(
+                    "cluster", "init", "--cluster", cluster.clusterFile.resolve("nested.yaml"))
+                .expectExitCode(ExitCode.USAGE))
+        .contains(cluster.clusterFile + ": a file with this name exists");
   }
 
   @Test

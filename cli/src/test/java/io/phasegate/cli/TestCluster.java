@@ -120,11 +120,12 @@ final class TestCluster implements AutoCloseable {
     if (!arguments.contains("--timeout")) {
       arguments.add("--timeout=" + TIMEOUT.toSeconds() + "s");
     }
+    String[] argumentArray = arguments.toArray(String[]::new);
     int exitCode =
-        PhasegateCommand.createCommandLine()
+        PhasegateCommand.createCommandLine(argumentArray)
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(errors))
-            .execute(arguments.toArray(String[]::new));
+            .execute(argumentArray);
     return new Execution(exitCode, output.toString(), errors.toString());
   }
 

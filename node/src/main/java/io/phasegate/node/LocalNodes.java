@@ -69,6 +69,7 @@ public final class LocalNodes {
       throws IOException, InterruptedException {
     List<String> options = new ArrayList<>(jvmOptions);
     options.add(0, "-XX:MaxRAMPercentage=" + TOTAL_HEAP_PERCENT / nodes.size());
+    Files.createDirectories(cluster.dataDirectory());
     Map<String, Process> startedProcesses = new HashMap<>();
     for (ClusterNode node : nodes) {
       if (PidFile.readContents(cluster, node.getId()).isEmpty()) {

@@ -6,6 +6,7 @@ import static io.phasegate.coordinator.state.AdminResults.createUnchanged;
 
 import io.phasegate.coordinator.log.Operation;
 import io.phasegate.core.Limits;
+import io.phasegate.membership.ChangePhases;
 import io.phasegate.protocol.AdminResult;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ContractChange;
@@ -237,7 +238,7 @@ final class ChangeCommands {
   }
 
   private static boolean isAdvancing(Change change) {
-    return !ChangeRegistry.isFinished(change) && change.getPhase() != Phase.ROLLING_BACK;
+    return !ChangePhases.isFinished(change) && change.getPhase() != Phase.ROLLING_BACK;
   }
 
   private static Hold getReachedHold(Change change) {

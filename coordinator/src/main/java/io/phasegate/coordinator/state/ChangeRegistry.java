@@ -1,5 +1,6 @@
 package io.phasegate.coordinator.state;
 
+import io.phasegate.membership.ChangePhases;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.PhaseTransition;
@@ -24,13 +25,6 @@ public final class ChangeRegistry {
     this.steps = steps;
     this.auditLog = auditLog;
     snapshot.forEach(this::putChange);
-  }
-
-  public static boolean isFinished(Change change) {
-    return switch (change.getPhase()) {
-      case STABLE, ROLLED_BACK, SUPERSEDED -> true;
-      default -> false;
-    };
   }
 
   public List<Change> listChanges() {
@@ -66,7 +60,7 @@ public final class ChangeRegistry {
 
   Change putChange(Change change) {
     changes.put(change.getId(), change);
-    if (isFinished(change)) {
+    if (ChangePhases.isFinished(change)) {
       unfinishedChanges.remove(change.getId());
     } else {
       unfinishedChanges.put(change.getId(), change);
@@ -86,7 +80,7 @@ public final class ChangeRegistry {
   /** Drops the oldest finished changes of {@code format}. The newest change always stays. */
   void pruneFinishedChanges(String format) {
     List<Change> finishedChanges =
-        listChanges(format).stream().filter(ChangeRegistry::isFinished).toList();
+        listChanges(format).stream().filter(ChangePhases::isFinished).toList();
     finishedChanges.stream()
         .limit(Math.max(0, finishedChanges.size() - MAX_FINISHED_COUNT_PER_FORMAT))
         .forEach(change -> changes.remove(change.getId()));

@@ -6,13 +6,13 @@ import io.phasegate.coordinator.barrier.BarrierProgress;
 import io.phasegate.coordinator.liveness.Connection;
 import io.phasegate.coordinator.liveness.FailureDetector;
 import io.phasegate.coordinator.liveness.NodeRoster;
-import io.phasegate.coordinator.state.ChangeRegistry;
 import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.state.Member;
 import io.phasegate.coordinator.state.MemberRegistry;
 import io.phasegate.coordinator.state.Steps;
 import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.membership.ChangePhases;
 import io.phasegate.protocol.Blocker;
 import io.phasegate.protocol.BuildStatus;
 import io.phasegate.protocol.Change;
@@ -107,7 +107,7 @@ public final class StatusReporter {
 
   private ChangeStatus describeChange(Change change, List<Blocker> verdictBlockers) {
     ChangeStatus.Builder status = ChangeStatus.newBuilder().setChange(change);
-    if (ChangeRegistry.isFinished(change)) {
+    if (ChangePhases.isFinished(change)) {
       return status.build();
     }
     status

@@ -3,22 +3,19 @@ package io.phasegate.node.http;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
+import io.phasegate.membership.ChangePhases;
 import io.phasegate.protocol.BackfillProgress;
 import io.phasegate.protocol.BuildStatus;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ChangeStatus;
 import io.phasegate.protocol.FleetStatus;
-import io.phasegate.protocol.Phase;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes the fleet's status as gauges. Updates come from one thread. */
 final class FleetGauges {
   private static final double MICROS_PER_SECOND = 1e6;
-  private static final Set<Phase> FINAL_PHASES =
-      Set.of(Phase.STABLE, Phase.ROLLED_BACK, Phase.SUPERSEDED);
 
   private final MeterRegistry registry;
   private final String nodeId;
@@ -47,7 +44,7 @@ final class FleetGauges {
     if (status != null) {
       addFleetValues(values, status);
       status.getChangesList().stream()
-          .filter(change -> !FINAL_PHASES.contains(change.getChange().getPhase()))
+          .filter(change -> !ChangePhases.isFinished(change.getChange()))
           .forEach(change -> addChangeValues(values, change));
     }
     currentValues = values;

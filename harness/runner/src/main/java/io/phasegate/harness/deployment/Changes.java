@@ -1,20 +1,18 @@
 package io.phasegate.harness.deployment;
 
+import io.phasegate.membership.ChangePhases;
 import io.phasegate.protocol.BackfillProgress;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ChangeStatus;
 import io.phasegate.protocol.FleetStatus;
-import io.phasegate.protocol.Phase;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Reads the changes in a status. */
 public final class Changes {
-  private static final Set<Phase> FINAL_PHASES =
-      Set.of(Phase.STABLE, Phase.ROLLED_BACK, Phase.SUPERSEDED);
+
   private static final int MAX_DESCRIBED_BLOCKERS = 3;
 
   private Changes() {}
@@ -30,21 +28,12 @@ public final class Changes {
         .reduce((earlier, later) -> later);
   }
 
-  static String describePhase(Change change) {
-    return "%s v%d -> v%d: %s"
-        .formatted(
-            change.getFormat(),
-            change.getFromVersion(),
-            change.getTargetVersion(),
-            change.getPhase());
-  }
-
   static List<String> describeUnfinishedChanges(FleetStatus status) {
     return status.getChangesList().stream()
-        .filter(change -> !FINAL_PHASES.contains(change.getChange().getPhase()))
+        .filter(change -> !ChangePhases.isFinished(change.getChange()))
         .map(
             change ->
-                describePhase(change.getChange())
+                ChangePhases.describePhase(change.getChange())
                     + ", waiting for "
                     + Stream.concat(
                             status.getBlockersList().stream(), change.getBlockersList().stream())

@@ -6,6 +6,7 @@ import io.phasegate.harness.history.Event;
 import io.phasegate.harness.process.Machines;
 import io.phasegate.harness.process.RunFailure;
 import io.phasegate.membership.AdminClient;
+import io.phasegate.membership.ChangePhases;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ChangeStatus;
@@ -87,7 +88,7 @@ public final class Operator implements AutoCloseable {
           change.getFormat(),
           new Observation(change.getId(), change.getPhase(), newStatus.getCompletedEpoch()));
       if (phasesByChangeId.put(change.getId(), change.getPhase()) != change.getPhase()) {
-        log.printProgress(Changes.describePhase(change));
+        log.printProgress(ChangePhases.describePhase(change));
       }
     }
     latestByFormat.forEach(

@@ -1,0 +1,25 @@
+package io.phasegate.membership;
+
+import io.phasegate.protocol.Change;
+
+/** Interprets the phase of a change. */
+public final class ChangePhases {
+  private ChangePhases() {}
+
+  public static boolean isFinished(Change change) {
+    return switch (change.getPhase()) {
+      case STABLE, ROLLED_BACK, SUPERSEDED -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns a line such as {@code cart v1 -> v2: MIGRATING}. */
+  public static String describePhase(Change change) {
+    return "%s v%d -> v%d: %s"
+        .formatted(
+            change.getFormat(),
+            change.getFromVersion(),
+            change.getTargetVersion(),
+            change.getPhase());
+  }
+}
