@@ -39,11 +39,13 @@ class DashboardTest {
     try (Phasegate client = cluster.connectClient("web", Ratings.NEW_FORMAT)) {
       waitForText(".change .current", "MIGRATING");
       waitForText("#builds", "web", "rating v1,v2");
-      waitForText(".change", "3 in v1");
+      waitForText(".change", "3 in v1", "rollback is possible");
+      waitForText("#nodes", "table", "1 of 1");
       waitForElement(".chart .version-1");
 
       cluster.runSuccessfully("pause rating --reason " + MARKUP);
       waitForText(".change", MARKUP);
+      waitForText("#alerts", "rating: ", MARKUP);
       waitForText("#history", MARKUP);
       assertThat(browser.findElements(By.cssSelector("main img, main b"))).isEmpty();
 
@@ -74,6 +76,8 @@ class DashboardTest {
         .isNotEmpty()
         .allSatisfy(resource -> assertThat(resource).asString().startsWith(url));
 
+    cluster.stopNode("queue-1");
+    waitForText("#alerts", "0 of 1 queue nodes");
     cluster.stopNodes();
     waitForText(".stale #connection", "Not updated since");
   }

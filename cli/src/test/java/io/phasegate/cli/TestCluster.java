@@ -27,7 +27,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /** One node of each kind in this JVM, on real sockets and with HTTP ports. */
@@ -38,7 +40,7 @@ final class TestCluster implements AutoCloseable {
   final ClusterConfig config;
 
   private final SystemEnvironment environment = new SystemEnvironment();
-  private final List<Node> nodes = new ArrayList<>();
+  private final Map<String, Node> nodes = new LinkedHashMap<>();
 
   record Execution(int exitCode, String output, String errors) {
     Execution expectExitCode(int expectedExitCode) {
@@ -86,14 +88,14 @@ final class TestCluster implements AutoCloseable {
 
   TestCluster startAllNodes() throws InterruptedException {
     ClusterNode.listNodes(config).forEach(node -> startNode(node.getId()));
-    for (Node node : nodes) {
+    for (Node node : nodes.values()) {
       node.waitUntilReady(reason -> {});
     }
     return this;
   }
 
   void startNode(String nodeId) {
-    nodes.add(Node.start(config, ClusterNode.getNode(config, nodeId), environment));
+    nodes.put(nodeId, Node.start(config, ClusterNode.getNode(config, nodeId), environment));
   }
 
   URI getHttpUri(String nodeId, String path) {
@@ -157,8 +159,12 @@ final class TestCluster implements AutoCloseable {
     environment.close();
   }
 
+  void stopNode(String nodeId) {
+    nodes.remove(nodeId).close();
+  }
+
   void stopNodes() {
-    nodes.forEach(Node::close);
+    nodes.values().forEach(Node::close);
     nodes.clear();
   }
 

@@ -9,6 +9,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.membership.AdminClient;
 import io.phasegate.membership.AdminMethods;
+import io.phasegate.node.ClusterNode;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.HistoryRequest;
 import io.phasegate.rpc.ChannelPool;
@@ -16,20 +17,33 @@ import io.phasegate.rpc.NodeContext;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** The dashboard and its JSON. Every replica serves them, by querying the leader. */
 final class CoordinatorRoutes implements AutoCloseable {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
 
+  private final ClusterSummary cluster;
   private final HttpSecurity security;
   private final ChannelPool channels;
   private final AdminClient admin;
   private final StatusSamples samples = new StatusSamples();
   private final EventLoop loop;
 
+  /** {@code nodeCounts} maps a node kind to its number of nodes in the cluster file. */
+  record ClusterSummary(String name, Map<String, Long> nodeCounts) {}
+
   CoordinatorRoutes(NodeContext context, HttpSecurity security, MeterRegistry registry) {
+    cluster =
+        new ClusterSummary(
+            context.cluster().name(),
+            ClusterNode.listNodes(context.cluster()).stream()
+                .collect(
+                    Collectors.groupingBy(
+                        node -> node.kind().getSectionName(), Collectors.counting())));
     this.security = security;
     channels = new ChannelPool(context.transport());
     admin =
@@ -41,13 +55,15 @@ final class CoordinatorRoutes implements AutoCloseable {
   }
 
   void addRoutes(RoutesConfig routes) {
+    routes.get("/api/cluster", this::sendCluster);
     routes.get("/api/status", this::sendStatus);
     routes.get("/api/history", this::sendHistory);
     routes.get("/api/samples", this::sendSamples);
     addAsset(routes, "/", "index.html", "text/html");
     addAsset(routes, "/dashboard.css", "dashboard.css", "text/css");
     addAsset(routes, "/icon.svg", "icon.svg", "image/svg+xml");
-    for (String script : List.of("dashboard.js", "views.js", "chart.js", "elements.js")) {
+    for (String script :
+        List.of("dashboard.js", "views.js", "alerts.js", "chart.js", "elements.js")) {
       addAsset(routes, "/" + script, script, "text/javascript");
     }
   }
@@ -62,6 +78,11 @@ final class CoordinatorRoutes implements AutoCloseable {
               .result(
                   Objects.requireNonNull(CoordinatorRoutes.class.getResourceAsStream(fileName)));
         });
+  }
+
+  private void sendCluster(Context request) throws IOException {
+    security.checkRole(request, AdminMethods.GET_STATUS);
+    request.json(cluster);
   }
 
   private void sendStatus(Context request) throws IOException {

@@ -1,3 +1,4 @@
+import { countNodes, listAlerts } from "./alerts.js";
 import { formatTime } from "./chart.js";
 import { createNote } from "./elements.js";
 import * as views from "./views.js";
@@ -5,7 +6,7 @@ import * as views from "./views.js";
 const REFRESH_INTERVAL_MILLIS = 1000;
 const REQUEST_TIMEOUT_MILLIS = 10000;
 const MAX_SAMPLE_COUNT = 900;
-const HISTORY_ENTRY_COUNT = 3;
+const HISTORY_ENTRY_COUNT = 5;
 
 let samples = [];
 let lastUpdateMillis = null;
@@ -23,7 +24,7 @@ async function fetchJson(path) {
 function updatePanel(id, children, emptyText) {
   const panel = document.getElementById(id);
   const replacement = panel.cloneNode();
-  replacement.append(...(children.length ? children : [createNote(emptyText)]));
+  replacement.append(...(children.length || !emptyText ? children : [createNote(emptyText)]));
   if (!replacement.isEqualNode(panel)) {
     panel.replaceWith(replacement);
   }
@@ -36,17 +37,24 @@ function showConnection(className, text) {
 
 async function refreshPage() {
   try {
-    const [status, history, newSamples] = await Promise.all([
+    const [cluster, status, history, newSamples] = await Promise.all([
+      fetchJson("api/cluster"),
       fetchJson("api/status"),
       fetchJson(`api/history?limit=${HISTORY_ENTRY_COUNT}`),
       fetchJson(`api/samples?afterMillis=${samples.at(-1)?.timeMillis ?? 0}`),
     ]);
     samples = [...samples, ...newSamples].slice(-MAX_SAMPLE_COUNT);
+    const nodes = countNodes(cluster, status);
+    const alerts = listAlerts(status, nodes);
+    document.title = `${alerts.length ? `(${alerts.length}) ` : ""}Phasegate · ${cluster.name}`;
+    updatePanel("cluster-name", [cluster.name]);
+    updatePanel("alerts", views.createBlockers(alerts));
     updatePanel("summary", views.createSummary(status));
     updatePanel("changes", views.createChanges(status.changes, samples), "No change has been started.");
     updatePanel("history", views.createHistory(history.entries), "None.");
     updatePanel("builds", views.createBuilds(status), "No application has registered.");
-    updatePanel("blockers", views.createBlockers(status.blockers), "None.");
+    updatePanel("nodes", views.createNodes(nodes));
+    updatePanel("queues", views.createQueues(status.queues), "None.");
     updatePanel("latency", views.createLatencies(status.foregroundP99Micros, samples), "No traffic reported.");
     updatePanel("stale-writers", views.createStaleWriters(status.staleWriters), "None since the leader's election.");
     lastUpdateMillis = Date.now();

@@ -20,7 +20,7 @@ function formatDuration(seconds) {
   if (minutes >= 60) {
     return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
   }
-  return minutes ? `${minutes} min ${seconds % 60} s` : `${seconds} s`;
+  return [minutes && `${minutes} min`, seconds % 60 && `${seconds % 60} s`].filter(Boolean).join(" ") || "0 s";
 }
 
 export function createSummary(status) {
@@ -73,10 +73,19 @@ function createProgress({ change, recordCounts, backfill }, samples) {
   ].filter(Boolean);
 }
 
+function describePhase({ phase, transitions }) {
+  const elapsedSeconds = Math.max(0, Math.round((Date.now() - transitions.at(-1).timeMillis) / 1000));
+  const canRollBack = FORWARD_PHASES.includes(phase);
+  const duration = elapsedSeconds < 60 ? "under 1 min" : formatDuration(elapsedSeconds - (elapsedSeconds % 60));
+  return `${duration} in this phase${canRollBack ? " · rollback is possible until the contract" : ""}`;
+}
+
 function createChange(status, samples) {
   const { format, fromVersion, targetVersion, phase } = status.change;
   const title = createElement("h2", "", format, createText("versions", ` v${fromVersion} → v${targetVersion}`));
-  const details = isFinished(status) ? [] : [...createProgress(status, samples), ...createBlockers(status.blockers)];
+  const details = isFinished(status)
+    ? []
+    : [createNote(describePhase(status.change)), ...createProgress(status, samples), ...createBlockers(status.blockers)];
   return createElement("section", "change", createRow(title, createPhases(phase)), details);
 }
 
@@ -111,10 +120,9 @@ export function createBlockers(blockers) {
 
 export function createBuilds(status) {
   const getName = ({ build }) => `${build.service} ${build.build}`;
-  const hasFormats = ({ build }) => build.capabilities.length > 0;
-  const builds = [...status.builds].sort(
-    (first, second) => hasFormats(second) - hasFormats(first) || getName(first).localeCompare(getName(second)),
-  );
+  const builds = status.builds
+    .filter(({ build }) => !build.service.startsWith("phasegate-"))
+    .sort((first, second) => getName(first).localeCompare(getName(second)));
   return createLimitedList(builds, MAX_BUILD_COUNT, ({ build, sessionCount }) => {
     const share = createElement("progress", "");
     share.value = sessionCount / Math.max(1, status.sessionCount);
@@ -126,18 +134,34 @@ export function createBuilds(status) {
       createText("", build.build),
       createText("value", sessionCount ? formatCount(sessionCount) : "not running"),
     );
-    return codecs.length ? createElement("div", "build", heading, share, createNote(codecs.join(" · "))) : heading;
+    return createElement("div", "build", heading, share, createNote(codecs.join(" · ")));
   });
 }
 
-export function createLatencies(p99MicrosByOperation, samples) {
-  return Object.entries(p99MicrosByOperation).map(([operation, micros]) =>
+export function createNodes(nodes) {
+  return nodes.map(({ kind, builds, registeredCount, expectedCount }) =>
+    createRow(kind, createText("note", builds.join(", ")), createText("value", `${registeredCount} of ${expectedCount}`)),
+  );
+}
+
+export function createQueues(queues) {
+  return createLimitedList(queues, MAX_LIST_LENGTH, (queue) =>
     createRow(
-      createText("name", operation),
-      createSparkline(samples.map((sample) => sample.foregroundP99Micros[operation]).filter(Number.isFinite)),
-      createText("value", `${(micros / 1000).toFixed(1)} ms`),
+      queue.queue,
+      createText("note", `${formatCount(queue.deadLetterCount)} dead letters`),
+      createText("value", `${formatCount(queue.pendingCount)} pending`),
     ),
   );
+}
+
+export function createLatencies(p99MicrosByOperation, samples) {
+  const formatMicros = (micros) => `${(micros / 1000).toFixed(1)} ms`;
+  return Object.entries(p99MicrosByOperation).map(([operation, micros]) => {
+    const values = samples.map((sample) => sample.foregroundP99Micros[operation]).filter(Number.isFinite);
+    const row = createRow(createText("name", operation), createSparkline(values), createText("value", formatMicros(micros)));
+    row.title = `Highest plotted value: ${formatMicros(Math.max(micros, ...values))}`;
+    return row;
+  });
 }
 
 export function createStaleWriters(writers) {
@@ -154,7 +178,8 @@ export function createHistory(entries) {
   const createEntry = (entry) =>
     createRow(
       createElement("time", "note", formatTime(entry.timeMillis)),
-      createElement("div", "", entry.description, createNote([entry.format, entry.actor].filter(Boolean).join(" · "))),
+      createText("name", [entry.format, entry.description].filter(Boolean).join(": ")),
+      createText("note", entry.actor),
     );
   return entries.map(createEntry).reverse();
 }

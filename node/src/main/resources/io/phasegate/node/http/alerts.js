@@ -1,0 +1,45 @@
+// Finds the conditions that may need an operator. Each has the fields of a blocker.
+import { sumValues } from "./chart.js";
+
+// Relays are absent, because they have no session.
+const MEMBER_NODE_KINDS = ["coordinator", "table", "queue", "cache"];
+const ALERTING_BLOCKER_KINDS = ["PAUSED", "QUARANTINE", "REMEMBERED_BUILD"];
+
+const createAlert = (reason, nextAction) => ({ kind: "ALERT", reason, nextAction, sessionIds: [] });
+
+/** Returns the registered and the configured number of nodes of each kind. */
+export function countNodes(cluster, status) {
+  return MEMBER_NODE_KINDS.filter((kind) => kind in cluster.nodeCounts).map((kind) => {
+    const builds = status.builds.filter(({ build }) => build.service === `phasegate-${kind}`);
+    return {
+      kind,
+      builds: builds.map(({ build }) => build.build),
+      registeredCount: sumValues(builds.map(({ sessionCount }) => sessionCount)),
+      expectedCount: cluster.nodeCounts[kind],
+    };
+  });
+}
+
+export function listAlerts(status, nodes) {
+  return [
+    ...nodes
+      .filter((group) => group.registeredCount < group.expectedCount)
+      .map((group) =>
+        createAlert(
+          `${group.registeredCount} of ${group.expectedCount} ${group.kind} nodes are registered`,
+          `find the others with \`phasegate members --service phasegate-${group.kind}\`, and start them`,
+        ),
+      ),
+    ...status.blockers,
+    ...status.changes.flatMap(({ change, blockers }) =>
+      blockers
+        .filter((blocker) => ALERTING_BLOCKER_KINDS.includes(blocker.kind))
+        .map((blocker) => ({ ...blocker, reason: `${change.format}: ${blocker.reason}` })),
+    ),
+    ...status.queues
+      .filter((queue) => !queue.decodable && Number(queue.pendingCount) > 0)
+      .map((queue) =>
+        createAlert(`no running build can decode queue ${queue.queue}`, `start a consumer of ${queue.format}`),
+      ),
+  ];
+}
