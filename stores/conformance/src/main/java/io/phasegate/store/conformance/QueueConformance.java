@@ -79,6 +79,8 @@ public abstract class QueueConformance extends FencedStoreConformance {
 
   @Test
   void redeliversExactlyTheUnsettledMessagesOfLargeBatch() {
+    enqueuePayloads(Collections.nCopies(1_000, "in flight").toArray(String[]::new));
+    receiveMessages(createReceive(1));
     enqueuePayloads(
         IntStream.range(0, 500).mapToObj(index -> index + "-".repeat(100)).toArray(String[]::new));
     List<ReceivedMessage> received =
@@ -96,7 +98,7 @@ public abstract class QueueConformance extends FencedStoreConformance {
     assertThat(getPayloads(redelivered))
         .containsExactlyInAnyOrderElementsOf(getPayloads(received.subList(400, 500)));
     assertThat(redelivered).allMatch(message -> message.getMessage().getAttemptCount() == 2);
-    assertThat(getStatus().getPendingCount()).isEqualTo(100);
+    assertThat(getStatus().getPendingCount()).isEqualTo(1_100);
   }
 
   @Test

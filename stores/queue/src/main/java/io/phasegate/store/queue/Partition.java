@@ -36,6 +36,9 @@ final class Partition {
   /** A smaller batch would not fill a page. */
   private static final int MIN_PACKED_MESSAGE_COUNT = 64;
 
+  /** With a smaller backlog, the messages are probably settled before pages save any work. */
+  private static final int MIN_PACKED_BACKLOG_COUNT = 1_000;
+
   private final ShardTransaction transaction;
   private final String format;
   private final byte[] stateKey;
@@ -93,15 +96,18 @@ final class Partition {
     int firstEnvelopeIndex = (int) (range.start() - request.getFirstProducerSequence());
     VersionedRecords records = transaction.getRecords();
     long revision = transaction.getCommandSequence();
+    boolean packed =
+        messageCount >= MIN_PACKED_MESSAGE_COUNT
+            && state.getPendingCount() >= MIN_PACKED_BACKLOG_COUNT;
     List<ScannedRecord> packedPayloads = new ArrayList<>();
     for (int index = 0; index < messageCount; index++) {
       Envelope envelope = request.getEnvelopes(firstEnvelopeIndex + index);
       ByteString locator = createLocator(firstSequence + index);
       records.checkWrite(request.getHeader(), format, envelope);
-      if (messageCount < MIN_PACKED_MESSAGE_COUNT) {
-        records.insert(format, locator, revision, envelope);
-      } else {
+      if (packed) {
         packedPayloads.add(VersionedRecords.createRecord(locator, revision, envelope));
+      } else {
+        records.insert(format, locator, revision, envelope);
       }
     }
     records.insertAll(format, packedPayloads);

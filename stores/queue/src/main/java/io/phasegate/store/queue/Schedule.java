@@ -10,10 +10,12 @@ import io.phasegate.store.replicated.Keys;
 import io.phasegate.store.replicated.ShardTransaction;
 import io.phasegate.store.replicated.storage.Cursor;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -83,17 +85,9 @@ final class Schedule {
     }
     Map<Lease, QueuedMessage> removed = new HashMap<>();
     sequencesByTime.forEach(
-        (readyMillis, sequences) -> {
-          try (Cursor cursor =
-              transaction.openCursor(
-                  createKey(readyMillis, sequences.first() & -LEASE_BLOCK_SIZE),
-                  Keys.getSuccessor(createKey(readyMillis, sequences.last())))) {
-            while (cursor.advance()) {
-              ScheduledRun run = Messages.parseMessage(ScheduledRun.parser(), cursor.getValue());
-              removeFromRun(readyMillis, run, sequences, removed);
-            }
-          }
-        });
+        (readyMillis, sequences) ->
+            findRuns(readyMillis, sequences.first(), sequences.last())
+                .forEach(run -> removeFromRun(readyMillis, run, sequences, removed)));
     return removed;
   }
 
@@ -134,6 +128,26 @@ final class Schedule {
     try (Cursor cursor = openReadyCursor()) {
       return cursor.advance();
     }
+  }
+
+  /** Returns the runs that can hold a lease from {@code firstSequence} to {@code lastSequence}. */
+  private List<ScheduledRun> findRuns(long readyMillis, long firstSequence, long lastSequence) {
+    // A point read is several times cheaper than a seek.
+    Optional<ScheduledRun> first =
+        transaction.findMessage(createKey(readyMillis, firstSequence), ScheduledRun.parser());
+    if (first.isPresent() && lastSequence - firstSequence < first.get().getMessageCount()) {
+      return List.of(first.get());
+    }
+    List<ScheduledRun> runs = new ArrayList<>();
+    try (Cursor cursor =
+        transaction.openCursor(
+            createKey(readyMillis, firstSequence & -LEASE_BLOCK_SIZE),
+            Keys.getSuccessor(createKey(readyMillis, lastSequence)))) {
+      while (cursor.advance()) {
+        runs.add(Messages.parseMessage(ScheduledRun.parser(), cursor.getValue()));
+      }
+    }
+    return runs;
   }
 
   /**
