@@ -168,13 +168,18 @@ public final class LeaderClient {
       }
       Duration backoff = computeBackoff(failure.getCode());
       if (!failure.isRetryable()
-          || overloadedCount >= MAX_OVERLOADED_ATTEMPTS
+          || overloadedCount >= getMaxOverloadedAttempts()
           || deadlineNanos - environment.getMonotonicNanos() <= backoff.toNanos()) {
         monitor.removeCall(this);
         result.completeExceptionally(outcomeUnknown ? failure.withUnknownOutcome() : failure);
       } else {
         environment.schedule(backoff, this::resendRequest);
       }
+    }
+
+    /** Retries of application requests would multiply the load on a node that is refusing it. */
+    private int getMaxOverloadedAttempts() {
+      return method.priority() == Priority.FOREGROUND ? 1 : MAX_OVERLOADED_ATTEMPTS;
     }
 
     private Duration computeBackoff(ErrorCode code) {

@@ -83,12 +83,19 @@ public final class RpcHandlers {
     /** Parses {@code body} and runs the handler. Every error is reported through the future. */
     public CompletableFuture<R> invokeHandler(Peer peer, CodedInputStream body) {
       try {
-        return handler.apply(peer, method.requestParser().parseFrom(body));
+        return handleRequest(peer, method.requestParser().parseFrom(body));
       } catch (InvalidProtocolBufferException e) {
         return CompletableFuture.failedFuture(
             new PhasegateException(
                 ErrorCode.INVALID_ARGUMENT,
                 "malformed request for method=" + method.name() + ": " + e.getMessage()));
+      }
+    }
+
+    /** Runs the handler. Every error is reported through the future. */
+    public CompletableFuture<R> handleRequest(Peer peer, Q request) {
+      try {
+        return handler.apply(peer, request);
       } catch (RuntimeException e) {
         return CompletableFuture.failedFuture(e);
       }

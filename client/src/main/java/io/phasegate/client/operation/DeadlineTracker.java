@@ -1,18 +1,27 @@
 package io.phasegate.client.operation;
 
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Expires the operations of one session. All have the same timeout, so they expire in the order of
- * their start, and one timer replaces a timer per operation. Thread-safe.
+ * Limits and expires the operations of one session. All have the same timeout, so they expire in
+ * the order of their start, and one timer replaces a timer per operation. Thread-safe.
  */
 final class DeadlineTracker {
+  /**
+   * Bounds the session's memory, and the work that its heartbeats can wait behind on an I/O thread
+   * (journal/backpressure.md).
+   */
+  static final int MAX_OPERATION_COUNT = 16_384;
+
   private final Environment environment;
   private final Set<Deadline> pendingDeadlines = new LinkedHashSet<>();
   private boolean timerScheduled;
@@ -24,6 +33,14 @@ final class DeadlineTracker {
   <R> CompletableFuture<R> enforceDeadline(Function<Deadline, CompletableFuture<R>> operation) {
     CompletableFuture<R> result = new CompletableFuture<>();
     Deadline deadline = addDeadline(result);
+    if (deadline == null) {
+      return CompletableFuture.failedFuture(
+          new PhasegateException(
+              ErrorCode.OVERLOADED,
+              "the session has maxOperationCount="
+                  + MAX_OPERATION_COUNT
+                  + " operations in progress"));
+    }
     operation
         .apply(deadline)
         .whenComplete(
@@ -38,7 +55,11 @@ final class DeadlineTracker {
     return result;
   }
 
-  private synchronized Deadline addDeadline(CompletableFuture<?> result) {
+  /** Returns null if the session has reached its limit of operations. */
+  private synchronized @Nullable Deadline addDeadline(CompletableFuture<?> result) {
+    if (pendingDeadlines.size() >= MAX_OPERATION_COUNT) {
+      return null;
+    }
     Deadline deadline = new Deadline(environment.getMonotonicNanos(), result);
     pendingDeadlines.add(deadline);
     if (!timerScheduled) {

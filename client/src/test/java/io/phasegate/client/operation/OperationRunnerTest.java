@@ -49,6 +49,25 @@ class OperationRunnerTest {
   }
 
   @Test
+  void refusesOperationsBeyondLimitUntilOneCompletes() {
+    CompletableFuture<String> response = new CompletableFuture<>();
+    for (int index = 0; index < DeadlineTracker.MAX_OPERATION_COUNT; index++) {
+      assertThat(runner.runWithDeadline(attempt -> response)).isNotDone();
+    }
+
+    assertThatThrownBy(() -> simulation.awaitResult(runner.runWithDeadline(attempt -> response)))
+        .isInstanceOfSatisfying(
+            PhasegateException.class,
+            failure -> {
+              assertThat(failure.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+              assertThat(failure.isOutcomeUnknown()).isFalse();
+            });
+
+    response.complete("done");
+    assertThat(runner.runWithDeadline(attempt -> response)).isCompletedWithValue("done");
+  }
+
+  @Test
   void releasesEpochOfOperationThatThrows() {
     assertThat(
             runner.run(

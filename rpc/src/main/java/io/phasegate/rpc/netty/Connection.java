@@ -121,6 +121,7 @@ class Connection extends ByteToMessageDecoder implements Peer {
   }
 
   private void handleRequest(Frame.Header header, CodedInputStream body) {
+    readThrottle.paceRequest();
     try {
       RpcHandlers.Binding<?, ?> binding = handlers.getAuthorizedBinding(header.methodId(), this);
       Runnable releaseMemory =
@@ -153,6 +154,7 @@ class Connection extends ByteToMessageDecoder implements Peer {
                     if (reply == null) {
                       sendFailure(header, PhasegateException.from(error));
                     } else {
+                      readThrottle.recordAcceptedRequest();
                       sendReply(header, reply);
                     }
                   });

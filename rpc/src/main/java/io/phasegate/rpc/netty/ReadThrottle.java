@@ -8,13 +8,9 @@ import java.util.concurrent.TimeUnit;
  * high rate, so that it cannot take memory or CPU time from others. Confined to the event loop.
  */
 final class ReadThrottle {
-  private static final int MAX_STALE_REQUESTS_PER_WINDOW = 100;
-  private static final long WINDOW_NANOS = 10_000_000;
-
   private final Channel channel;
   private final Runnable resumeDecoding;
-  private long windowStartNanos = System.nanoTime();
-  private int staleRequestCount;
+  private final StaleRequestPacer pacer = new StaleRequestPacer(System.nanoTime());
   private boolean suspended;
 
   ReadThrottle(Channel channel, Runnable resumeDecoding) {
@@ -23,38 +19,44 @@ final class ReadThrottle {
   }
 
   boolean isReading() {
-    return channel.config().isAutoRead();
+    // A client always reads. Otherwise two congested ends would wait for each other.
+    return channel.parent() == null || (!suspended && channel.isWritable());
+  }
+
+  void recordAcceptedRequest() {
+    pacer.recordAcceptedRequest();
   }
 
   void recordStaleRequest() {
-    if (++staleRequestCount < MAX_STALE_REQUESTS_PER_WINDOW || suspended) {
-      return;
-    }
-    suspended = true;
-    updateReading();
-    channel
-        .eventLoop()
-        .schedule(
-            this::startWindow,
-            windowStartNanos + WINDOW_NANOS - System.nanoTime(),
-            TimeUnit.NANOSECONDS);
+    pacer.recordStaleRequest(System.nanoTime());
   }
 
-  private void startWindow() {
-    windowStartNanos = System.nanoTime();
-    staleRequestCount = 0;
+  /** Call before each request is handled. */
+  void paceRequest() {
+    long delayNanos = pacer.isPacing() ? pacer.computeDelayNanos(System.nanoTime()) : 0;
+    if (delayNanos > 0) {
+      suspended = true;
+      updateReading();
+      channel.eventLoop().schedule(this::endSuspension, delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void endSuspension() {
     suspended = false;
-    updateReading();
+    resumeReading();
   }
 
   void updateReading() {
-    // A client always reads. Otherwise two congested ends would wait for each other.
-    boolean reading = channel.parent() == null || (!suspended && channel.isWritable());
-    if (reading != isReading()) {
-      channel.config().setAutoRead(reading);
-      if (reading) {
-        NettyTransport.submitTask(channel.eventLoop(), resumeDecoding);
-      }
+    if (isReading()) {
+      NettyTransport.submitTask(channel.eventLoop(), this::resumeReading);
+    } else {
+      channel.config().setAutoRead(false);
     }
+  }
+
+  /** Decodes the buffered frames before it reads more, so that the buffer cannot keep growing. */
+  private void resumeReading() {
+    resumeDecoding.run();
+    channel.config().setAutoRead(isReading());
   }
 }

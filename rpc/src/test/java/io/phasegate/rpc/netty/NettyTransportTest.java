@@ -100,7 +100,7 @@ class NettyTransportTest extends TransportFixture {
         (peer, request) -> {
           throw new PhasegateException(ErrorCode.STALE_EPOCH, "epoch=1");
         });
-    IntStream.range(0, 3000)
+    IntStream.range(0, 15_000)
         .mapToObj(index -> callMethod(channel, stale))
         .toList()
         .forEach(call -> assertFailure(call, ErrorCode.STALE_EPOCH));

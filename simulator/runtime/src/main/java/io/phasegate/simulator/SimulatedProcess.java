@@ -118,9 +118,7 @@ public final class SimulatedProcess implements Environment {
 
   @Override
   public Cancellable schedule(Duration delay, Runnable task) {
-    CancellableTask cancellableTask = new CancellableTask(task);
-    simulation.schedule(delay, () -> runTask(cancellableTask));
-    return cancellableTask;
+    return simulation.scheduleEvent(delay.toNanos(), this, task);
   }
 
   @Override

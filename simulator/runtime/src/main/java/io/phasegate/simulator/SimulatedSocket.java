@@ -84,8 +84,7 @@ final class SimulatedSocket implements Peer {
                         server.transmitMessage(
                             client -> {
                               if (error == null) {
-                                method.completeCall(
-                                    result, response.toByteString().newCodedInput());
+                                deliverResponse(method, result, response);
                               } else {
                                 result.completeExceptionally(PhasegateException.from(error));
                               }
@@ -102,9 +101,7 @@ final class SimulatedSocket implements Peer {
       RpcMethod<?, ?> method, MessageLite request) {
     try {
       CompletableFuture<? extends MessageLite> response =
-          handlers
-              .getAuthorizedBinding(method.id(), this)
-              .invokeHandler(this, request.toByteString().newCodedInput());
+          deliverRequest(handlers.getAuthorizedBinding(method.id(), this), request);
       reportDelivery(method, request, response);
       if (request instanceof LeaderForwardRequest forward
           && !forward.getTargetNodeId().equals(process.getHost())) {
@@ -113,6 +110,25 @@ final class SimulatedSocket implements Peer {
       return response;
     } catch (PhasegateException e) {
       return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Messages are immutable, so one that has the receiver's type is not serialized. */
+  @SuppressWarnings("unchecked")
+  private <Q extends MessageLite> CompletableFuture<? extends MessageLite> deliverRequest(
+      RpcHandlers.Binding<Q, ?> binding, MessageLite request) {
+    return request.getParserForType().equals(binding.method().requestParser())
+        ? binding.handleRequest(this, (Q) request)
+        : binding.invokeHandler(this, request.toByteString().newCodedInput());
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <R extends MessageLite> void deliverResponse(
+      RpcMethod<?, R> method, CompletableFuture<R> call, MessageLite response) {
+    if (response.getParserForType().equals(method.responseParser())) {
+      call.complete((R) response);
+    } else {
+      method.completeCall(call, response.toByteString().newCodedInput());
     }
   }
 

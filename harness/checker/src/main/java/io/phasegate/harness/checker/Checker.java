@@ -111,6 +111,7 @@ public final class Checker {
         attempts.stream().map(attempt -> attempt.summarizeChange(admissions)).toList(),
         latencies,
         latencies.stream().allMatch(LatencyStatistics::isWithinLimit),
+        LatencyStatistics.findMaxP99Ratio(latencies),
         hitRatioDrop,
         hitRatioDrop <= HitRatioStatistics.ALLOWED_DROP_POINTS,
         hosts.stream().mapToDouble(new ConversionCpu(attempts)::computeCpuSeconds).sum(),

@@ -161,15 +161,16 @@ final class DatasetModel {
     return successor == null ? null : () -> "has " + source + ", replaced by " + successor;
   }
 
-  /** Concurrent sets and cache faults can leave an entry without a majority; nothing else may. */
+  /** Only a delete that no acknowledged write followed, or a cache fault, explains a miss. */
   private @Nullable Supplier<String> findLostCacheEntry(Register register, HistoryEntry read) {
-    Write last = register.findUncontendedWrite(read);
+    Write last = register.findLatestAcknowledgedWrite(read);
+    Write delete = register.findDelete(read);
     if (last == null
-        || last.writeId == WriteIds.ABSENT
+        || (delete != null && delete.acknowledgedMicros >= last.invokedMicros)
         || FaultLog.mayAffect(cacheFaults, last.invokedMicros, read.getCompletedMicros())) {
       return null;
     }
-    return () -> "is absent after " + last + ", with no concurrent write or cache fault";
+    return () -> "is absent after " + last + ", with no delete or cache fault";
   }
 
   private Register getRegister(long key, int group) {

@@ -10,8 +10,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Latency histograms by operation type and phase. */
 final class LatencyStatistics {
@@ -71,6 +73,21 @@ final class LatencyStatistics {
         || latency.durationSeconds() < MINIMUM_WINDOW_SECONDS
         || latency.p99Millis()
             <= Math.max(ALLOWED_P99_RATIO * baseline, baseline + ALLOWED_P99_INCREASE_MILLIS);
+  }
+
+  /** Returns the highest ratio of a p99 to its baseline, among other phases of at least 10 s. */
+  static @Nullable Double findMaxP99Ratio(List<Report.Latency> latencies) {
+    return latencies.stream()
+        .filter(
+            latency ->
+                latency.durationSeconds() >= MINIMUM_WINDOW_SECONDS
+                    && !latency.phase().equals(PhaseWindows.BASELINE))
+        .flatMap(
+            latency ->
+                Stream.ofNullable(latency.baselineP99Millis())
+                    .map(baseline -> latency.p99Millis() / baseline))
+        .max(Comparator.naturalOrder())
+        .orElse(null);
   }
 
   private Report.Latency summarizeSeries(Series series, Histogram histogram) {

@@ -17,6 +17,7 @@ final class OperationCheck {
   static final String STALE_ACCEPTED_COUNT = "staleWriteAcceptedCount";
 
   private final ProcessHistory process;
+  private final PhaseWindows windows;
   private final Findings findings;
   private final List<FaultLog.Fault> impairments;
   private final List<List<Integer>> versionsByDataset;
@@ -25,7 +26,13 @@ final class OperationCheck {
   private final long excludedFromMicros;
   private final long[] operationCounts = new long[Operation.values().length];
 
-  OperationCheck(ProcessHistory process, Timeline timeline, FaultLog faults, Findings findings) {
+  OperationCheck(
+      ProcessHistory process,
+      Timeline timeline,
+      FaultLog faults,
+      PhaseWindows windows,
+      Findings findings) {
+    this.windows = windows;
     this.process = process;
     this.findings = findings;
     impairments = faults.getImpairments(process.getName());
@@ -74,7 +81,9 @@ final class OperationCheck {
     } else if (KeyPartitionCheck.WRITES.contains(operation) && entry.getOutcome() == Outcome.OK) {
       checkWriteEpoch(entry);
     }
-    if ((entry.isFailed() || entry.getOutcome() == Outcome.PENDING)
+    if (isDeclaredOverload(entry)) {
+      findings.addCount("overloadedErrorCount", 1);
+    } else if ((entry.isFailed() || entry.getOutcome() == Outcome.PENDING)
         && isHealthy(entry)
         && !isExpectedRefusal(entry)) {
       addViolation(Promise.P8, entry, "the process was healthy");
@@ -128,6 +137,12 @@ final class OperationCheck {
     findings.addCount(STALE_ATTEMPT_COUNT, 1);
     findings.addCount(STALE_ACCEPTED_COUNT, 1);
     addViolation(Promise.P4, write, reason);
+  }
+
+  private boolean isDeclaredOverload(HistoryEntry entry) {
+    return entry.isFailed()
+        && entry.getErrorCode() == ErrorCode.OVERLOADED
+        && PhaseWindows.OVERLOAD.equals(windows.findPhase(entry.getInvokedMicros()));
   }
 
   private boolean isExpectedRefusal(HistoryEntry entry) {

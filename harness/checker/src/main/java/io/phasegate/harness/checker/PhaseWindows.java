@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Names the phase that each instant of a run belongs to, for the latency figures. */
 final class PhaseWindows {
   static final String BASELINE = "BASELINE";
+  static final String OVERLOAD = "OVERLOAD";
   static final String MIGRATED = "MIGRATED";
   private static final String MIGRATING = "MIGRATING";
   private static final String ROLLOUT = "ROLLOUT";
@@ -39,6 +40,7 @@ final class PhaseWindows {
           switch (stage) {
             case BASELINE -> BASELINE;
             case CHANGE -> phasesByFormat.containsValue(MIGRATING) ? MIGRATING : latestPhase;
+            case OVERLOAD -> OVERLOAD;
             case SETUP, VERIFICATION -> null;
           });
     }

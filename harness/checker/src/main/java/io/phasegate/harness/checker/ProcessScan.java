@@ -29,7 +29,7 @@ final class ProcessScan {
       ProcessHistory process, Timeline timeline, FaultLog faults, PhaseWindows windows) {
     this.process = process;
     this.windows = windows;
-    operationCheck = new OperationCheck(process, timeline, faults, findings);
+    operationCheck = new OperationCheck(process, timeline, faults, windows, findings);
     killedMicros =
         faults.getFaults(process.getName(), FaultKind.KILL).stream()
             .mapToLong(fault -> fault.start().timeMicros())

@@ -26,7 +26,7 @@ final class Register {
   private long lastReadMicros;
   private @Nullable SuccessorIndex byApplication;
   private @Nullable SuccessorIndex byAcknowledgement;
-  private @Nullable WriteIndex byInvocation;
+  private @Nullable WriteIndex latestAcknowledged;
   private @Nullable WriteIndex deletesByInvocation;
 
   Register(long initialWriteId) {
@@ -92,21 +92,13 @@ final class Register {
     return byAcknowledgement.findSuccessor(source, micros);
   }
 
-  /**
-   * Returns the last write before {@code read}, if it overlapped neither the read nor another
-   * write.
-   */
-  @Nullable Write findUncontendedWrite(HistoryEntry read) {
-    if (byInvocation == null) {
-      byInvocation =
+  /** Returns the write that began last, among those acknowledged before {@code read} began. */
+  @Nullable Write findLatestAcknowledgedWrite(HistoryEntry read) {
+    if (latestAcknowledged == null) {
+      latestAcknowledged =
           new WriteIndex(
-              writes.stream(), write -> write.invokedMicros - 1, write -> write.acknowledgedMicros);
+              writes.stream(), write -> write.acknowledgedMicros, write -> write.invokedMicros);
     }
-    Write last = byInvocation.findHighest(read.getCompletedMicros(), null);
-    if (last == null || last.acknowledgedMicros >= read.getInvokedMicros()) {
-      return null;
-    }
-    Write previous = byInvocation.findHighest(read.getCompletedMicros(), last);
-    return previous == null || previous.acknowledgedMicros < last.invokedMicros ? last : null;
+    return latestAcknowledged.findHighest(read.getInvokedMicros(), null);
   }
 }

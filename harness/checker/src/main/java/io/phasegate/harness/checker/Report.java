@@ -17,6 +17,7 @@ public record Report(
     List<Change> changes,
     List<Latency> latencies,
     boolean latencyConditionHeld,
+    @Nullable Double maxP99Ratio,
     double cacheHitRatioDrop,
     boolean hitRatioConditionHeld,
     double conversionCpuSeconds,

@@ -53,9 +53,17 @@ class CacheCheckTest extends CheckerTestBase {
   }
 
   @Test
-  void acceptsMissDuringSetAndAfterConcurrentSets() throws IOException {
+  void reportsMissDuringSetAndAfterConcurrentSets() throws IOException {
     oldProcess.recordSuccess(CACHE_WRITE, 100, 10, 20);
     newProcess.recordSuccess(CACHE_READ, ABSENT, 11, 12);
+    newProcess.recordSuccess(CACHE_WRITE, 200, 15, 25);
+    newProcess.recordSuccess(CACHE_READ, ABSENT, 50, 60);
+    run.assertViolations(Promise.P2, Promise.P2);
+  }
+
+  @Test
+  void acceptsMissAfterDeleteThatOverlapsSet() throws IOException {
+    oldProcess.recordSuccess(CACHE_DELETE, ABSENT, 10, 20);
     newProcess.recordSuccess(CACHE_WRITE, 200, 15, 25);
     newProcess.recordSuccess(CACHE_READ, ABSENT, 50, 60);
     run.assertNoViolation();

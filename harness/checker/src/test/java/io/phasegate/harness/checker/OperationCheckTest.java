@@ -9,6 +9,7 @@ import static io.phasegate.harness.history.WriteIds.ABSENT;
 import static io.phasegate.harness.history.WriteIds.BULK_LOAD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.harness.history.Event;
 import io.phasegate.harness.history.Event.FaultKind;
 import io.phasegate.protocol.ErrorCode;
 import java.io.IOException;
@@ -59,6 +60,17 @@ class OperationCheckTest extends CheckerTestBase {
     newProcess.recordPending(TABLE_READ, ABSENT, 30);
     assertThat(run.assertViolations(Promise.P8, Promise.P8, Promise.P8).applicationErrorCount())
         .isEqualTo(3);
+  }
+
+  @Test
+  void acceptsOnlyOverloadedErrorsAndOnlyInOverloadStage() throws IOException {
+    run.logStage(100, Event.Stage.OVERLOAD);
+    run.logStage(200, Event.Stage.VERIFICATION);
+    newProcess.recordRefusal(TABLE_WRITE, 100, 150, ErrorCode.OVERLOADED);
+    newProcess.recordTimeout(TABLE_WRITE, 200, 160);
+    newProcess.recordRefusal(TABLE_WRITE, 300, 250, ErrorCode.OVERLOADED);
+    assertThat(run.assertViolations(Promise.P8, Promise.P8).counters())
+        .containsEntry("overloadedErrorCount", 1L);
   }
 
   @Test

@@ -83,6 +83,7 @@ class ReportTest extends CheckerTestBase {
     assertThat(report.latencies().get(1).baselineP99Millis()).isCloseTo(1, within(0.01));
     assertThat(report.latencies().get(1).p99Millis()).isCloseTo(5, within(0.05));
     assertThat(report.latencyConditionHeld()).isFalse();
+    assertThat(report.maxP99Ratio()).isCloseTo(5, within(0.1));
     assertThat(report.cacheHitRatioDrop()).isEqualTo(5);
     assertThat(report.hitRatioConditionHeld()).isFalse();
   }

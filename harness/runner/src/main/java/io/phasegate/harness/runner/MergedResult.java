@@ -74,7 +74,7 @@ public record MergedResult(
             failures.add(
                 "hostCount=%d, firstHostIndex=%d: %s"
                     .formatted(indexes.size(), indexes.get(0), failure)));
-    failures.addAll(ScenarioRunner.findUnmetMinimums(scenario.getExpectedMinimums(), report));
+    failures.addAll(scenario.getExpectations().listFailures(report));
     return new MergedResult(
         new RunResult(scenarioFile.toString(), results.get(0).seed(), failures, report),
         results.stream().mapToInt(HostResult::processorCount).sum(),

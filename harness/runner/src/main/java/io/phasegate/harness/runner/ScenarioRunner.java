@@ -2,8 +2,6 @@ package io.phasegate.harness.runner;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.harness.checker.Checker;
 import io.phasegate.harness.checker.Report;
@@ -16,9 +14,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -68,9 +64,7 @@ public final class ScenarioRunner {
       return new RunResult(
           scenarioFile.toString(),
           run.seed(),
-          failure
-              .map(List::of)
-              .orElseGet(() -> findUnmetMinimums(scenario.getExpectedMinimums(), report)),
+          failure.map(List::of).orElseGet(() -> scenario.getExpectations().listFailures(report)),
           report);
     }
   }
@@ -82,19 +76,5 @@ public final class ScenarioRunner {
           ErrorCode.INVALID_ARGUMENT, "historyDirectory=" + history + " is not empty");
     }
     return history;
-  }
-
-  static List<String> findUnmetMinimums(Map<String, Long> expectedMinimums, Report report) {
-    JsonNode fields = new ObjectMapper().valueToTree(report);
-    List<String> failures = new ArrayList<>();
-    expectedMinimums.forEach(
-        (field, minimum) -> {
-          JsonNode value = fields.at("/" + field);
-          if (!value.isNumber() || value.asDouble() < minimum) {
-            failures.add(
-                "the report has %s=%s; expected at least %d".formatted(field, value, minimum));
-          }
-        });
-    return failures;
   }
 }

@@ -24,6 +24,7 @@ public record FleetGroup(
     double churnPerSecond,
     List<Task.Traffic> traffic,
     double staleWritesPerSecond,
+    Integer maxInFlightCount,
     Duration warmup,
     @Nullable Duration joinDuration,
     List<String> datasets,
@@ -37,6 +38,7 @@ public record FleetGroup(
     traffic = requireNonNullElse(traffic, List.of());
     sendingSessionsPerProcess =
         requireNonNullElse(sendingSessionsPerProcess, traffic.isEmpty() ? 0 : sessionsPerProcess);
+    maxInFlightCount = requireNonNullElse(maxInFlightCount, 4096);
     warmup = requireNonNullElse(warmup, Duration.ZERO);
     datasets = requireNonNullElse(datasets, List.of());
     jvmOptions = requireNonNullElse(jvmOptions, List.of());
@@ -70,6 +72,7 @@ public record FleetGroup(
                         total.dataset(), total.operation(), total.ratePerSecond() / processes))
             .toList(),
         warmup.toMillis(),
-        staleWritesPerSecond / processes);
+        staleWritesPerSecond / processes,
+        maxInFlightCount);
   }
 }

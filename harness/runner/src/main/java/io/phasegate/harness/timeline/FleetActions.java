@@ -96,7 +96,8 @@ final class FleetActions {
 
   private static ManagedProcess startIdleSession(Branch branch, Release release)
       throws IOException {
-    Task task = new Task.Serve(/* sessionCount= */ 1, 0, 0, 0, List.of(), 0, 0);
+    Task task =
+        new Task.Serve(/* sessionCount= */ 1, 0, 0, 0, List.of(), 0, 0, /* maxInFlightCount= */ 1);
     return branch
         .getFleet()
         .startProgram("admission", new Program(release, task, List.of(), List.of()));

@@ -10,6 +10,7 @@ import io.phasegate.harness.setup.Setup;
 import io.phasegate.harness.setup.Topology;
 import io.phasegate.rpc.config.YamlFiles;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.SplittableRandom;
 public final class Scenario {
   private final Document document;
   private final Setup setup;
+  private final Expectations expectations;
 
   record Document(
       Long seed,
@@ -30,15 +32,15 @@ public final class Scenario {
       Data data,
       Map<String, FleetGroup> fleet,
       List<Action> timeline,
-      Map<String, Long> expectedMinimums) {
+      Map<String, BigDecimal> expectedMinimums,
+      Map<String, BigDecimal> expectedMaximums) {
     Document {
       seed = requireNonNullElse(seed, 1L);
       timeout = requireNonNullElse(timeout, Duration.ofHours(1));
 
       jvmOptions = requireNonNullElse(jvmOptions, List.of());
       expectedMinimums = requireNonNullElse(expectedMinimums, Map.of());
-      expectedMinimums.forEach(
-          (name, minimum) -> requireSetting("a value for expectedMinimums." + name, minimum));
+      expectedMaximums = requireNonNullElse(expectedMaximums, Map.of());
     }
   }
 
@@ -51,6 +53,7 @@ public final class Scenario {
             requireSetting("topology", document.topology()),
             requireSetting("data", document.data()),
             requireSetting("fleet", document.fleet()));
+    this.expectations = new Expectations(document.expectedMinimums(), document.expectedMaximums());
     Action.validateAll("timeline", document.timeline(), setup);
   }
 
@@ -76,9 +79,8 @@ public final class Scenario {
     return document.timeout();
   }
 
-  /** Returns the least value of each named field of the report, so that an idle run cannot pass. */
-  public Map<String, Long> getExpectedMinimums() {
-    return document.expectedMinimums();
+  public Expectations getExpectations() {
+    return expectations;
   }
 
   /** Runs every action, and then stops the remaining applications. */

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 /** Runs a {@link Task.Serve}. */
 final class ServeTask {
   private static final int MAX_OPENING_SESSION_COUNT = 32;
-  private static final int MAX_IN_FLIGHT_COUNT = 4096;
 
   private final Application application;
   private final Task.Serve task;
@@ -99,7 +98,7 @@ final class ServeTask {
   private LoadGenerator addGenerator(String threadName) {
     LoadGenerator generator =
         new LoadGenerator(
-            threadName, application.recorder.clock, seeds.nextLong(), MAX_IN_FLIGHT_COUNT);
+            threadName, application.recorder.clock, seeds.nextLong(), task.maxInFlightCount());
     generators.add(generator);
     return generator;
   }

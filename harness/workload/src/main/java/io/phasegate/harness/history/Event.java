@@ -18,6 +18,8 @@ public sealed interface Event {
     SETUP,
     BASELINE,
     CHANGE,
+    /** The load exceeds what the cluster sustains, so an OVERLOADED error is no violation. */
+    OVERLOAD,
     VERIFICATION
   }
 

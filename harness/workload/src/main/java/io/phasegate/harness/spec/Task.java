@@ -42,6 +42,7 @@ public sealed interface Task {
    * @param warmupMillis how long the traffic ramps up before the process is ready. These operations
    *     are checked, but are not part of the latency figures.
    * @param staleWritesPerSecond the rate after {@link ProcessProtocol#START_STALE_WRITES}
+   * @param maxInFlightCount the number of incomplete operations at which later ones wait
    */
   record Serve(
       int sessionCount,
@@ -50,9 +51,11 @@ public sealed interface Task {
       int backfillThreadCount,
       List<Traffic> traffic,
       long warmupMillis,
-      double staleWritesPerSecond)
+      double staleWritesPerSecond,
+      int maxInFlightCount)
       implements Task {
     public Serve {
+      Ranges.checkRange("maxInFlightCount", maxInFlightCount, 1, 10_000_000);
       Ranges.checkRange("sessionCount", sessionCount, 1, 100_000);
       Ranges.checkRange(
           "sendingSessionCount", sendingSessionCount, traffic.isEmpty() ? 0 : 1, sessionCount);

@@ -35,7 +35,7 @@ final class Checkers {
     replication = fleet.addChecker(new ReplicationChecker(run));
     exactlyOnce = new ExactlyOnceChecker(run);
     staleWrites = fleet.addChecker(new StaleWriteChecker(run, fleet));
-    cache = new CacheChecker(run);
+    cache = new CacheChecker(run, health);
     fleet.addChecker(new PartitionChecker(run, fleet, step, partitions));
     confirmation = fleet.addChecker(new ConfirmationChecker(run, fleet, step));
     availability = fleet.addChecker(new AvailabilityChecker(run, fleet, health));

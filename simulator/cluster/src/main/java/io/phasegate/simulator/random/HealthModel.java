@@ -27,6 +27,7 @@ final class HealthModel {
   private final Set<SimulatedProcess> unimpairedNodes = new HashSet<>();
   private final Map<Participant, Long> healthySinceNanos = new HashMap<>();
   private boolean losingMessages;
+  private boolean cacheEverImpaired;
 
   HealthModel(
       Simulation simulation, SimulatedCluster cluster, FleetObserver fleet, Partitions partitions) {
@@ -43,6 +44,7 @@ final class HealthModel {
 
   void addFault(String host) {
     faultyHosts.add(host);
+    cacheEverImpaired |= NodeGroups.isCacheHost(host);
   }
 
   void removeFault(String host) {
@@ -51,6 +53,17 @@ final class HealthModel {
 
   void setLosingMessages(boolean losingMessages) {
     this.losingMessages = losingMessages;
+    cacheEverImpaired |= losingMessages;
+  }
+
+  /** Returns whether a cache replica may have lost an entry or missed a message. */
+  boolean wasCacheEverImpaired() {
+    return cacheEverImpaired
+        || partitions.wasCacheEverCut()
+        || fleet
+            .streamParticipants()
+            .anyMatch(
+                node -> node.process.isKilled() && NodeGroups.isCacheHost(node.process.getHost()));
   }
 
   boolean isHealthySince(Participant application, long sinceNanos) {

@@ -238,6 +238,8 @@ final class RandomRun {
   /** Leaves one process, which has only the final codecs, to drain the queues and read each key. */
   private void readEverything() {
     deployment.getApplications().forEach(deployment::stopApplication);
+    // A closing process completes its enqueues, which must precede the drain.
+    waitUntilEmpty("closingProcesses", this::listClosingProcesses);
     Application reader =
         run.simulation.awaitResult(
             deployment.startApplication(new Build(Build.FINAL_VERSION, Build.FINAL_VERSION)));
@@ -252,6 +254,14 @@ final class RandomRun {
     queues.readAllLedgers(reader);
     waitForOperations();
     checkers.exactlyOnce.checkFinalEffects();
+  }
+
+  private List<String> listClosingProcesses() {
+    return fleet
+        .streamParticipants()
+        .filter(participant -> participant.closing && !participant.process.isKilled())
+        .map(Participant::toString)
+        .toList();
   }
 
   private List<String> listUnreadyNodes() {
