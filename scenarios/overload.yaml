@@ -3,9 +3,9 @@
 extends: [common/light-fleet.yaml]
 
 variables:
-  excessWritesPerSecond: 100000
+  excessWritesPerSecond: 120000
   excessProcessCount: 4
-  windowDuration: 15s
+  windowDuration: 10s
 
 jvmOptions: [-XX:+UseParallelGC, -XX:ParallelGCThreads=4, -Xmx1g, -Xmn400m]
 
@@ -15,7 +15,7 @@ topology:
   cache: {memoryLimitMiB: 2048}
 
 data:
-  records: {listings: 100000, logins: 5000, orders: 1000}
+  records: {listings: 50000, logins: 5000, orders: 1000}
   # Clients combine the writes of a hot key, which would hide the excess from the nodes.
   zipfExponent: 0
 
@@ -41,6 +41,7 @@ timeline:
   - waitForPhase: {formats: $formats, phase: stable, timeout: 10s}
   - sleep: $windowDuration
   - stop: excess
+  - sleep: 1s
   - stage: change
   - sleep: 5s
   - stage: verification

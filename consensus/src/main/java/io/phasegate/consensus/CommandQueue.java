@@ -17,6 +17,7 @@ final class CommandQueue<R> {
   private static final int MAX_COMMAND_BYTES = Limits.MAX_FRAME_BYTES / 2;
   private static final long MAX_PENDING_BYTES = 16 << 20;
   private static final int TARGET_ENTRY_BYTES = 512 << 10;
+  private static final int MAX_STARVED_ENTRY_COUNT = 8;
   private static final int TARGET_BACKGROUND_BYTES = 32 << 10;
 
   /** With this many foreground commands, an entry gains little by waiting for more. */
@@ -41,6 +42,7 @@ final class CommandQueue<R> {
 
   private final PendingBytes pendingBytes;
   private final Map<Priority, Queue<Proposal<R>>> queues = new EnumMap<>(Priority.class);
+  private int starvedEntryCount;
 
   CommandQueue(int groupId, PendingBytes hostPendingBytes) {
     this.pendingBytes = new PendingBytes("group=" + groupId, MAX_PENDING_BYTES, hostPendingBytes);
@@ -88,7 +90,23 @@ final class CommandQueue<R> {
         byteCount += proposal.command().size();
       }
     }
+    addStarvedCommand(batch);
     return batch;
+  }
+
+  /** Keeps a change moving while foreground commands fill every entry. */
+  private void addStarvedCommand(List<Proposal<R>> batch) {
+    Queue<Proposal<R>> background = queues.get(Priority.BACKGROUND);
+    if (background == null || background.isEmpty() || endsWithBackgroundCommand(batch)) {
+      starvedEntryCount = 0;
+    } else if (++starvedEntryCount == MAX_STARVED_ENTRY_COUNT) {
+      starvedEntryCount = 0;
+      batch.add(background.remove());
+    }
+  }
+
+  private boolean endsWithBackgroundCommand(List<Proposal<R>> batch) {
+    return !batch.isEmpty() && batch.get(batch.size() - 1).priority() == Priority.BACKGROUND;
   }
 
   /** Fails the queued commands, none of which has had an effect. */
@@ -103,9 +121,7 @@ final class CommandQueue<R> {
 
   /** Foreground commands wait for the entry in flight, so few background commands share one. */
   private int getTargetBytes(List<Proposal<R>> batch) {
-    return !batch.isEmpty() && batch.get(batch.size() - 1).priority() == Priority.BACKGROUND
-        ? TARGET_BACKGROUND_BYTES
-        : TARGET_ENTRY_BYTES;
+    return endsWithBackgroundCommand(batch) ? TARGET_BACKGROUND_BYTES : TARGET_ENTRY_BYTES;
   }
 
   private static int getHeapBytes(ByteString command) {

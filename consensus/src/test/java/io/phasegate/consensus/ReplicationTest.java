@@ -242,6 +242,18 @@ final class ReplicationTest {
     assertThat(awaitFailure(append).getCode()).isEqualTo(ErrorCode.NOT_LEADER);
   }
 
+  @Test
+  void commitsBackgroundCommandWhileForegroundCommandsFillEveryEntry() {
+    List<CompletableFuture<Integer>> foreground =
+        IntStream.range(0, 20)
+            .mapToObj(value -> proposeCommand(512 << 10, Priority.FOREGROUND))
+            .toList();
+
+    simulation.awaitResult(proposeCommand(8, Priority.BACKGROUND));
+
+    assertThat(foreground.get(19)).isNotDone();
+  }
+
   private CompletableFuture<Integer> proposeCommand(int commandBytes, Priority priority) {
     return cluster.getGroup(0).proposeCommand(ValueList.encodeCommand(0, commandBytes), priority);
   }

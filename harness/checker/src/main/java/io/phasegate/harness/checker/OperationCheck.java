@@ -142,7 +142,8 @@ final class OperationCheck {
   private boolean isDeclaredOverload(HistoryEntry entry) {
     return entry.isFailed()
         && entry.getErrorCode() == ErrorCode.OVERLOADED
-        && PhaseWindows.OVERLOAD.equals(windows.findPhase(entry.getInvokedMicros()));
+        && (windows.isOverloaded(entry.getInvokedMicros())
+            || windows.isOverloaded(entry.getCompletedMicros()));
   }
 
   private boolean isExpectedRefusal(HistoryEntry entry) {

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Names the phase that each instant of a run belongs to, for the latency figures. */
 final class PhaseWindows {
   static final String BASELINE = "BASELINE";
-  static final String OVERLOAD = "OVERLOAD";
   static final String MIGRATED = "MIGRATED";
   private static final String MIGRATING = "MIGRATING";
+  private static final String OVERLOAD = "OVERLOAD";
   private static final String ROLLOUT = "ROLLOUT";
 
   private final NavigableMap<Long, @Nullable String> phasesByStartMicros = new TreeMap<>();
@@ -50,6 +50,10 @@ final class PhaseWindows {
   @Nullable String findPhase(long micros) {
     Map.Entry<Long, @Nullable String> window = phasesByStartMicros.floorEntry(micros);
     return window == null ? null : window.getValue();
+  }
+
+  boolean isOverloaded(long micros) {
+    return OVERLOAD.equals(findPhase(micros));
   }
 
   long getDurationMicros(String phase) {
