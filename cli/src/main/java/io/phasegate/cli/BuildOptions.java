@@ -1,5 +1,6 @@
 package io.phasegate.cli;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
@@ -7,6 +8,7 @@ import io.phasegate.protocol.ServiceBuild;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -33,7 +35,7 @@ final class BuildOptions {
   ServiceBuild readBuild() {
     ServiceBuild.Builder build = ServiceBuild.newBuilder();
     try {
-      if (file.toString().endsWith(".json")) {
+      if (file.toString().toLowerCase(Locale.ROOT).endsWith(".json")) {
         JsonFormat.parser().merge(Files.readString(file), build);
       } else {
         try (BuildJar jar = jarOptions.openJar(file)) {
@@ -43,6 +45,10 @@ final class BuildOptions {
         }
         build.setBuild(String.valueOf(file.getFileName()).replaceFirst("\\.jar$", ""));
       }
+    } catch (InvalidProtocolBufferException e) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "file=" + file + " is not the output of `phasegate manifest --json`: " + e.getMessage());
     } catch (IOException e) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT, "cannot read file=" + file + ": " + e);

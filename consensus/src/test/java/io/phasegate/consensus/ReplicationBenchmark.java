@@ -67,7 +67,8 @@ public final class ReplicationBenchmark {
         IntStream.range(0, 3)
             .mapToObj(
                 index ->
-                    new NodeConfig("node" + index, new Address("127.0.0.1", firstPort + index), 0))
+                    new NodeConfig(
+                        "replica" + index, new Address("127.0.0.1", firstPort + index), 0))
             .toList();
     ReplicationBenchmark benchmark = new ReplicationBenchmark();
     RaftHost host =

@@ -30,7 +30,7 @@ final class ReplicationTest {
     PhasegateException refusal = awaitFailure(cluster.appendValue(1));
 
     assertThat(refusal.getCode()).isEqualTo(ErrorCode.NOT_LEADER);
-    assertThat(refusal.getFailure().getLeaderNodeId()).isEqualTo("node0");
+    assertThat(refusal.getFailure().getLeaderNodeId()).isEqualTo("replica0");
     assertThat(refusal.isOutcomeUnknown()).isFalse();
   }
 

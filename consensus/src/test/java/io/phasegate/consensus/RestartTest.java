@@ -54,7 +54,7 @@ final class RestartTest {
     SimulatedCluster cluster = startWithoutOnlyHolder(RaftOptions.DEFAULT, emptyDisk);
 
     assertThat(cluster.findLeader()).isEmpty();
-    assertThat(cluster.getUnreadyReason(B)).contains("nodes=[node0]", "trust-disk");
+    assertThat(cluster.getUnreadyReason(B)).contains("nodes=[replica0]", "trust-disk");
     cluster.startNodes(A);
     cluster.verifyGroups();
   }
@@ -138,7 +138,7 @@ final class RestartTest {
     cluster.stopNodes(A);
     PeerMessage lateVoteRequest =
         PeerMessage.newBuilder()
-            .setSenderId("node0")
+            .setSenderId("replica0")
             .setTerm(9)
             .setVoteRequest(LogPosition.getDefaultInstance())
             .build();
@@ -221,20 +221,20 @@ final class RestartTest {
 
     assertThatThrownBy(() -> trustDisk(cluster, B, " ")).hasMessageContaining("INVALID_ARGUMENT");
     assertThat(trustDisk(cluster, A, "not waiting")).isEmpty();
-    assertThat(trustDisk(cluster, B, "node2\nis gone")).containsExactly(0);
+    assertThat(trustDisk(cluster, B, "replica2\nis gone")).containsExactly(0);
 
     cluster.verifyGroups();
     Path auditFile = cluster.getDataDirectory(B).resolve("raft/audit.log");
     assertThat(cluster.disks.get(B).readFile(auditFile).toStringUtf8())
         .hasLineCount(1)
-        .contains("trust-disk node=node1 operator=ana reason=node2 is gone");
+        .contains("trust-disk node=replica1 operator=ana reason=replica2 is gone");
   }
 
   @Test
   void replicaWhoseCommittedEntriesWereGivenUpStopsInsteadOfDiverging() {
     SimulatedCluster cluster = startWithoutOnlyHolder(RaftOptions.DEFAULT, false);
-    trustDisk(cluster, B, "node0 is gone");
-    trustDisk(cluster, C, "node0 is gone");
+    trustDisk(cluster, B, "replica0 is gone");
+    trustDisk(cluster, C, "replica0 is gone");
     cluster.commitValues(3);
 
     cluster.startNodes(A);

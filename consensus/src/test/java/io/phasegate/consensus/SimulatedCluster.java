@@ -49,7 +49,7 @@ final class SimulatedCluster {
     this.options = options;
     IntStream.range(0, groupCount).forEach(groupId -> histories.add(new History()));
     for (int index = 0; index < nodeCount; index++) {
-      configs.add(new NodeConfig("node" + index, new Address("host" + index, 7000), 0));
+      configs.add(new NodeConfig("replica" + index, new Address("host" + index, 7000), 0));
       disks.add(new SimulatedDisk());
       RaftHost.bootstrapNode(disks.get(index), getDataDirectory(index));
     }

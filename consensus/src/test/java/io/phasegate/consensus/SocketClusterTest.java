@@ -54,14 +54,14 @@ final class SocketClusterTest {
   void keepsValuesWhileEveryMachineIsReplacedAndThroughFullRestart() throws Exception {
     for (int index = 0; index < 3; index++) {
       configs.add(
-          new NodeConfig("node" + index, new Address("127.0.0.1", FreePorts.allocatePort()), 0));
-      RaftHost.bootstrapNode(disk, directory.resolve("node" + index));
+          new NodeConfig("replica" + index, new Address("127.0.0.1", FreePorts.allocatePort()), 0));
+      RaftHost.bootstrapNode(disk, directory.resolve("replica" + index));
     }
     startMissingNodes();
 
     for (int index = 0; index < 3; index++) {
       stopNode(index);
-      disk.deleteRecursively(directory.resolve("node" + index));
+      disk.deleteRecursively(directory.resolve("replica" + index));
       commitValues();
       startMissingNodes();
     }

@@ -1,6 +1,5 @@
 package io.phasegate.consensus;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
@@ -8,7 +7,6 @@ import io.phasegate.core.runtime.Disk;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.rpc.Listener;
 import io.phasegate.rpc.NodeContext;
-import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.Transport;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -64,12 +62,7 @@ final class TestNode<S extends HeapStateMachine.State<Integer>> implements AutoC
   static NodeContext createContext(
       ClusterConfig cluster, int nodeIndex, Environment environment, Transport transport) {
     return new NodeContext(
-        cluster,
-        cluster.coordinator().nodes().get(nodeIndex),
-        environment,
-        transport,
-        new RpcHandlers(),
-        new SimpleMeterRegistry());
+        cluster, cluster.coordinator().nodes().get(nodeIndex), environment, transport);
   }
 
   boolean isReady() {

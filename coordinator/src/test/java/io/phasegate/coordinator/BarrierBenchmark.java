@@ -4,7 +4,6 @@ import static io.phasegate.coordinator.TestRequests.createBuild;
 import static io.phasegate.coordinator.TestRequests.createRegisterRequest;
 import static io.phasegate.coordinator.TestRequests.createStart;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.phasegate.consensus.RaftHost;
 import io.phasegate.consensus.SystemDisk;
 import io.phasegate.core.config.Address;
@@ -26,7 +25,6 @@ import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.Role;
-import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.config.ClusterFile;
 import io.phasegate.rpc.netty.NettyTransport;
@@ -137,13 +135,7 @@ public final class BarrierBenchmark {
 
   private void startCoordinator(int index) {
     NodeContext context =
-        new NodeContext(
-            cluster,
-            cluster.coordinator().nodes().get(index),
-            environment,
-            transport,
-            new RpcHandlers(),
-            new SimpleMeterRegistry());
+        new NodeContext(cluster, cluster.coordinator().nodes().get(index), environment, transport);
     RaftHost.bootstrapNode(new SystemDisk(), context.getDataDirectory());
     CoordinatorNode.start(
         context,

@@ -2,26 +2,19 @@ package io.phasegate.coordinator;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.FenceRules;
-import io.phasegate.core.store.FencedStore;
 import io.phasegate.protocol.AdmitProcessRequest;
 import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.ConfirmProposalResponse;
-import io.phasegate.protocol.ConvertRequest;
-import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
-import io.phasegate.protocol.InspectRecordRequest;
-import io.phasegate.protocol.InspectRecordResponse;
 import io.phasegate.protocol.RaiseFenceRequest;
-import io.phasegate.protocol.RepairRecordRequest;
-import io.phasegate.protocol.ScanRequest;
-import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ShardControlState;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.SplitRangeResponse;
 import io.phasegate.protocol.VersionCounts;
+import io.phasegate.simulator.StubStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -33,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /** A store that has control state and record counts, but no records. */
-final class ControlOnlyStore implements FencedStore {
+final class ControlOnlyStore extends StubStore {
   final Set<Integer> unavailableShards = new HashSet<>();
 
   /** Version to the number of records that shard 0 reports. */
@@ -55,11 +48,6 @@ final class ControlOnlyStore implements FencedStore {
   @Override
   public int getShardCount() {
     return shards.size();
-  }
-
-  @Override
-  public List<String> getNodeIds(int shard) {
-    return List.of();
   }
 
   @Override
@@ -108,29 +96,6 @@ final class ControlOnlyStore implements FencedStore {
     return CompletableFuture.completedFuture(
         SplitRangeResponse.newBuilder().addRanges(request.getRange()).build());
   }
-
-  @Override
-  public CompletableFuture<ScanResponse> scanRecords(ScanRequest request) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public CompletableFuture<ConvertResponse> convertRecords(ConvertRequest request) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public CompletableFuture<InspectRecordResponse> inspectRecord(InspectRecordRequest request) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public CompletableFuture<Empty> repairRecord(RepairRecordRequest request) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void close() {}
 
   private CompletableFuture<ShardControlState> updateShard(
       int shard, UnaryOperator<ShardControlState> update) {

@@ -4,7 +4,6 @@ import static io.phasegate.coordinator.TestRequests.createBuild;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.phasegate.consensus.RaftHost;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
@@ -23,7 +22,6 @@ import io.phasegate.protocol.ServiceBuild;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.NodeContext;
-import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
@@ -171,13 +169,7 @@ abstract class FleetFixture {
   private NodeContext createContext(NodeConfig node) {
     SimulatedProcess process = simulation.startProcess(node.address().host());
     nodeProcesses.put(node.id(), process);
-    return new NodeContext(
-        cluster,
-        node,
-        process,
-        process.createTransport(),
-        new RpcHandlers(),
-        new SimpleMeterRegistry());
+    return new NodeContext(cluster, node, process, process.createTransport());
   }
 
   private static NodeConfig createNodeConfig(String host) {

@@ -3,7 +3,6 @@ package io.phasegate.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
@@ -74,13 +73,7 @@ class NodeMemberTest {
     SimulatedProcess process = simulation.startProcess("cache-1");
     member =
         NodeMember.start(
-            new NodeContext(
-                cluster,
-                replicas.get(0),
-                process,
-                process.createTransport(),
-                new RpcHandlers(),
-                new SimpleMeterRegistry()),
+            new NodeContext(cluster, replicas.get(0), process, process.createTransport()),
             start -> fenceEpochs.add(start.fence().getEpoch()));
     simulation.runUntil(() -> !fenceEpochs.isEmpty(), TIMEOUT);
   }

@@ -3,7 +3,6 @@ package io.phasegate.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
@@ -20,7 +19,6 @@ import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.ForwardRequest;
 import io.phasegate.protocol.StoreKind;
-import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.Peer;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.Role;
@@ -97,16 +95,7 @@ class RelayTransportTest {
     nodes.forEach(this::startEchoServer);
     for (NodeConfig relay : relays) {
       SimulatedProcess process = processes.computeIfAbsent(relay.id(), simulation::startProcess);
-      NodeContext context =
-          new NodeContext(
-              cluster,
-              relay,
-              process,
-              process.createTransport(),
-              new RpcHandlers(),
-              new CompositeMeterRegistry());
-      RelayNode.start(context);
-      context.transport().listen(relay.address(), context.handlers());
+      process.startNode(cluster, relay, RelayNode::start);
     }
   }
 

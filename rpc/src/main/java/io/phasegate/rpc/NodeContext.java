@@ -1,6 +1,7 @@
 package io.phasegate.rpc;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.runtime.Environment;
@@ -17,6 +18,13 @@ public record NodeContext(
     Transport transport,
     RpcHandlers handlers,
     MeterRegistry meterRegistry) {
+
+  /** Creates a context with no handlers yet, whose meters are not exported. */
+  public NodeContext(
+      ClusterConfig cluster, NodeConfig node, Environment environment, Transport transport) {
+    this(cluster, node, environment, transport, new RpcHandlers(), new CompositeMeterRegistry());
+  }
+
   public Path getDataDirectory() {
     return cluster.dataDirectory().resolve(node.id());
   }

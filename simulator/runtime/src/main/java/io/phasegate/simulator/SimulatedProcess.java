@@ -1,13 +1,17 @@
 package io.phasegate.simulator;
 
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.runtime.Cancellable;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.core.runtime.WorkerPool;
+import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** One run of an operating system process, which can be paused and killed. */
 public final class SimulatedProcess implements Environment {
@@ -94,6 +98,15 @@ public final class SimulatedProcess implements Environment {
     } else {
       task.run();
     }
+  }
+
+  /** Starts the service of {@code node} in this process, and listens on the node's address. */
+  public <S> S startNode(
+      ClusterConfig cluster, NodeConfig node, Function<NodeContext, S> serviceFactory) {
+    NodeContext context = new NodeContext(cluster, node, this, createTransport());
+    S service = serviceFactory.apply(context);
+    context.transport().listen(node.address(), context.handlers());
+    return service;
   }
 
   @Override

@@ -1,26 +1,19 @@
 package io.phasegate.simulator.backfill;
 
 import com.google.protobuf.ByteString;
-import io.phasegate.core.store.FencedStore;
-import io.phasegate.protocol.AdmitProcessRequest;
-import io.phasegate.protocol.ConfirmProposalRequest;
-import io.phasegate.protocol.ConfirmProposalResponse;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.Envelope;
-import io.phasegate.protocol.FleetState;
-import io.phasegate.protocol.InspectRecordRequest;
-import io.phasegate.protocol.InspectRecordResponse;
 import io.phasegate.protocol.RaiseFenceRequest;
-import io.phasegate.protocol.RepairRecordRequest;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.SplitRangeResponse;
 import io.phasegate.protocol.VersionCounts;
 import io.phasegate.simulator.Simulation;
+import io.phasegate.simulator.StubStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,7 +26,7 @@ import java.util.stream.IntStream;
  * A store of identical records that keeps one bit for each, and takes a fixed time to write a
  * batch.
  */
-final class SyntheticStore implements FencedStore {
+final class SyntheticStore extends StubStore {
   static final int BATCH_RECORD_COUNT = 10;
   static final Duration WRITE_TIME = Duration.ofMillis(10);
   private static final Envelope OLD_RECORD = Carts.encodeOldCart("old");
@@ -61,11 +54,6 @@ final class SyntheticStore implements FencedStore {
   @Override
   public int getShardCount() {
     return oldRecords.size();
-  }
-
-  @Override
-  public List<String> getNodeIds(int shard) {
-    return List.of();
   }
 
   @Override
@@ -133,30 +121,6 @@ final class SyntheticStore implements FencedStore {
         },
         task -> simulation.schedule(WRITE_TIME, task));
   }
-
-  @Override
-  public CompletableFuture<ConfirmProposalResponse> confirmProposal(
-      ConfirmProposalRequest request) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public CompletableFuture<FleetState> admitProcess(AdmitProcessRequest request) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public CompletableFuture<InspectRecordResponse> inspectRecord(InspectRecordRequest request) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public CompletableFuture<Empty> repairRecord(RepairRecordRequest request) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void close() {}
 
   private static ByteString encodeLocator(int index) {
     return ByteString.copyFromUtf8(HexFormat.of().toHexDigits(index));

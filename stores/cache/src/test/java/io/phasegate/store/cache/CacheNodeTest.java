@@ -6,7 +6,6 @@ import static io.phasegate.store.conformance.StoreFixtures.createState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.phasegate.core.Limits;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
@@ -24,8 +23,6 @@ import io.phasegate.protocol.InvalidateEntryRequest;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.ChannelPool;
-import io.phasegate.rpc.NodeContext;
-import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
 import io.phasegate.store.conformance.CacheConformance;
@@ -160,16 +157,7 @@ class CacheNodeTest extends CacheConformance {
             null,
             new CoordinatorConfig(List.of(createNode("coordinator")), Duration.ofSeconds(10)),
             Map.of(StoreKind.CACHE, config));
-    NodeContext context =
-        new NodeContext(
-            cluster,
-            node,
-            process,
-            process.createTransport(),
-            new RpcHandlers(),
-            new SimpleMeterRegistry());
-    context.transport().listen(node.address(), context.handlers());
-    return CacheNode.start(context);
+    return process.startNode(cluster, node, CacheNode::start);
   }
 
   private static NodeConfig createNode(String id) {

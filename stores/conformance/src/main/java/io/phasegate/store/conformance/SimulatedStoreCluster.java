@@ -3,7 +3,6 @@ package io.phasegate.store.conformance;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.phasegate.consensus.RaftHost;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
@@ -14,7 +13,6 @@ import io.phasegate.core.runtime.Disk;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
-import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
 import java.nio.file.Path;
@@ -85,16 +83,9 @@ public final class SimulatedStoreCluster implements AutoCloseable {
 
   public void startNode(NodeConfig node) {
     SimulatedProcess process = simulation.startProcess(node.address().host());
-    NodeContext context =
-        new NodeContext(
-            cluster,
-            node,
-            process,
-            process.createTransport(),
-            new RpcHandlers(),
-            new SimpleMeterRegistry());
-    runningNodes.put(node, new RunningNode(process, nodeFactory.apply(context, getDisk(node))));
-    context.transport().listen(node.address(), context.handlers());
+    NodeService service =
+        process.startNode(cluster, node, context -> nodeFactory.apply(context, getDisk(node)));
+    runningNodes.put(node, new RunningNode(process, service));
   }
 
   /** Ends the node with no shutdown, so its storage loses the writes that it has not flushed. */

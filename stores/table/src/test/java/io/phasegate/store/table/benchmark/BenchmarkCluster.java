@@ -1,7 +1,6 @@
 package io.phasegate.store.table.benchmark;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.phasegate.consensus.RaftHost;
 import io.phasegate.consensus.SystemDisk;
 import io.phasegate.core.config.Address;
@@ -13,7 +12,6 @@ import io.phasegate.harness.servers.FreePorts;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
-import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.config.ClusterFile;
 import io.phasegate.rpc.netty.NettyTransport;
@@ -78,13 +76,7 @@ final class BenchmarkCluster implements AutoCloseable {
     ClusterConfig cluster = ClusterFile.load(Path.of(arguments[0]));
     NodeConfig node = cluster.getStore(StoreKind.TABLE).nodes().get(Integer.parseInt(arguments[1]));
     NodeContext context =
-        new NodeContext(
-            cluster,
-            node,
-            new SystemEnvironment(),
-            new NettyTransport(4),
-            new RpcHandlers(),
-            new SimpleMeterRegistry());
+        new NodeContext(cluster, node, new SystemEnvironment(), new NettyTransport(4));
     NodeService service = TableNode.start(context);
     context.transport().listen(node.address(), context.handlers());
     System.in.readAllBytes();
