@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
 import io.phasegate.client.Phasegate;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.format.Format;
@@ -13,7 +14,8 @@ import io.phasegate.harness.servers.FreePorts;
 import io.phasegate.node.ClusterInitializer;
 import io.phasegate.node.ClusterNode;
 import io.phasegate.node.Node;
-import io.phasegate.protocol.WriteEntryRequest;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryCommand;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.config.ClusterFile;
@@ -137,12 +139,16 @@ final class TestCluster implements AutoCloseable {
 
   /** Sends a cache write with epoch 0, as a process would that was paused before any step. */
   void sendStaleWrite(String format, long sessionId) {
-    WriteEntryRequest.Builder request = WriteEntryRequest.newBuilder();
-    request.getHeaderBuilder().setSessionId(sessionId);
-    request.getAddressBuilder().setFormat(format).setKey("key");
-    request.getEntryBuilder().setRevision(1).getEnvelopeBuilder().setVersion(1);
-    assertThatThrownBy(
-            () -> callStores(stores -> stores.getCache().writeEntry(request.build()).join()))
+    EntryCommand.Builder command =
+        EntryCommand.newBuilder()
+            .setKind(EntryCommand.Kind.SET)
+            .setFormat(format)
+            .setKey(ByteString.copyFromUtf8("key"))
+            .setRevision(1);
+    command.getHeaderBuilder().setSessionId(sessionId);
+    command.getEnvelopeBuilder().setVersion(1);
+    EntryBatch batch = EntryBatch.newBuilder().addCommands(command).build();
+    assertThatThrownBy(() -> callStores(stores -> stores.getCache().runBatch(batch).join()))
         .hasMessageContaining("STALE_EPOCH");
   }
 

@@ -1,9 +1,11 @@
 package io.phasegate.client;
 
+import io.phasegate.client.cache.CacheQuorum;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.Stores;
 import io.phasegate.membership.TrackingTransport;
+import io.phasegate.protocol.StoreKind;
 import io.phasegate.relay.RelayTransport;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.SystemEnvironment;
@@ -12,6 +14,7 @@ import io.phasegate.rpc.netty.NettyTransport;
 import io.phasegate.store.driver.StoreConnector;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +28,7 @@ final class ClientResources implements AutoCloseable {
   final Environment environment;
   final TrackingTransport transport;
   final Stores stores;
+  final @Nullable CacheQuorum cacheQuorum;
 
   /** Creates each resource for which the argument is null. */
   ClientResources(
@@ -51,10 +55,22 @@ final class ClientResources implements AutoCloseable {
           sharedStores != null
               ? sharedStores
               : addOwnedResource(StoreConnector.openStores(cluster, environment, transport));
+      cacheQuorum = findCacheQuorum(sharedEnvironment != null);
     } catch (RuntimeException e) {
       close();
       throw e;
     }
+  }
+
+  /** Sessions with the same stores and timer thread share their cache batches and tokens. */
+  private @Nullable CacheQuorum findCacheQuorum(boolean sharesEnvironment) {
+    if (!stores.getAll().containsKey(StoreKind.CACHE)) {
+      return null;
+    }
+    Supplier<CacheQuorum> factory = () -> new CacheQuorum(environment, stores.getCache());
+    return sharesEnvironment
+        ? stores.getSharedObject(environment, CacheQuorum.class, factory)
+        : factory.get();
   }
 
   <R extends AutoCloseable> R addOwnedResource(R resource) {

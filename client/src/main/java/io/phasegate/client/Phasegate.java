@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.cache.CacheQuorum;
+import io.phasegate.client.cache.CommittedRows;
 import io.phasegate.client.cache.ReadThroughCache;
 import io.phasegate.client.cache.RowSource;
 import io.phasegate.client.operation.OperationRunner;
@@ -73,16 +74,14 @@ public final class Phasegate implements AutoCloseable {
   private final @Nullable RowCommitter rowCommitter;
   private final QueueClient queues;
 
-  private Phasegate(ClientSession session, RegisterRequest registration, Stores stores) {
+  private Phasegate(
+      ClientSession session, RegisterRequest registration, ClientResources resources) {
     this.session = session;
     this.registration = registration;
-    this.stores = stores;
+    this.stores = resources.stores;
     runner = session.runner;
     Environment environment = runner.getEnvironment();
-    cacheQuorum =
-        stores.getAll().containsKey(StoreKind.CACHE)
-            ? new CacheQuorum(environment, stores.getCache())
-            : null;
+    cacheQuorum = resources.cacheQuorum;
     rowCommitter =
         stores.getAll().containsKey(StoreKind.TABLE)
             ? new RowCommitter(
@@ -180,10 +179,10 @@ public final class Phasegate implements AutoCloseable {
     return session.closeAsync();
   }
 
-  private CompletableFuture<Empty> invalidateEntries(List<CacheKey> keys) {
+  private CompletableFuture<Empty> invalidateEntries(List<CacheKey> keys, CommittedRows rows) {
     return cacheQuorum == null
         ? CompletableFuture.completedFuture(Empty.getDefaultInstance())
-        : cacheQuorum.invalidate(getState(), keys);
+        : cacheQuorum.invalidate(getState(), keys, rows);
   }
 
   private CacheQuorum getCacheQuorum() {
@@ -381,7 +380,7 @@ public final class Phasegate implements AutoCloseable {
               List.copyOf(formats.values()),
               requireNonNullElse(backfillThreadCount, defaultThreadCount));
         }
-        Phasegate client = new Phasegate(session, registration, resources.stores);
+        Phasegate client = new Phasegate(session, registration, resources);
         return session.requestAdmission(connectTimeout).thenApply(unused -> client);
       } catch (RuntimeException e) {
         resources.close();

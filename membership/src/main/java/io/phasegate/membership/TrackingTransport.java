@@ -113,6 +113,11 @@ public final class TrackingTransport extends ForwardingTransport {
     }
 
     @Override
+    public void execute(Runnable task) {
+      channel.execute(task);
+    }
+
+    @Override
     public void addDisconnectListener(Runnable listener) {
       channel.addDisconnectListener(listener);
     }

@@ -21,6 +21,11 @@ public interface RpcChannel extends AutoCloseable {
   /** Sends a message with no response. It is dropped if the connection fails or is congested. */
   <Q extends MessageLite> void send(RpcMethod<Q, ?> method, Q message);
 
+  /** Runs {@code task}, which must not block, on the thread that writes to the connection. */
+  default void execute(Runnable task) {
+    task.run();
+  }
+
   /** Runs {@code listener} each time the remote end closes or resets an established connection. */
   void addDisconnectListener(Runnable listener);
 

@@ -1,9 +1,13 @@
 package io.phasegate.redis;
 
+import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.FenceRules;
 import io.phasegate.core.store.ReplicaStart;
+import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RequestHeader;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,6 +36,17 @@ final class FencedReplica {
       // Only the server's current fence can justify a refusal.
       return readFence().thenCompose(current -> runAttempt(call, fenceCheck, current, 1));
     }
+  }
+
+  /** Runs {@code call}, followed by {@code envelope}, under a fence that permits that write. */
+  CompletableFuture<FunctionReply> storeEnvelope(
+      FunctionCall call, RequestHeader header, String format, Envelope envelope) {
+    return runOperation(
+        call.addEnvelope(envelope),
+        fence -> {
+          FenceRules.checkWrite(fence, header, format, envelope.getVersion());
+          Limits.checkEnvelope(envelope);
+        });
   }
 
   private CompletableFuture<FunctionReply> runAttempt(

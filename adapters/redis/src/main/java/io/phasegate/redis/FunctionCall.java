@@ -3,7 +3,7 @@ package io.phasegate.redis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.MessageLite;
-import io.phasegate.protocol.EntryAddress;
+import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FillToken;
 import io.phasegate.protocol.WriteOrder;
@@ -37,10 +37,10 @@ final class FunctionCall {
   }
 
   /** Adds the key and its token slot. */
-  FunctionCall addAddress(EntryAddress address) {
-    return addKey(address.getFormat(), address.getKey())
-        .addNumber(
-            Math.floorMod((address.getFormat() + ":" + address.getKey()).hashCode(), SLOT_COUNT));
+  FunctionCall addAddress(EntryCommand command) {
+    String key = command.getKey().toStringUtf8();
+    return addKey(command.getFormat(), key)
+        .addNumber(Math.floorMod((command.getFormat() + ":" + key).hashCode(), SLOT_COUNT));
   }
 
   /** Adds the fields as hexadecimal digits, so that orders compare as strings. */

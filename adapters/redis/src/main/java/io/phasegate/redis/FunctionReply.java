@@ -2,6 +2,7 @@ package io.phasegate.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.phasegate.core.PhasegateException;
@@ -37,6 +38,10 @@ final class FunctionReply {
 
   long readNumber() {
     return Long.parseUnsignedLong(readText());
+  }
+
+  ByteString readBytes() {
+    return ByteString.copyFrom((byte[]) elements.next());
   }
 
   boolean readFlag() {

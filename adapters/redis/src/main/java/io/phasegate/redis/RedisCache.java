@@ -6,7 +6,6 @@ import io.lettuce.core.RedisURI;
 import io.lettuce.core.SocketOptions;
 import io.lettuce.core.TimeoutOptions;
 import io.lettuce.core.resource.ClientResources;
-import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.Futures;
@@ -14,7 +13,6 @@ import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.protocol.AdmitProcessRequest;
-import io.phasegate.protocol.CacheEntry;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.ConfirmProposalResponse;
@@ -23,26 +21,19 @@ import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.Empty;
-import io.phasegate.protocol.EntryAddress;
-import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.FillEntryRequest;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.InspectRecordResponse;
-import io.phasegate.protocol.InvalidateEntryRequest;
 import io.phasegate.protocol.RaiseFenceRequest;
-import io.phasegate.protocol.ReadEntryRequest;
-import io.phasegate.protocol.ReadEntryResponse;
 import io.phasegate.protocol.RepairRecordRequest;
-import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.SplitRangeResponse;
 import io.phasegate.protocol.VersionCounts;
-import io.phasegate.protocol.WriteEntryRequest;
-import io.phasegate.protocol.WriteEntryResponse;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -51,7 +42,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /** One replica group of independent Redis or Valkey servers. */
 final class RedisCache implements CacheStore {
@@ -148,100 +138,8 @@ final class RedisCache implements CacheStore {
   }
 
   @Override
-  public CompletableFuture<ReadEntryResponse> readEntry(ReadEntryRequest request) {
-    EntryAddress address = request.getAddress();
-    return replicas
-        .get(address.getShard())
-        .runOperation(
-            new FunctionCall("read_entry").addAddress(address),
-            fence -> FenceRules.checkEpoch(fence, request.getHeader()))
-        .thenApply(
-            reply -> {
-              ReadEntryResponse.Builder response =
-                  ReadEntryResponse.newBuilder()
-                      .setToken(reply.readToken())
-                      .setOrder(reply.readOrder());
-              if (reply.hasRemaining()) {
-                CacheEntry entry =
-                    CacheEntry.newBuilder()
-                        .setRevision(reply.readIdentifier())
-                        .setTableBacked(reply.readFlag())
-                        .setEnvelope(reply.readMessage(Envelope.parser()))
-                        .build();
-                if (request.getReadableVersionsList().contains(entry.getEnvelope().getVersion())) {
-                  response.setEntry(entry);
-                }
-              }
-              return response.build();
-            });
-  }
-
-  @Override
-  public CompletableFuture<Empty> fillEntry(FillEntryRequest request) {
-    EntryAddress address = request.getAddress();
-    FunctionCall call =
-        new FunctionCall("fill_entry")
-            .addAddress(address)
-            .addToken(request.getToken())
-            .addIdentifier(request.getEntry().getRevision())
-            .addNumber(request.getTtlMillis());
-    return storeEnvelope(
-            address.getShard(),
-            call,
-            request.getHeader(),
-            address.getFormat(),
-            request.getEntry().getEnvelope())
-        .thenApply(reply -> EMPTY);
-  }
-
-  @Override
-  public CompletableFuture<WriteEntryResponse> writeEntry(WriteEntryRequest request) {
-    EntryAddress address = request.getAddress();
-    FunctionCall call =
-        new FunctionCall(request.hasEntry() ? "write_entry" : "delete_entry")
-            .addAddress(address)
-            .addToken(request.getToken())
-            .addIdentifier(request.hasEntry() ? request.getEntry().getRevision() : Long.MAX_VALUE)
-            .addOrder(request.getOrder())
-            .addFlag(request.getOrderConfirmed())
-            .addNumber(request.getFirstCounter())
-            .addNumber(request.getMergeBelowVersion())
-            .addText(
-                request.getReadableVersionsList().stream()
-                    .map(String::valueOf)
-                    .collect(Collectors.joining(",", ",", ",")));
-    return (request.hasEntry()
-            ? storeEnvelope(
-                address.getShard(),
-                call.addNumber(request.getTtlMillis()),
-                request.getHeader(),
-                address.getFormat(),
-                request.getEntry().getEnvelope())
-            : replicas
-                .get(address.getShard())
-                .runOperation(call, fence -> FenceRules.checkEpoch(fence, request.getHeader())))
-        .thenApply(
-            reply -> {
-              WriteEntryResponse.Builder response =
-                  WriteEntryResponse.newBuilder()
-                      .setToken(reply.readToken())
-                      .setPreviousOrder(reply.readOrder())
-                      .setStartNumber(reply.readIdentifier())
-                      .setApplied(reply.readFlag());
-              if (reply.hasRemaining()) {
-                response.setUnmergedEnvelope(reply.readMessage(Envelope.parser()));
-              }
-              return response.build();
-            });
-  }
-
-  @Override
-  public CompletableFuture<Empty> invalidateEntry(InvalidateEntryRequest request) {
-    return replicas
-        .get(request.getAddress().getShard())
-        .runOperation(
-            new FunctionCall("invalidate_entry").addAddress(request.getAddress()), fence -> {})
-        .thenApply(reply -> EMPTY);
+  public CompletableFuture<EntryBatchResponse> runBatch(EntryBatch batch) {
+    return new EntryCommands(replicas.get(batch.getShard()), batch).runCommands();
   }
 
   @Override
@@ -316,12 +214,9 @@ final class RedisCache implements CacheStore {
             .addKey(request.getFormat(), converted.getLocator().toStringUtf8())
             .addIdentifier(converted.getExpectedRevision())
             .addNumber(converted.getExpectedVersion());
-    return storeEnvelope(
-        request.getShard(),
-        call,
-        request.getHeader(),
-        request.getFormat(),
-        converted.getEnvelope());
+    return replicas
+        .get(request.getShard())
+        .storeEnvelope(call, request.getHeader(), request.getFormat(), converted.getEnvelope());
   }
 
   @Override
@@ -341,12 +236,10 @@ final class RedisCache implements CacheStore {
             .addKey(request.getFormat(), key)
             .addIdentifier(request.getExpectedRevision());
     return (request.hasReplacement()
-            ? storeEnvelope(
-                request.getShard(),
-                call,
-                request.getHeader(),
-                request.getFormat(),
-                request.getReplacement())
+            ? replicas
+                .get(request.getShard())
+                .storeEnvelope(
+                    call, request.getHeader(), request.getFormat(), request.getReplacement())
             : replicas
                 .get(request.getShard())
                 .runOperation(call, fence -> FenceRules.checkEpoch(fence, request.getHeader())))
@@ -361,18 +254,6 @@ final class RedisCache implements CacheStore {
                         + request.getExpectedRevision());
               }
               return EMPTY;
-            });
-  }
-
-  private CompletableFuture<FunctionReply> storeEnvelope(
-      int shard, FunctionCall call, RequestHeader header, String format, Envelope envelope) {
-    return replicas
-        .get(shard)
-        .runOperation(
-            call.addEnvelope(envelope),
-            fence -> {
-              FenceRules.checkWrite(fence, header, format, envelope.getVersion());
-              Limits.checkEnvelope(envelope);
             });
   }
 

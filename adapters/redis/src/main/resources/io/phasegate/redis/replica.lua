@@ -76,9 +76,11 @@ end
 
 local function read_entry(control, key, slot)
   local entry = get_entry(control, key)
-  local reply = {control.incarnation, issue_counter(), get_key_order(control, slot, entry)}
+  local reply = {control.incarnation, issue_counter(), control.highest_start_number,
+    get_key_order(control, slot, entry)}
   if entry then
-    reply[4], reply[5], reply[6] = entry.revision, entry.table_backed, get_envelope(key)
+    reply[5], reply[6], reply[7], reply[8] =
+      entry.version, entry.revision, entry.table_backed, get_envelope(key)
   end
   return reply
 end
@@ -104,7 +106,7 @@ local function write_entry(control, key, slot, incarnation, counter, revision, o
   local entry = get_entry(control, key)
   local key_order = get_key_order(control, slot, entry)
   local new_counter = issue_counter()
-  local reply = {control.incarnation, new_counter, key_order, control.highest_start_number, 0}
+  local reply = {control.incarnation, new_counter, control.highest_start_number, key_order, 0}
   local own_token = incarnation == control.incarnation
   local min_counter = get_min_counter(slot)
   local new_min_counter = own_token and first_counter ~= '0' and tonumber(first_counter) or new_counter

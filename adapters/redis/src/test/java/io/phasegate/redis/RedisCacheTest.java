@@ -15,10 +15,10 @@ import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.harness.servers.RedisServer;
 import io.phasegate.protocol.Empty;
-import io.phasegate.protocol.EntryAddress;
+import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
-import io.phasegate.protocol.InvalidateEntryRequest;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.SystemEnvironment;
@@ -40,11 +40,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RedisCacheTest extends CacheConformance {
-  private static final InvalidateEntryRequest INVALIDATION =
-      InvalidateEntryRequest.newBuilder()
-          .setAddress(EntryAddress.newBuilder().setFormat(StoreFixtures.FORMAT).setKey("key"))
-          .build();
-
   @TempDir Path directory;
   private final SystemEnvironment environment = new SystemEnvironment();
   private final List<AutoCloseable> resources = new ArrayList<>(List.of(environment));
@@ -102,7 +97,7 @@ class RedisCacheTest extends CacheConformance {
     raiseFence(1, 1, 1);
     awaitResult(writeRecord(1, "key", createEnvelope(1, "1")));
     assertThat(server.sendCommand("SAVE")).isEqualTo("+OK");
-    awaitResult(store.invalidateEntry(INVALIDATION));
+    awaitResult(sendCommand(createCommand(EntryCommand.Kind.INVALIDATE)));
     raiseFence(2, 1, 1);
     server.restart();
     advanceTime(Duration.ofMillis(200));
@@ -112,7 +107,7 @@ class RedisCacheTest extends CacheConformance {
     assertFailure(sendRead(1, 1), ErrorCode.UNAVAILABLE);
     restoreFence(0, createState(2, 1, 1));
     assertFailure(sendRead(1, 1), ErrorCode.STALE_EPOCH);
-    assertThat(awaitResult(sendRead(2, 1)).hasEntry()).isFalse();
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isZero();
   }
 
   @Test
@@ -142,7 +137,26 @@ class RedisCacheTest extends CacheConformance {
     assertThat(server.sendCommand("DEL phasegate:v1:control")).isEqualTo(":1");
     assertFailure(sendRead(1, 1), ErrorCode.UNAVAILABLE);
     restoreFence(0, createState(1, 1, 1));
-    assertThat(awaitResult(sendRead(1, 1)).hasEntry()).isFalse();
+    assertThat(awaitResult(sendRead(1, 1)).getRevision()).isZero();
+  }
+
+  @Test
+  void readsAndReplacesEntryOfFirstRelease() throws Exception {
+    raiseFence(1, 1, 1);
+    Envelope envelope = createEnvelope(1, "1");
+    awaitResult(writeRecord(1, "key", envelope));
+    String entry = FunctionCall.getKeyPrefix(StoreFixtures.FORMAT) + "key";
+    String entryFields =
+        "incarnation 0000000000000001 revision 0000000000000005 order 7 write_counter 7";
+    assertThat(server.sendCommand("HSET " + entry + " " + entryFields)).isEqualTo(":2");
+    assertThat(server.sendCommand("HDEL " + entry + " write_order")).isEqualTo(":1");
+    server.sendCommand("HSET phasegate:v1:control incarnation 0000000000000001");
+    assertThat(server.sendCommand("HDEL phasegate:v1:control start_number highest_start_number"))
+        .isEqualTo(":2");
+
+    assertThat(awaitResult(sendRead(1, 1)).getEnvelope()).isEqualTo(envelope.toByteString());
+    awaitResult(writeRecord(1, "key", envelope));
+    assertThat(awaitResult(sendRead(1, 1)).getRevision()).isEqualTo(1);
   }
 
   @Test
@@ -151,9 +165,9 @@ class RedisCacheTest extends CacheConformance {
     awaitResult(writeRecord(1, "key", createEnvelope(1, "1")));
     assertThat(server.sendCommand("CONFIG SET maxmemory 1")).isEqualTo("+OK");
     assertFailure(writeRecord(1, "other", createEnvelope(1, "1")), ErrorCode.OVERLOADED);
-    awaitResult(store.invalidateEntry(INVALIDATION));
+    awaitResult(sendCommand(createCommand(EntryCommand.Kind.INVALIDATE)));
     raiseFence(2, 1, 1);
-    assertThat(awaitResult(sendRead(2, 1)).hasEntry()).isFalse();
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isZero();
   }
 
   @Test

@@ -9,11 +9,13 @@ import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.protocol.CacheBinding;
-import io.phasegate.protocol.CacheEntry;
+import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Entries of one format that have no table behind them, such as logins. Thread-safe.
@@ -36,7 +38,7 @@ public final class Cache<T> {
     this.runner = runner;
     this.quorum = quorum;
     this.format = format;
-    this.decoder = new HitDecoder<>(runner, format);
+    this.decoder = new HitDecoder<>(runner, format, quorum.conversionLimiter);
   }
 
   public ReadResult<T> get(String key) {
@@ -85,7 +87,7 @@ public final class Cache<T> {
             OperationType.CACHE_WRITE,
             attempt ->
                 quorum
-                    .deleteEntry(attempt, format.getName(), key)
+                    .deleteEntry(attempt, format, key)
                     .thenApply(
                         unused -> new WriteResult.Acknowledged(0, attempt.state().getEpoch(), 0)))
         .exceptionally(WriteResult::fromError);
@@ -93,30 +95,38 @@ public final class Cache<T> {
 
   private CompletableFuture<ReadResult<T>> readEntry(Attempt attempt, String key, int readCount) {
     return quorum
-        .readEntry(attempt, format, key)
+        .readEntry(attempt, format, key, replies -> ReadRules.findAgreedReply(replies) != null)
         .thenCompose(
-            read ->
-                read.isConclusive()
-                    ? createResult(attempt, read)
-                    : awaitSlowReplica(attempt, key, read, readCount));
+            replies -> {
+              EntryReply current = ReadRules.findCurrentReply(replies);
+              return current != null
+                  ? createResult(attempt, key, replies, current)
+                  : awaitSlowReplica(attempt, key, replies, readCount);
+            });
   }
 
   /** One of the replicas that answered has lost its record of the key, so the slowest decides. */
   private CompletableFuture<ReadResult<T>> awaitSlowReplica(
-      Attempt attempt, String key, QuorumRead partialRead, int readCount) {
-    return partialRead
-        .awaitAllReplies()
-        .thenCompose(
-            read ->
-                !read.isConclusive() && read.hasSlowReplica() && readCount < MAX_READ_COUNT
-                    ? readEntry(attempt, key, readCount + 1)
-                    : createResult(attempt, read));
+      Attempt attempt, String key, Replies majority, int readCount) {
+    return majority
+        .handleAllReplies(
+            replies -> {
+              EntryReply current = ReadRules.findCurrentReply(replies);
+              return current == null
+                      && ReadRules.hasSlowReplica(replies)
+                      && readCount < MAX_READ_COUNT
+                  ? readEntry(attempt, key, readCount + 1)
+                  : createResult(attempt, key, replies, current);
+            })
+        .thenCompose(Function.identity());
   }
 
-  private CompletableFuture<ReadResult<T>> createResult(Attempt attempt, QuorumRead read) {
-    CacheEntry entry = read.findCurrentEntry();
+  private CompletableFuture<ReadResult<T>> createResult(
+      Attempt attempt, String key, Replies replies, @Nullable EntryReply current) {
     return CompletableFuture.completedFuture(
-        entry == null ? new ReadResult.Miss<>() : decoder.decodeHit(attempt, read, entry));
+        current != null && Replies.hasEnvelope(current)
+            ? decoder.decodeHit(attempt, replies.getGroup(), key, current)
+            : new ReadResult.Miss<>());
   }
 
   private CompletableFuture<WriteResult> writeEntry(String key, T value, long ttlMillis) {

@@ -1,13 +1,15 @@
 package io.phasegate.client.cache;
 
+import com.google.protobuf.ByteString;
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
-import io.phasegate.protocol.CacheEntry;
-import io.phasegate.protocol.FormatState;
-import java.time.Duration;
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.ConvertedRecord;
+import io.phasegate.protocol.EntryReply;
+import io.phasegate.protocol.Envelope;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,41 +17,47 @@ import org.slf4j.LoggerFactory;
 final class HitDecoder<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(HitDecoder.class);
 
-  /** Limits the extra load right after a switch, when every entry has the old version. */
-  private static final Duration CONVERSION_INTERVAL = Duration.ofMillis(50);
-
   private final OperationRunner runner;
   private final Format<T> format;
   private final IntervalLimiter conversionLimiter;
 
-  HitDecoder(OperationRunner runner, Format<T> format) {
+  HitDecoder(OperationRunner runner, Format<T> format, IntervalLimiter conversionLimiter) {
     this.runner = runner;
     this.format = format;
-    this.conversionLimiter = new IntervalLimiter(runner.getEnvironment(), CONVERSION_INTERVAL);
+    this.conversionLimiter = conversionLimiter;
   }
 
-  ReadResult<T> decodeHit(Attempt attempt, QuorumRead read, CacheEntry entry) {
-    ReadResult<T> result = decodeEntry(entry);
-    FormatState state = attempt.getFormatState(format.getName());
-    if (entry.getEnvelope().getVersion() != state.getWriteVersion()
+  ReadResult<T> decodeHit(Attempt attempt, ReplicaGroup group, String key, EntryReply hit) {
+    Envelope envelope = Replies.parseEnvelope(hit);
+    T value = runner.getMetrics().decodeRecord(format, envelope);
+    if (envelope.getVersion() != attempt.getFormatState(format.getName()).getWriteVersion()
         && runner.getCompletedEpoch() >= attempt.state().getEpoch()
         && conversionLimiter.tryAcquire()) {
-      try {
-        read.convertEntry(attempt.header(), entry, format.convert(entry.getEnvelope(), state));
-      } catch (PhasegateException e) {
-        LOGGER.debug(
-            "Leaving an entry of format={} to the backfill, which quarantines it",
-            format.getName(),
-            e);
-      }
+      convertEntry(attempt, group, key, hit.getRevision(), envelope);
     }
-    return result;
+    return new ReadResult.Value<>(value, hit.getRevision(), envelope.getVersion());
   }
 
-  private ReadResult<T> decodeEntry(CacheEntry entry) {
-    return new ReadResult.Value<>(
-        runner.getMetrics().decodeRecord(format, entry.getEnvelope()),
-        entry.getRevision(),
-        entry.getEnvelope().getVersion());
+  /** Replaces the envelope on each replica that still holds that revision and version. */
+  private void convertEntry(
+      Attempt attempt, ReplicaGroup group, String key, long revision, Envelope envelope) {
+    try {
+      group.convertRecords(
+          ConvertRequest.newBuilder()
+              .setHeader(attempt.header())
+              .setFormat(format.getName())
+              .addRecords(
+                  ConvertedRecord.newBuilder()
+                      .setLocator(ByteString.copyFromUtf8(key))
+                      .setExpectedRevision(revision)
+                      .setExpectedVersion(envelope.getVersion())
+                      .setEnvelope(
+                          format.convert(envelope, attempt.getFormatState(format.getName())))));
+    } catch (PhasegateException e) {
+      LOGGER.debug(
+          "Leaving an entry of format={} to the backfill, which quarantines it",
+          format.getName(),
+          e);
+    }
   }
 }

@@ -2,17 +2,14 @@ package io.phasegate.client.cache;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.WriteOrders;
-import io.phasegate.protocol.CacheEntry;
+import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FillToken;
-import io.phasegate.protocol.WriteEntryRequest;
-import io.phasegate.protocol.WriteEntryResponse;
 import io.phasegate.protocol.WriteOrder;
-import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,35 +24,27 @@ final class QuorumWrite {
   private static final int MAX_ROUND_COUNT = 32;
 
   private final ReplicaGroup group;
-  private final ReplicaKnowledge knowledge;
   private final HybridClock clock;
-  private final Function<Envelope, CacheEntry> merger;
-  private final FillToken[] firstTokens;
+  private final EntryCommand.Builder command;
+  private final Consumer<Envelope> merger;
 
-  /** The responses that applied the current entry and order. A later write does not undo them. */
-  private final @Nullable WriteEntryResponse[] appliedResponses;
-
-  private final WriteEntryRequest.Builder request;
+  /** A bit for each replica that applied the current entry and order in any round. */
+  private int appliedReplicas;
 
   /**
-   * Creates a write of {@code request}, to which it adds the addresses, tokens and order.
+   * Creates a write of {@code command}, to which it adds the tokens and the order.
    *
-   * @param merger returns the entry to write instead if the given envelope must be merged
+   * @param merger merges the given stored envelope into {@code command}, under a new revision
    */
   QuorumWrite(
       ReplicaGroup group,
-      ReplicaKnowledge knowledge,
       HybridClock clock,
-      WriteEntryRequest.Builder request,
-      Function<Envelope, CacheEntry> merger) {
+      EntryCommand.Builder command,
+      Consumer<Envelope> merger) {
     this.group = group;
-    this.knowledge = knowledge;
     this.clock = clock;
+    this.command = command;
     this.merger = merger;
-    this.request = request;
-    this.firstTokens = new FillToken[group.store.getReplicaCount()];
-    this.appliedResponses = new WriteEntryResponse[firstTokens.length];
-    Arrays.fill(firstTokens, FillToken.getDefaultInstance());
     raiseOrder(WriteOrder.getDefaultInstance());
   }
 
@@ -67,68 +56,42 @@ final class QuorumWrite {
   }
 
   private CompletableFuture<Long> runRound(int roundNumber) {
-    if (getStartNumber() > request.getOrder().getStartNumber()) {
-      raiseOrder(request.getOrder());
+    if (group.getStartNumber() > command.getOrder().getStartNumber()) {
+      raiseOrder(command.getOrder());
     }
-    QuorumRound<WriteEntryResponse> round =
-        QuorumRound.start(group, this::sendRequest, this::isDecided);
-    return round
-        .getMajorityReplies()
-        .thenCompose(replies -> handleReplies(round, roundNumber, replies));
-  }
-
-  private CompletableFuture<WriteEntryResponse> sendRequest(int replicaIndex) {
-    WriteEntryResponse applied = appliedResponses[replicaIndex];
-    return applied != null
-        ? CompletableFuture.completedFuture(applied)
-        : group
-            .store
-            .writeEntry(createRequest(replicaIndex))
-            .thenApply(response -> recordResponse(replicaIndex, response));
-  }
-
-  private synchronized WriteEntryRequest createRequest(int replicaIndex) {
-    FillToken firstToken = firstTokens[replicaIndex];
-    FillToken token = knowledge.getToken(group.getShard(replicaIndex));
-    return request
-        .setAddress(group.getAddress(replicaIndex))
-        .setToken(token)
-        .setFirstCounter(
-            firstToken.getIncarnation() == token.getIncarnation() ? firstToken.getCounter() : 0)
-        .build();
-  }
-
-  private synchronized WriteEntryResponse recordResponse(
-      int replicaIndex, WriteEntryResponse response) {
-    FillToken token = response.getToken();
-    knowledge.recordToken(group.getShard(replicaIndex), token);
-    knowledge.recordStartNumber(group.getShard(replicaIndex), response.getStartNumber());
-    if (firstTokens[replicaIndex].getIncarnation() != token.getIncarnation()) {
-      firstTokens[replicaIndex] = token;
-    }
-    return response;
+    return group
+        .sendCommand(command.build(), QuorumWrite::isDecided)
+        .thenCompose(replies -> handleReplies(roundNumber, replies));
   }
 
   /**
    * Another reply is needed only to learn whether an entry that one replica returned is current.
    */
-  private boolean isDecided(List<Reply<WriteEntryResponse>> replies) {
-    return Reply.countReplies(replies, WriteEntryResponse::hasUnmergedEnvelope) == 0
-        || findEnvelopeToMerge(replies) != null;
+  private static boolean isDecided(Replies replies) {
+    return replies.countReplies(Replies::hasEnvelope) == 0 || findEntryToMerge(replies) != null;
   }
 
-  private CompletableFuture<Long> handleReplies(
-      QuorumRound<WriteEntryResponse> round,
-      int roundNumber,
-      List<Reply<WriteEntryResponse>> replies) {
-    request.setOrderConfirmed(true);
-    if (Reply.countReplies(replies, WriteEntryResponse::getApplied)
-        >= group.store.getQuorumSize()) {
-      long revision = request.getEntry().getRevision();
-      round.getAllReplies().thenAccept(this::repairReplicas);
+  private CompletableFuture<Long> handleReplies(int roundNumber, Replies replies) {
+    command.setOrderConfirmed(true);
+    WriteOrder highestRefusal = recordReplies(replies);
+    if (Integer.bitCount(appliedReplicas) >= group.quorumSize) {
+      long revision = command.getRevision();
+      if (Integer.bitCount(appliedReplicas) < group.replicaCount) {
+        replies.handleAllReplies(this::repairReplicas);
+      }
       return CompletableFuture.completedFuture(revision);
     }
-    prepareNextRound(replies);
+    EntryReply previous = findEntryToMerge(replies);
+    if (previous != null) {
+      merger.accept(Replies.parseEnvelope(previous));
+    }
+    if (replies.countReplies(Replies::hasEnvelope) > 0) {
+      command.clearMergeBelowVersion();
+    }
+    if (previous != null || WriteOrders.compareOrders(highestRefusal, command.getOrder()) >= 0) {
+      raiseOrder(WriteOrders.getHigherOrder(highestRefusal, command.getOrder()));
+    }
+    addFirstTokens(replies);
     if (roundNumber == MAX_ROUND_COUNT) {
       throw PhasegateException.createUnknownOutcome(
           ErrorCode.UNAVAILABLE,
@@ -137,82 +100,68 @@ final class QuorumWrite {
     return runRound(roundNumber + 1);
   }
 
-  private void prepareNextRound(List<Reply<WriteEntryResponse>> replies) {
+  /** Marks the replicas that applied the write, and returns the highest order of the others. */
+  private WriteOrder recordReplies(Replies replies) {
     WriteOrder highestRefusal = WriteOrder.getDefaultInstance();
-    for (Reply<WriteEntryResponse> reply : replies) {
-      WriteEntryResponse response = reply.response();
-      if (response.getApplied()) {
-        appliedResponses[reply.replicaIndex()] = response;
-      } else {
-        highestRefusal = WriteOrders.getHigherOrder(highestRefusal, response.getPreviousOrder());
+    for (int index = 0; index < group.replicaCount; index++) {
+      EntryReply reply = replies.findReply(index);
+      if (reply != null && reply.getApplied()) {
+        appliedReplicas |= 1 << index;
+      } else if (reply != null && (appliedReplicas & (1 << index)) == 0) {
+        highestRefusal = WriteOrders.getHigherOrder(highestRefusal, reply.getOrder());
       }
     }
-    Envelope previous = findEnvelopeToMerge(replies);
-    if (previous != null) {
-      request.setEntry(merger.apply(previous));
-    }
-    if (Reply.countReplies(replies, WriteEntryResponse::hasUnmergedEnvelope) > 0) {
-      request.clearMergeBelowVersion();
-    }
-    if (previous != null || WriteOrders.compareOrders(highestRefusal, request.getOrder()) >= 0) {
-      raiseOrder(WriteOrders.getHigherOrder(highestRefusal, request.getOrder()));
+    return highestRefusal;
+  }
+
+  /** With these, a later round does not revoke the tokens of the writes that it overlaps. */
+  private void addFirstTokens(Replies replies) {
+    for (int index = 0; index < group.replicaCount; index++) {
+      FillToken token = replies.getToken(index);
+      if (index == command.getTokensCount()) {
+        command.addTokens(token);
+      } else if (token.getIncarnation() != 0
+          && token.getIncarnation() != command.getTokens(index).getIncarnation()) {
+        command.setTokens(index, token);
+      }
     }
   }
 
   /**
-   * Returns the latest returned envelope, unless an acknowledged write may have replaced it: its
+   * Returns the latest returned entry, unless an acknowledged write may have replaced it: its
    * fields must not return after a delete.
    */
-  private @Nullable Envelope findEnvelopeToMerge(List<Reply<WriteEntryResponse>> replies) {
-    WriteEntryResponse latest = null;
-    for (Reply<WriteEntryResponse> reply : replies) {
-      WriteEntryResponse response = reply.response();
-      if (response.hasUnmergedEnvelope()
-          && (latest == null
-              || WriteOrders.compareOrders(response.getPreviousOrder(), latest.getPreviousOrder())
-                  > 0)) {
-        latest = response;
-      }
-    }
-    if (latest == null) {
-      return null;
-    }
-    WriteOrder order = latest.getPreviousOrder();
-    int notHigherCount =
-        Reply.countReplies(
-            replies, other -> WriteOrders.compareOrders(other.getPreviousOrder(), order) <= 0);
-    return notHigherCount >= group.store.getQuorumSize() ? latest.getUnmergedEnvelope() : null;
+  private static @Nullable EntryReply findEntryToMerge(Replies replies) {
+    EntryReply latest = replies.findHighest(Replies::hasEnvelope, Replies::compareOrders);
+    return latest != null && replies.hasMajority(other -> Replies.compareOrders(other, latest) <= 0)
+        ? latest
+        : null;
   }
 
   private void raiseOrder(WriteOrder lowerBound) {
-    request.setOrder(
+    command.setOrder(
         WriteOrders.createOrder(
-            Math.max(group.generation, lowerBound.getGeneration()),
-            Math.max(getStartNumber(), lowerBound.getStartNumber()),
+            Math.max(command.getGeneration(), lowerBound.getGeneration()),
+            Math.max(group.getStartNumber(), lowerBound.getStartNumber()),
             clock.generateTimestamp(lowerBound.getTimestampMicros())));
-    Arrays.fill(appliedResponses, null);
-  }
-
-  private long getStartNumber() {
-    long startNumber = 0;
-    for (int index = 0; index < firstTokens.length; index++) {
-      startNumber = Math.max(startNumber, knowledge.getStartNumber(group.getShard(index)));
-    }
-    return startNumber;
+    appliedReplicas = 0;
   }
 
   /**
-   * Sends the acknowledged write once more to each replica that refused it. The copy cannot undo a
-   * later write, because that has a higher order.
+   * Sends the acknowledged write once more if a replica refused it and has nothing newer, and
+   * returns whether it did. The copy cannot undo a later write, because that has a higher order.
    */
-  private void repairReplicas(List<Reply<WriteEntryResponse>> replies) {
-    for (Reply<WriteEntryResponse> reply : replies) {
-      if (!reply.response().getApplied()
-          && WriteOrders.compareOrders(reply.response().getPreviousOrder(), request.getOrder())
-              < 0) {
-        request.clearMergeBelowVersion();
-        sendRequest(reply.replicaIndex());
-      }
+  private boolean repairReplicas(Replies replies) {
+    WriteOrder order = command.getOrder();
+    boolean isMissing =
+        replies.countReplies(
+                reply ->
+                    !reply.getApplied() && WriteOrders.compareOrders(reply.getOrder(), order) < 0)
+            > 0;
+    if (isMissing) {
+      addFirstTokens(replies);
+      group.sendCommand(command.clearMergeBelowVersion().build(), unused -> true);
     }
+    return isMissing;
   }
 }

@@ -8,11 +8,15 @@ import io.phasegate.client.result.ReadResult;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Futures;
 import io.phasegate.protocol.CacheBinding;
-import io.phasegate.protocol.CacheEntry;
+import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.EntryReply;
+import io.phasegate.protocol.FillToken;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.GetRowResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,16 +30,18 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReadThroughCache<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReadThroughCache.class);
-  private static final int MAX_READ_COUNT = 2;
-  private static final Duration FILL_WAIT = Duration.ofNanos(300_000);
-  private static final Duration REPAIR_INTERVAL = Duration.ofMillis(20);
+  private static final int MAX_READ_COUNT = 5;
+  private static final int ABSENT_ROW_SLOT_COUNT = 64;
+  private static final Duration FIRST_FILL_WAIT = Duration.ofNanos(300_000);
 
   private final OperationRunner runner;
   private final CacheQuorum quorum;
   private final RowSource<T> source;
   private final String keyPrefix;
   private final HitDecoder<T> decoder;
-  private final IntervalLimiter repairLimiter;
+
+  /** The hashes of keys that recently had no row. No fill would end a wait for them. */
+  private final AtomicIntegerArray absentRowHashes = new AtomicIntegerArray(ABSENT_ROW_SLOT_COUNT);
 
   /** A read's result, and whether the cache served it. */
   public record Lookup<T>(ReadResult<T> result, boolean cacheHit) {}
@@ -47,8 +53,7 @@ public final class ReadThroughCache<T> {
     this.quorum = quorum;
     this.source = source;
     this.keyPrefix = keyPrefix;
-    this.decoder = new HitDecoder<>(runner, source.cacheFormat);
-    this.repairLimiter = new IntervalLimiter(runner.getEnvironment(), REPAIR_INTERVAL);
+    this.decoder = new HitDecoder<>(runner, source.cacheFormat, quorum.conversionLimiter);
   }
 
   public ReadResult<T> get(String rowKey) {
@@ -86,49 +91,67 @@ public final class ReadThroughCache<T> {
 
   private CompletableFuture<Lookup<T>> readEntry(Attempt attempt, String rowKey, int readCount) {
     return quorum
-        .readEntry(attempt, source.cacheFormat, keyPrefix + rowKey)
+        .readEntry(attempt, source.cacheFormat, keyPrefix + rowKey, ReadRules::isRowReadDecided)
         .handle(
-            (read, error) ->
+            (replies, error) ->
                 error == null
-                    ? handleReplies(attempt, rowKey, read, readCount)
+                    ? handleReplies(attempt, rowKey, replies, readCount)
                     : readRow(attempt, rowKey, null))
         .thenCompose(Function.identity());
   }
 
   private CompletableFuture<Lookup<T>> handleReplies(
-      Attempt attempt, String rowKey, QuorumRead read, int readCount) {
-    CacheEntry hit = read.findHit();
-    if (hit != null && hit.getTableBacked()) {
-      // The repair reads the table. A copy from another replica could restore an invalidated entry.
-      read.awaitAllReplies()
-          .thenAccept(
-              fullRead -> {
-                if (!fullRead.isUnanimous() && repairLimiter.tryAcquire()) {
-                  readRow(attempt, rowKey, fullRead);
-                }
-              });
+      Attempt attempt, String rowKey, Replies replies, int readCount) {
+    EntryReply hit = ReadRules.findRowEntry(replies);
+    if (hit != null) {
+      replies.handleAllReplies(all -> refillReplicas(attempt, rowKey, all));
       return CompletableFuture.completedFuture(
-          new Lookup<>(decoder.decodeHit(attempt, read, hit), true));
+          new Lookup<>(
+              decoder.decodeHit(attempt, replies.getGroup(), keyPrefix + rowKey, hit), true));
     }
-    if (readCount < MAX_READ_COUNT && read.isFillInProgress()) {
-      return Futures.createDelay(runner.getEnvironment(), FILL_WAIT)
+    if (readCount < MAX_READ_COUNT
+        && absentRowHashes.get(getSlot(rowKey)) != rowKey.hashCode()
+        && replies.countReplies(reply -> !reply.getTableBacked() && !reply.getFillInProgress())
+            == 0) {
+      return Futures.createDelay(
+              runner.getEnvironment(), FIRST_FILL_WAIT.multipliedBy(1L << (readCount - 1)))
           .thenCompose(unused -> readEntry(attempt, rowKey, readCount + 1));
     }
-    return readRow(attempt, rowKey, read);
+    return readRow(attempt, rowKey, replies.getGroup());
   }
 
+  /**
+   * Starts a fill if a replica lacks the entry, and returns whether it did. The fill reads the
+   * table, because a copy from another replica could restore an invalidated entry.
+   */
+  private boolean refillReplicas(Attempt attempt, String rowKey, Replies replies) {
+    boolean isDue =
+        replies.countReplies(reply -> !reply.getTableBacked()) > 0
+            && quorum.refillLimiter.tryAcquire();
+    if (isDue) {
+      readRow(attempt, rowKey, replies.getGroup());
+    }
+    return isDue;
+  }
+
+  /** Reads the table, and offers the row to the replicas of {@code group} unless that is null. */
   private CompletableFuture<Lookup<T>> readRow(
-      Attempt attempt, String rowKey, @Nullable QuorumRead precedingRead) {
+      Attempt attempt, String rowKey, @Nullable ReplicaGroup group) {
+    // The tokens are taken first, so an invalidation either precedes the table read or revokes
+    // them.
+    List<FillToken> tokens = group == null ? List.of() : group.listTokens();
     return source
         .readRow(attempt, rowKey)
         .thenApply(
             row -> {
               if (!row.hasEnvelope()) {
+                absentRowHashes.set(getSlot(rowKey), rowKey.hashCode());
                 return new Lookup<>(new ReadResult.Miss<>(), false);
               }
+              absentRowHashes.compareAndSet(getSlot(rowKey), rowKey.hashCode(), 0);
               T value = source.decodeRow(runner.getMetrics(), row.getEnvelope());
-              if (precedingRead != null) {
-                fillReplicas(attempt, precedingRead, row, value);
+              if (group != null) {
+                fillReplicas(attempt, group, tokens, rowKey, row, value);
               }
               return new Lookup<>(
                   new ReadResult.Value<>(value, row.getRevision(), row.getEnvelope().getVersion()),
@@ -136,16 +159,26 @@ public final class ReadThroughCache<T> {
             });
   }
 
+  private static int getSlot(String rowKey) {
+    return Math.floorMod(rowKey.hashCode(), ABSENT_ROW_SLOT_COUNT);
+  }
+
   private void fillReplicas(
-      Attempt attempt, QuorumRead precedingRead, GetRowResponse row, T value) {
+      Attempt attempt,
+      ReplicaGroup group,
+      List<FillToken> tokens,
+      String rowKey,
+      GetRowResponse row,
+      T value) {
     try {
-      precedingRead.fillReplicas(
-          attempt.header(),
-          CacheEntry.newBuilder()
+      group.sendCommand(
+          CacheQuorum.createCommand(
+                  EntryCommand.Kind.FILL, attempt, source.cacheFormat, keyPrefix + rowKey)
               .setRevision(row.getRevision())
-              .setTableBacked(true)
               .setEnvelope(source.encodeEntry(attempt, row.getEnvelope(), value))
-              .build());
+              .addAllTokens(tokens)
+              .build(),
+          replies -> true);
     } catch (PhasegateException e) {
       LOGGER.debug(
           "Not caching a value that cannot be encoded in format={}",

@@ -1,47 +1,149 @@
 package io.phasegate.client.cache;
 
-import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.CacheStore;
-import io.phasegate.core.store.Sharding;
-import io.phasegate.protocol.CacheReplicaMap;
-import io.phasegate.protocol.EntryAddress;
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.FillToken;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
 
-/** The replicas that hold one key under one replica map. */
+/**
+ * Sends commands to all replicas of one group. The commands that are issued before the connection
+ * next writes form one batch. Thread-safe.
+ */
 final class ReplicaGroup {
-  final Environment environment;
-  final CacheStore store;
-  final long generation;
-  private final String format;
-  private final String key;
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  /**
+   * Under overload, commands wait here. Queued on the replicas, they would time out and be resent.
+   */
+  private static final int MAX_UNANSWERED_BATCH_COUNT = 64;
+
+  final int replicaCount;
+  final int quorumSize;
+  final MinorityTimer minorityTimer;
+  private final CacheStore store;
   private final int firstShard;
+  private final AtomicReferenceArray<FillToken> latestTokens;
+  private final AtomicLong startNumber = new AtomicLong();
+  private final Deque<QuorumCall> unsentCalls = new ArrayDeque<>();
+  private int unansweredBatchCount;
+  private boolean sendScheduled;
 
-  ReplicaGroup(
-      Environment environment,
-      CacheStore store,
-      CacheReplicaMap replicaMap,
-      String format,
-      String key) {
-    store.adoptReplicaMap(replicaMap);
-    this.environment = environment;
+  ReplicaGroup(CacheStore store, MinorityTimer minorityTimer, int groupIndex) {
     this.store = store;
-    this.format = format;
-    this.key = key;
-    this.generation = replicaMap.getGeneration();
-    this.firstShard =
-        store.getReplicaCount()
-            * Sharding.getShard(key, store.getShardCount() / store.getReplicaCount());
+    this.minorityTimer = minorityTimer;
+    this.replicaCount = store.getReplicaCount();
+    this.quorumSize = store.getQuorumSize();
+    this.firstShard = groupIndex * replicaCount;
+    this.latestTokens = new AtomicReferenceArray<>(replicaCount);
   }
 
-  int getShard(int replicaIndex) {
-    return firstShard + replicaIndex;
+  /** Completes with the replies of a majority or more, or fails if no majority can reply. */
+  CompletableFuture<Replies> sendCommand(EntryCommand command, Predicate<Replies> isDecided) {
+    QuorumCall call =
+        new QuorumCall(command, command.getSerializedSize(), isDecided, new CompletableFuture<>());
+    synchronized (this) {
+      unsentCalls.add(call);
+    }
+    scheduleNextBatch();
+    return call.result();
   }
 
-  EntryAddress getAddress(int replicaIndex) {
-    return EntryAddress.newBuilder()
-        .setShard(getShard(replicaIndex))
-        .setGeneration(generation)
-        .setFormat(format)
-        .setKey(key)
-        .build();
+  /** Returns the latest token of each replica. */
+  List<FillToken> listTokens() {
+    FillToken[] tokens = new FillToken[replicaCount];
+    Arrays.setAll(tokens, this::getToken);
+    return Arrays.asList(tokens);
+  }
+
+  /** Returns the highest start number that a replica has reported. */
+  long getStartNumber() {
+    return startNumber.get();
+  }
+
+  /** Sends {@code request} to each replica, and ignores the outcome. */
+  void convertRecords(ConvertRequest.Builder request) {
+    for (int index = 0; index < replicaCount; index++) {
+      store.convertRecords(request.setShard(firstShard + index).build());
+    }
+  }
+
+  /** Called once for each batch, when a majority has responded or failed. */
+  void releaseBatch() {
+    synchronized (this) {
+      unansweredBatchCount--;
+    }
+    scheduleNextBatch();
+  }
+
+  private void scheduleNextBatch() {
+    synchronized (this) {
+      if (sendScheduled
+          || unsentCalls.isEmpty()
+          || unansweredBatchCount == MAX_UNANSWERED_BATCH_COUNT) {
+        return;
+      }
+      sendScheduled = true;
+    }
+    store.scheduleSend(firstShard, this::sendNextBatch);
+  }
+
+  private synchronized List<QuorumCall> takeBatch() {
+    sendScheduled = false;
+    unansweredBatchCount++;
+    int maxCallCount = Math.min(unsentCalls.size(), CacheStore.MAX_COMMAND_COUNT);
+    List<QuorumCall> calls = new ArrayList<>(maxCallCount);
+    for (int batchBytes = 0; calls.size() < maxCallCount && batchBytes < MAX_BATCH_BYTES; ) {
+      QuorumCall call = unsentCalls.remove();
+      calls.add(call);
+      batchBytes += call.commandBytes();
+    }
+    return calls;
+  }
+
+  private void sendNextBatch() {
+    List<QuorumCall> calls = takeBatch();
+    EntryBatch.Builder batch = EntryBatch.newBuilder();
+    calls.forEach(call -> batch.addCommands(call.command()));
+    BatchRound round = new BatchRound(this, calls);
+    for (int index = 0; index < replicaCount; index++) {
+      sendBatch(round, index, batch.setShard(firstShard + index).setToken(getToken(index)).build());
+    }
+    scheduleNextBatch();
+  }
+
+  private void sendBatch(BatchRound round, int replicaIndex, EntryBatch batch) {
+    store
+        .runBatch(batch)
+        .whenComplete(
+            (response, error) -> {
+              if (error != null) {
+                round.recordFailure(replicaIndex, PhasegateException.from(error));
+                return;
+              }
+              if (response.hasToken()) {
+                latestTokens.set(replicaIndex, response.getToken());
+              }
+              if (response.getStartNumber() > startNumber.get()) {
+                startNumber.accumulateAndGet(response.getStartNumber(), Math::max);
+              }
+              round.recordResponse(replicaIndex, response);
+            });
+  }
+
+  private FillToken getToken(int replicaIndex) {
+    return Objects.requireNonNullElse(
+        latestTokens.get(replicaIndex), FillToken.getDefaultInstance());
   }
 }

@@ -1,5 +1,6 @@
 package io.phasegate.client.table;
 
+import io.phasegate.client.cache.CommittedRows;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /**
  * Invalidates the cache entries of committed rows, then removes the commits' pending invalidations
@@ -27,7 +28,7 @@ public final class CacheInvalidator {
 
   private final Environment environment;
   private final TableStore table;
-  private final Function<List<CacheKey>, CompletableFuture<?>> cacheInvalidation;
+  private final BiFunction<List<CacheKey>, CommittedRows, CompletableFuture<?>> cacheInvalidation;
   private final Map<Integer, CompletePendingWorkRequest.Builder> completionsByShard =
       new TreeMap<>();
 
@@ -35,7 +36,7 @@ public final class CacheInvalidator {
   public CacheInvalidator(
       Environment environment,
       TableStore table,
-      Function<List<CacheKey>, CompletableFuture<?>> cacheInvalidation) {
+      BiFunction<List<CacheKey>, CommittedRows, CompletableFuture<?>> cacheInvalidation) {
     this.environment = environment;
     this.table = table;
     this.cacheInvalidation = cacheInvalidation;
@@ -67,7 +68,7 @@ public final class CacheInvalidator {
       return CompletableFuture.allOf();
     }
     return cacheInvalidation
-        .apply(keys)
+        .apply(keys, committed ? new CommittedRows(request, response) : CommittedRows.UNKNOWN)
         .handle(
             (unused, error) -> {
               if (error != null) {

@@ -2,12 +2,8 @@ package io.phasegate.core.store;
 
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
-import io.phasegate.protocol.FillEntryRequest;
-import io.phasegate.protocol.InvalidateEntryRequest;
-import io.phasegate.protocol.ReadEntryRequest;
-import io.phasegate.protocol.ReadEntryResponse;
-import io.phasegate.protocol.WriteEntryRequest;
-import io.phasegate.protocol.WriteEntryResponse;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryBatchResponse;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +25,9 @@ import java.util.function.Supplier;
  * <p>Each method makes one attempt on one replica.
  */
 public interface CacheStore extends FencedStore {
+  /** Bounds the time of a batch, and keeps a response of the largest entries within one frame. */
+  int MAX_COMMAND_COUNT = 60;
+
   int getReplicaCount();
 
   /** Returns the number of replicas that form a majority of one group. */
@@ -65,35 +64,43 @@ public interface CacheStore extends FencedStore {
     return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }
 
-  /** Returns the entry, unless it is expired or not of a readable version, and a token. Fenced. */
-  CompletableFuture<ReadEntryResponse> readEntry(ReadEntryRequest request);
-
   /**
-   * Stores a table-backed entry, unless the token is invalid or the replica holds a table-backed
-   * entry with a higher revision. Fenced. Revokes no token.
+   * Runs {@code task}, which sends a batch to {@code shard}, when the connection next writes. The
+   * commands that are issued until then share that batch.
    */
-  CompletableFuture<Empty> fillEntry(FillEntryRequest request);
+  default void scheduleSend(int shard, Runnable task) {
+    task.run();
+  }
 
   /**
-   * Sets or deletes a cache-only entry. Fenced. The first rule that matches decides:
+   * Runs up to {@link #MAX_COMMAND_COUNT} commands, each atomically and with its own outcome. A
+   * failure of the future applies to every command. Each kind but INVALIDATE is fenced.
+   *
+   * <p>READ returns the entry, unless it is expired or not of a readable version.
+   *
+   * <p>FILL stores a table-backed entry, unless the command's token is invalid or the replica holds
+   * a table-backed entry with a higher revision. It revokes no token.
+   *
+   * <p>INVALIDATE revokes every token issued so far for the key, and drops the entry. Given a
+   * revision, it may instead keep a table-backed entry of at least that revision, or replace an
+   * older one by the command's envelope if the fence permits that write. It never creates an entry.
+   *
+   * <p>For SET and DELETE, the first rule that matches decides:
    *
    * <ol>
    *   <li>The stored entry has the same revision: its order is raised; applied.
    *   <li>The stored entry must be merged: not applied, and the entry is returned.
-   *   <li>The request's order is not above the key's: not applied, unless the order is confirmed
+   *   <li>The command's order is not above the key's: not applied, unless the order is confirmed
    *       and the key has a cache-only entry.
-   *   <li>The stored entry has a higher order, or the same order and a higher revision than the
-   *       request's entry: applied, and the entry stays.
-   *   <li>The request is a delete: the entry is dropped and every earlier token revoked; applied.
-   *   <li>The token is invalid: not applied.
+   *   <li>The stored entry has a higher order, or the same order and a higher revision than a SET:
+   *       applied, and the entry stays.
+   *   <li>DELETE drops the entry and revokes every earlier token; applied.
+   *   <li>The batch's token is invalid: not applied.
    *   <li>The entry is stored; applied.
    * </ol>
    *
-   * <p>If the write is applied, the key's minimum counter rises to {@code first_counter} or, if
-   * that is 0, to the counter of the response's token.
+   * <p>An applied write revokes the key's tokens below the command's token or, if it has none of
+   * this incarnation, all that were issued so far.
    */
-  CompletableFuture<WriteEntryResponse> writeEntry(WriteEntryRequest request);
-
-  /** Drops the entry and revokes every token issued so far for its key. Not fenced. */
-  CompletableFuture<Empty> invalidateEntry(InvalidateEntryRequest request);
+  CompletableFuture<EntryBatchResponse> runBatch(EntryBatch batch);
 }

@@ -4,13 +4,17 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** The open stores of one cluster. Thread-safe; several sessions may share an instance. */
 public final class Stores implements AutoCloseable {
   private final Map<StoreKind, FencedStore> stores;
 
+  private final Map<Object, Object> sharedObjects = new ConcurrentHashMap<>();
   private final Runnable closeAction;
 
   public Stores(Map<StoreKind, ? extends FencedStore> stores) {
@@ -48,6 +52,13 @@ public final class Stores implements AutoCloseable {
 
   public CacheStore getCache() {
     return (CacheStore) getStore(StoreKind.CACHE);
+  }
+
+  /**
+   * Returns the object that all users of these stores share under {@code key}, creating it once.
+   */
+  public <T> T getSharedObject(Object key, Class<T> type, Supplier<T> factory) {
+    return type.cast(sharedObjects.computeIfAbsent(List.of(key, type), unused -> factory.get()));
   }
 
   @Override

@@ -120,6 +120,13 @@ final class ReconnectingChannel implements RpcChannel {
   }
 
   @Override
+  public void execute(Runnable task) {
+    if (!NettyTransport.submitTask(eventLoop, task)) {
+      task.run();
+    }
+  }
+
+  @Override
   public void addDisconnectListener(Runnable listener) {
     disconnectListeners.add(listener);
   }

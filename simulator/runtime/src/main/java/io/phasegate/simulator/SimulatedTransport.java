@@ -131,6 +131,11 @@ final class SimulatedTransport implements Transport {
     }
 
     @Override
+    public void execute(Runnable task) {
+      process.schedule(Duration.ZERO, task);
+    }
+
+    @Override
     public void addDisconnectListener(Runnable listener) {
       disconnectListeners.add(listener);
     }

@@ -1,25 +1,25 @@
 package io.phasegate.harness.application;
 
+import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.CacheStore;
+import io.phasegate.core.store.EntryBatches;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.core.store.Sharding;
 import io.phasegate.core.store.Stores;
 import io.phasegate.harness.history.HistoryEntry;
 import io.phasegate.harness.history.Operation;
 import io.phasegate.harness.workload.Dataset;
-import io.phasegate.protocol.CacheEntry;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.EnqueueRequest;
-import io.phasegate.protocol.EntryAddress;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.Envelope;
-import io.phasegate.protocol.FillEntryRequest;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.RowWrite;
 import io.phasegate.protocol.StoreKind;
-import io.phasegate.protocol.WriteEntryRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -127,37 +127,26 @@ final class StaleWriter implements LoadGenerator.Sender {
     String cacheKey =
         (tableBacked ? Application.getCacheKeyPrefix(dataset.definition) : "")
             + dataset.formatKey(key);
-    EntryAddress.Builder address =
-        EntryAddress.newBuilder()
-            .setGeneration(state.getCacheReplicaMap().getGeneration())
-            .setFormat(dataset.definition.format().getName())
-            .setKey(cacheKey);
-    CacheEntry entry =
-        CacheEntry.newBuilder()
-            .setRevision(1)
-            .setEnvelope(envelope)
-            .setTableBacked(tableBacked)
-            .build();
+    EntryBatch.Builder batch =
+        EntryBatch.newBuilder()
+            .addCommands(
+                EntryCommand.newBuilder()
+                    .setKind(tableBacked ? EntryCommand.Kind.FILL : EntryCommand.Kind.SET)
+                    .setHeader(header)
+                    .setGeneration(state.getCacheReplicaMap().getGeneration())
+                    .setFormat(dataset.definition.format().getName())
+                    .setKey(ByteString.copyFromUtf8(cacheKey))
+                    .setRevision(1)
+                    .setEnvelope(envelope));
     int replicaCount = cache.getReplicaCount();
     int firstShard =
         replicaCount * Sharding.getShard(cacheKey, cache.getShardCount() / replicaCount);
     CompletableFuture<?>[] replies = new CompletableFuture<?>[replicaCount];
     for (int index = 0; index < replicaCount; index++) {
-      address.setShard(firstShard + index);
       replies[index] =
-          tableBacked
-              ? cache.fillEntry(
-                  FillEntryRequest.newBuilder()
-                      .setHeader(header)
-                      .setAddress(address)
-                      .setEntry(entry)
-                      .build())
-              : cache.writeEntry(
-                  WriteEntryRequest.newBuilder()
-                      .setHeader(header)
-                      .setAddress(address)
-                      .setEntry(entry)
-                      .build());
+          cache
+              .runBatch(batch.setShard(firstShard + index).build())
+              .thenApply(EntryBatches::getOnlyReply);
     }
     return CompletableFuture.allOf(replies)
         .exceptionally(

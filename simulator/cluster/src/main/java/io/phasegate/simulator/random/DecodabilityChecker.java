@@ -2,16 +2,16 @@ package io.phasegate.simulator.random;
 
 import com.google.protobuf.MessageLite;
 import io.phasegate.protocol.CommitResponse;
+import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.GetMarkerResponse;
 import io.phasegate.protocol.GetRowResponse;
-import io.phasegate.protocol.ReadEntryResponse;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReceivedMessage;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
-import io.phasegate.protocol.WriteEntryResponse;
 import io.phasegate.simulator.DeliveredCall;
+import io.phasegate.store.driver.Messages;
 import java.util.List;
 
 /** P1: no store sends a process a record whose version its build lacks. */
@@ -40,10 +40,10 @@ record DecodabilityChecker(RunContext run, FleetObserver fleet) implements Check
   private static List<Envelope> listEnvelopes(MessageLite response) {
     if (response instanceof GetRowResponse row) {
       return List.of(row.getEnvelope());
-    } else if (response instanceof ReadEntryResponse read) {
-      return List.of(read.getEntry().getEnvelope());
-    } else if (response instanceof WriteEntryResponse write) {
-      return List.of(write.getUnmergedEnvelope());
+    } else if (response instanceof EntryBatchResponse batch) {
+      return batch.getRepliesList().stream()
+          .map(reply -> Messages.parseMessage(Envelope.parser(), reply.getEnvelope()))
+          .toList();
     } else if (response instanceof GetMarkerResponse marker) {
       return List.of(marker.getStoredMarker().getMarker().getResult());
     } else if (response instanceof CommitResponse commit) {

@@ -64,9 +64,7 @@ class SafeguardTest {
             "fill token",
             Property.P5,
             new MethodPatch(
-                "store.cache.EntryOperations",
-                "fillEntry",
-                "$1 = io.phasegate.protocol.FillEntryRequest.newBuilder($1).setToken(memory.issueToken()).build();")),
+                "store.cache.EntryOperations", "fillEntry", "$1 = memory.issueToken();")),
         describeSafeguard(
             "invalidation before acknowledgement",
             Property.P5,

@@ -3,7 +3,6 @@ package io.phasegate.store.cache;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.FenceRules;
-import io.phasegate.protocol.CacheEntry;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.ConvertedRecord;
@@ -105,10 +104,7 @@ final class BackfillOperations {
     segment.storeEntry(
         key,
         entry,
-        CacheEntry.newBuilder()
-            .setRevision(entry.getField(Field.REVISION))
-            .setTableBacked(entry.hasFlag(Flag.TABLE_BACKED))
-            .setEnvelope(envelope)
-            .build());
+        new EntryContent(
+            entry.getField(Field.REVISION), envelope, entry.hasFlag(Flag.TABLE_BACKED)));
   }
 }

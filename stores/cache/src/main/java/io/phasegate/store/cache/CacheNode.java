@@ -3,7 +3,6 @@ package io.phasegate.store.cache;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UInt64Value;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.NodeConfig;
@@ -13,14 +12,10 @@ import io.phasegate.membership.NodeMember;
 import io.phasegate.protocol.ConfirmProposalResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.FillEntryRequest;
-import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.StoreKind;
-import io.phasegate.protocol.WriteEntryRequest;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
-import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.store.driver.CacheMethods;
 import io.phasegate.store.driver.StoreMethods;
@@ -38,18 +33,16 @@ public final class CacheNode implements NodeService {
   private final StartNumbers startNumbers = new StartNumbers();
   final ReplicaRecovery recovery;
   private final NodeMember member;
-  private final EventLoop backgroundLoop;
+  private final EventLoop recoveryLoop;
   private final ChannelPool peerChannels;
-  private final Counter staleWrites;
 
   private CacheNode(NodeContext context, ReplicaFence fence, List<NodeConfig> peers) {
     this.context = context;
     this.fence = fence;
-    this.backgroundLoop = context.environment().createEventLoop("cache-backfill");
+    this.recoveryLoop = context.environment().createEventLoop("cache-recovery");
     this.peerChannels = new ChannelPool(context.transport());
-    this.recovery = new ReplicaRecovery(backgroundLoop, peers, peerChannels, fence, startNumbers);
+    this.recovery = new ReplicaRecovery(recoveryLoop, peers, peerChannels, fence, startNumbers);
     this.member = NodeMember.start(context, recovery::adoptStart);
-    this.staleWrites = context.meterRegistry().counter("phasegate.store.stale.writes");
   }
 
   /** Starts an empty replica, which answers once it has recovered its fence. */
@@ -60,14 +53,23 @@ public final class CacheNode implements NodeService {
     Gauge.builder("phasegate.cache.used.bytes", memory::getUsedBytes)
         .register(context.meterRegistry());
     Gauge.builder("phasegate.cache.max.bytes", () -> maxBytes).register(context.meterRegistry());
+    int shard = config.nodes().indexOf(context.node());
     List<NodeConfig> peers =
-        config.getReplicas(config.nodes().indexOf(context.node()) / config.replicaCount()).stream()
+        config.getReplicas(shard / config.replicaCount()).stream()
             .filter(peer -> !peer.equals(context.node()))
             .toList();
     CacheNode node = new CacheNode(context, new ReplicaFence(memory), peers);
-    node.registerEntryMethods(new EntryOperations(memory, node.fence, node.startNumbers));
+    BatchHandler batchHandler =
+        new BatchHandler(
+            memory,
+            node.fence,
+            node.startNumbers,
+            node.member.getSessionActivity(),
+            context.meterRegistry().counter("phasegate.store.stale.writes"));
+    node.registerMethod(CacheMethods.RUN_BATCH, batchHandler::runBatch);
     node.registerStoreMethods(
-        new BackfillOperations(memory, node.fence), new EntryScanner(memory, node.fence));
+        new BackfillOperations(memory, node.fence),
+        new EntryScanner(memory, node.fence, shard % config.replicaCount()));
     node.registerRecoveryMethods();
     node.recovery.recoverFromPeers();
     return node;
@@ -84,18 +86,6 @@ public final class CacheNode implements NodeService {
           "cache.options=" + options + " may only set " + SIZE_OPTION + ", to a positive integer");
     }
     return size.longValue() << 20;
-  }
-
-  private void registerEntryMethods(EntryOperations operations) {
-    registerMethod(
-        CacheMethods.READ_ENTRY,
-        request -> {
-          member.getSessionActivity().recordRequest(request.getHeader().getSessionId());
-          return operations.readEntry(request);
-        });
-    registerWrite(CacheMethods.FILL_ENTRY, FillEntryRequest::getHeader, operations::fillEntry);
-    registerWrite(CacheMethods.WRITE_ENTRY, WriteEntryRequest::getHeader, operations::writeEntry);
-    registerMethod(CacheMethods.INVALIDATE_ENTRY, operations::invalidateEntry);
   }
 
   private void registerRecoveryMethods() {
@@ -144,34 +134,12 @@ public final class CacheNode implements NodeService {
     registerMethod(StoreMethods.CONVERT_RECORDS, operations::convertRecords);
   }
 
-  private <Q extends MessageLite, R extends MessageLite> void registerWrite(
-      RpcMethod<Q, R> method, Function<Q, RequestHeader> getHeader, Function<Q, R> operation) {
-    registerMethod(
-        method,
-        request -> {
-          member.getSessionActivity().recordRequest(getHeader.apply(request).getSessionId());
-          try {
-            return operation.apply(request);
-          } catch (PhasegateException e) {
-            if (e.getCode() == ErrorCode.STALE_EPOCH) {
-              staleWrites.increment();
-              member.getSessionActivity().recordStaleWrite(getHeader.apply(request));
-            }
-            throw e;
-          }
-        });
-  }
-
   private <Q extends MessageLite, R extends MessageLite> void registerMethod(
       RpcMethod<Q, R> method, Function<Q, R> operation) {
     context
         .handlers()
         .register(
-            method,
-            (peer, request) ->
-                method.priority() == Priority.BACKGROUND
-                    ? CompletableFuture.supplyAsync(() -> operation.apply(request), backgroundLoop)
-                    : CompletableFuture.completedFuture(operation.apply(request)));
+            method, (peer, request) -> CompletableFuture.completedFuture(operation.apply(request)));
   }
 
   @Override
@@ -181,7 +149,7 @@ public final class CacheNode implements NodeService {
 
   @Override
   public void close() {
-    backgroundLoop.close();
+    recoveryLoop.close();
     member.close();
     peerChannels.close();
   }

@@ -1,6 +1,7 @@
 package io.phasegate.store.cache;
 
 import io.phasegate.protocol.Residual;
+import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.VersionCounts;
 import io.phasegate.store.cache.StoredEntry.Flag;
 import java.util.HashMap;
@@ -22,6 +23,18 @@ final class EntryCounts {
     for (Residual residual : entry.getResiduals()) {
       getCounters(residual.getVersion()).residualCount += delta;
     }
+  }
+
+  boolean hasSelectedEntry(ScanRequest request) {
+    for (Map.Entry<Integer, Counters> version : countersByVersion.entrySet()) {
+      Counters counters = version.getValue();
+      if ((version.getKey() != request.getTargetVersion()
+              && counters.cacheOnlyCount + counters.tableBackedCount > 0)
+          || (version.getKey() < request.getMinResidualVersion() && counters.residualCount > 0)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void addTo(VersionCounts.Builder totals) {

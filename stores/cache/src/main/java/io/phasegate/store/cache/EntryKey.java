@@ -2,7 +2,8 @@ package io.phasegate.store.cache;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.core.Limits;
-import io.phasegate.protocol.EntryAddress;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
 
 /** The identity of an entry within a replica, and its hash. */
 record EntryKey(String format, ByteString key, long hash) {
@@ -14,8 +15,11 @@ record EntryKey(String format, ByteString key, long hash) {
     return new EntryKey(format, key, hash * 0x9E3779B97F4A7C15L);
   }
 
-  static EntryKey from(EntryAddress address) {
-    Limits.checkKey(address.getKey());
-    return of(address.getFormat(), address.getKeyBytes());
+  /** Throws unless a client could have written this key. */
+  void checkKey() {
+    if (key.isEmpty() || !key.isValidUtf8()) {
+      throw new PhasegateException(ErrorCode.INVALID_ARGUMENT, "key is empty or not valid UTF-8");
+    }
+    Limits.checkSize("keyBytes", key.size(), Limits.MAX_KEY_BYTES);
   }
 }

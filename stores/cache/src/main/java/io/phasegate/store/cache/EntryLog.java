@@ -15,10 +15,42 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryLog {
   private static final long NO_ADDRESS = -1;
-  private static final int OFFSET_BITS = 16;
+  private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(ChunkPool.MAX_CHUNK_BYTES);
 
-  private final int chunkBytes;
-  private final Long2ObjectHashMap<ByteBuffer> chunks = new Long2ObjectHashMap<>();
+  /** The bytes of a chunk, and how many of them belong to live entries. */
+  static final class Chunk {
+    /**
+     * The address of its first entry. Addresses rise, and an entry only ever moves to a higher one.
+     */
+    final long address;
+
+    final ByteBuffer buffer;
+    private int liveBytes;
+
+    private Chunk(long address, ByteBuffer buffer) {
+      this.address = address;
+      this.buffer = buffer;
+    }
+
+    long getNextChunkAddress() {
+      return address + ChunkPool.MAX_CHUNK_BYTES;
+    }
+
+    /** Returns the first live entry from {@code offset}, which must be the start of an entry. */
+    @Nullable StoredEntry findLiveEntry(int offset) {
+      for (int entryOffset = offset; entryOffset < buffer.position(); ) {
+        StoredEntry entry = new StoredEntry(this, entryOffset);
+        if (entry.hasFlag(Flag.LIVE)) {
+          return entry;
+        }
+        entryOffset += entry.getCapacity();
+      }
+      return null;
+    }
+  }
+
+  private final ChunkPool pool;
+  private final Long2ObjectHashMap<Chunk> chunks = new Long2ObjectHashMap<>();
 
   /** Key hash to chunk number and offset. */
   private final Long2LongHashMap addresses = new Long2LongHashMap(NO_ADDRESS);
@@ -27,8 +59,8 @@ final class EntryLog {
   private long allocatedBytes;
   private long liveBytes;
 
-  EntryLog(long preferredChunkBytes) {
-    chunkBytes = (int) Math.min(preferredChunkBytes, 1 << OFFSET_BITS);
+  EntryLog(ChunkPool pool) {
+    this.pool = pool;
   }
 
   long getAllocatedBytes() {
@@ -47,9 +79,13 @@ final class EntryLog {
     return addresses.size();
   }
 
-  /** Returns whether over a third of the bytes, apart from the last chunks, belong to no entry. */
+  /**
+   * Returns whether over a third of the bytes, apart from the last chunks, belong to no entry, or
+   * the oldest chunk is cheap to free.
+   */
   boolean isFragmented() {
-    return allocatedBytes > liveBytes * 3 / 2 + 2L * chunkBytes;
+    return allocatedBytes > liveBytes * 3 / 2 + 2L * pool.chunkBytes
+        || (chunks.size() > 2 && getChunk(getFirstChunkNumber()).liveBytes < pool.chunkBytes / 4);
   }
 
   @Nullable StoredEntry findEntry(long keyHash) {
@@ -61,18 +97,18 @@ final class EntryLog {
 
   /** Adds a live entry whose other fields are zero. */
   StoredEntry appendEntry(long keyHash, int capacity) {
-    if (chunks.isEmpty() || getChunk(lastChunkNumber).remaining() < capacity) {
-      int bytes = Math.max(chunkBytes, capacity);
-      chunks.put(++lastChunkNumber, ByteBuffer.allocate(bytes));
-      allocatedBytes += bytes;
+    if (chunks.isEmpty() || getChunk(lastChunkNumber).buffer.remaining() < capacity) {
+      ByteBuffer buffer = pool.allocateChunk(capacity);
+      lastChunkNumber++;
+      chunks.put(lastChunkNumber, new Chunk(lastChunkNumber << OFFSET_BITS, buffer));
+      allocatedBytes += buffer.capacity();
     }
-    ByteBuffer chunk = getChunk(lastChunkNumber);
-    StoredEntry entry = new StoredEntry(chunk, chunk.position());
-    addresses.put(keyHash, (lastChunkNumber << OFFSET_BITS) + chunk.position());
-    chunk.position(chunk.position() + capacity);
-    entry.setCapacity(capacity);
-    entry.setFlag(Flag.LIVE, true);
-    liveBytes += capacity;
+    Chunk chunk = getChunk(lastChunkNumber);
+    StoredEntry entry = new StoredEntry(chunk, chunk.buffer.position());
+    addresses.put(keyHash, entry.getAddress());
+    chunk.buffer.position(chunk.buffer.position() + capacity);
+    entry.initializeHeader(capacity);
+    addLiveBytes(chunk, capacity);
     return entry;
   }
 
@@ -80,41 +116,54 @@ final class EntryLog {
    * Moves {@code entry} to the end of the log, with at least its current size as {@code capacity}.
    */
   StoredEntry moveEntry(StoredEntry entry, int capacity) {
-    removeEntry(entry);
     StoredEntry moved = appendEntry(entry.getField(Field.KEY_HASH), capacity);
     entry.copyTo(moved);
-    moved.setFlag(Flag.LIVE, true);
+    releaseEntry(entry);
     return moved;
   }
 
   void removeEntry(StoredEntry entry) {
     addresses.remove(entry.getField(Field.KEY_HASH));
-    entry.setFlag(Flag.LIVE, false);
-    liveBytes -= entry.getCapacity();
+    releaseEntry(entry);
   }
 
   /** Frees the oldest chunk. {@code handler} must move or remove each of its live entries. */
   void freeOldestChunk(Consumer<StoredEntry> handler) {
-    ByteBuffer chunk = Objects.requireNonNull(chunks.remove(lastChunkNumber - chunks.size() + 1));
-    allocatedBytes -= chunk.capacity();
-    visitChunk(chunk, handler);
-  }
-
-  void visitEntries(Consumer<StoredEntry> visitor) {
-    chunks.values().forEach(chunk -> visitChunk(chunk, visitor));
-  }
-
-  private static void visitChunk(ByteBuffer chunk, Consumer<StoredEntry> visitor) {
-    for (int offset = 0; offset < chunk.position(); ) {
-      StoredEntry entry = new StoredEntry(chunk, offset);
-      offset += entry.getCapacity();
-      if (entry.hasFlag(Flag.LIVE)) {
-        visitor.accept(entry);
-      }
+    Chunk chunk = Objects.requireNonNull(chunks.remove(getFirstChunkNumber()));
+    allocatedBytes -= chunk.buffer.capacity();
+    for (StoredEntry entry = chunk.liveBytes == 0 ? null : chunk.findLiveEntry(0);
+        entry != null;
+        entry = entry.findNextLiveEntry()) {
+      handler.accept(entry);
     }
+    pool.releaseChunk(chunk.buffer);
   }
 
-  private ByteBuffer getChunk(long chunkNumber) {
+  /** Returns a copy of the chunk that contains {@code address}, or else of the next one, if any. */
+  @Nullable Chunk copyChunk(long address) {
+    Chunk chunk = chunks.get(Math.max(address >>> OFFSET_BITS, getFirstChunkNumber()));
+    return chunk == null
+        ? null
+        : new Chunk(
+            chunk.address,
+            ByteBuffer.allocate(chunk.buffer.position()).put(chunk.buffer.duplicate().flip()));
+  }
+
+  private void releaseEntry(StoredEntry entry) {
+    entry.setFlag(Flag.LIVE, false);
+    addLiveBytes(entry.chunk, -entry.getCapacity());
+  }
+
+  private void addLiveBytes(Chunk chunk, int bytes) {
+    chunk.liveBytes += bytes;
+    liveBytes += bytes;
+  }
+
+  private long getFirstChunkNumber() {
+    return lastChunkNumber - chunks.size() + 1;
+  }
+
+  private Chunk getChunk(long chunkNumber) {
     return Objects.requireNonNull(chunks.get(chunkNumber));
   }
 }

@@ -3,19 +3,15 @@ package io.phasegate.store.cache;
 import static java.util.Objects.requireNonNull;
 
 import io.phasegate.core.Limits;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.EntryBatches;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.core.store.WriteOrders;
-import io.phasegate.protocol.CacheEntry;
-import io.phasegate.protocol.Empty;
-import io.phasegate.protocol.EntryAddress;
-import io.phasegate.protocol.FillEntryRequest;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.FillToken;
-import io.phasegate.protocol.InvalidateEntryRequest;
-import io.phasegate.protocol.ReadEntryRequest;
-import io.phasegate.protocol.ReadEntryResponse;
-import io.phasegate.protocol.RequestHeader;
-import io.phasegate.protocol.WriteEntryRequest;
-import io.phasegate.protocol.WriteEntryResponse;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.WriteOrder;
 import io.phasegate.store.cache.StoredEntry.Field;
 import io.phasegate.store.cache.StoredEntry.Flag;
@@ -36,109 +32,131 @@ final class EntryOperations {
     this.startNumbers = startNumbers;
   }
 
-  ReadEntryResponse readEntry(ReadEntryRequest request) {
-    EntryKey key = EntryKey.from(request.getAddress());
+  EntryReply runCommand(EntryBatch batch, EntryCommand command, long nowNanos) {
+    EntryKey key = EntryKey.of(command.getFormat(), command.getKey());
     Segment segment = memory.getSegment(key);
-    long nowNanos = memory.getElapsedNanos();
     synchronized (segment) {
-      FenceRules.checkEpoch(fence.getFence(request.getAddress()), request.getHeader());
-      ReadEntryResponse.Builder response =
-          ReadEntryResponse.newBuilder().setToken(memory.issueToken());
-      StoredEntry entry = segment.findEntry(key, nowNanos);
-      WriteOrder order = getKeyOrder(request.getAddress(), segment, key, entry);
-      response.setOrder(order);
-      if (entry == null || !request.getReadableVersionsList().contains(entry.getVersion())) {
-        return response
-            .setDeleted(entry == null && segment.removedOrders.isDeleted(key.hash(), order))
-            .setFillInProgress(segment.recordMiss(key, nowNanos))
-            .build();
+      FleetState state = fence.getFence(command.getGeneration());
+      switch (command.getKind()) {
+        case READ, DELETE -> FenceRules.checkEpoch(state, command.getHeader());
+        case FILL, SET -> {
+          checkWrite(state, command);
+          key.checkKey();
+        }
+        default -> {}
       }
-      entry.setFlag(Flag.REFERENCED, true);
-      return response
-          .setEntry(
-              CacheEntry.newBuilder()
-                  .setRevision(entry.getField(Field.REVISION))
-                  .setTableBacked(entry.hasFlag(Flag.TABLE_BACKED))
-                  .setEnvelope(entry.getEnvelope()))
+      Target target = new Target(segment, key, segment.findEntry(key, nowNanos), nowNanos);
+      FillToken commandToken = EntryBatches.getCommandToken(batch, command);
+      return switch (command.getKind()) {
+        case READ -> readEntry(command, target);
+        case FILL -> fillEntry(commandToken, command, target);
+        case INVALIDATE -> invalidateEntry(state, command, target);
+        case SET, DELETE -> writeEntry(batch.getToken(), commandToken, command, target);
+        default -> throw EntryBatches.createUnknownKindError(command);
+      };
+    }
+  }
+
+  /** A key and its entry before the command, valid under the segment's lock. */
+  private record Target(Segment segment, EntryKey key, @Nullable StoredEntry entry, long nowNanos) {
+    StoredEntry storeEntry(EntryCommand command, boolean tableBacked) {
+      return segment.storeEntry(
+          key, entry, new EntryContent(command.getRevision(), command.getEnvelope(), tableBacked));
+    }
+  }
+
+  private EntryReply readEntry(EntryCommand command, Target target) {
+    StoredEntry entry = target.entry;
+    WriteOrder order = getKeyOrder(command, target);
+    EntryReply.Builder reply = EntryReply.newBuilder().setOrder(order);
+    if (entry == null || !isReadable(command, entry)) {
+      return reply
+          .setDeleted(
+              entry == null && target.segment.removedOrders.isDeleted(target.key.hash(), order))
+          .setFillInProgress(target.segment.recordMiss(target.key, target.nowNanos))
           .build();
     }
+    entry.setFlag(Flag.REFERENCED, true);
+    return reply
+        .setRevision(entry.getField(Field.REVISION))
+        .setTableBacked(entry.hasFlag(Flag.TABLE_BACKED))
+        .setEnvelope(entry.copyEnvelopeBytes())
+        .build();
   }
 
-  Empty fillEntry(FillEntryRequest request) {
-    EntryKey key = EntryKey.from(request.getAddress());
-    Segment segment = memory.getSegment(key);
-    long nowNanos = memory.getElapsedNanos();
-    synchronized (segment) {
-      checkWrite(request.getHeader(), request.getAddress(), request.getEntry());
-      StoredEntry stored = segment.findEntry(key, nowNanos);
-      if (stored != null && !stored.hasFlag(Flag.TABLE_BACKED)) {
-        // The entry was set before the key had a binding.
-        segment.deleteEntry(stored);
-        stored = null;
-      }
-      boolean hasNewerRow =
-          stored != null && stored.getField(Field.REVISION) > request.getEntry().getRevision();
-      if (!hasNewerRow
-          && isTokenValid(request.getToken(), segment.getMinTokenCounter(key, stored))) {
-        segment
-            .storeEntry(key, stored, request.getEntry())
-            .setField(Field.EXPIRY_NANOS, computeExpiry(nowNanos, request.getTtlMillis()));
-      }
+  private EntryReply fillEntry(FillToken token, EntryCommand command, Target target) {
+    StoredEntry stored = target.entry;
+    if (stored != null && !stored.hasFlag(Flag.TABLE_BACKED)) {
+      // The entry was set before the key had a binding. The next fill succeeds.
+      target.segment.deleteEntry(stored);
+    } else if ((stored == null || stored.getField(Field.REVISION) <= command.getRevision())
+        && isTokenValid(token, target)) {
+      target
+          .storeEntry(command, /* tableBacked= */ true)
+          .setField(Field.EXPIRY_NANOS, Long.MAX_VALUE);
     }
-    return Empty.getDefaultInstance();
+    return EntryReply.getDefaultInstance();
   }
 
-  WriteEntryResponse writeEntry(WriteEntryRequest request) {
-    EntryKey key = EntryKey.from(request.getAddress());
-    WriteOrders.checkOrder(request.getOrder());
-    Segment segment = memory.getSegment(key);
-    long nowNanos = memory.getElapsedNanos();
-    synchronized (segment) {
-      if (request.hasEntry()) {
-        checkWrite(request.getHeader(), request.getAddress(), request.getEntry());
-      } else {
-        FenceRules.checkEpoch(fence.getFence(request.getAddress()), request.getHeader());
+  /**
+   * A stored row is at least as new as every invalidation so far, and so is a newer row. Without a
+   * stored row, the command's may be one that a later write has already invalidated.
+   */
+  private EntryReply invalidateEntry(FleetState state, EntryCommand command, Target target) {
+    StoredEntry current = null;
+    if (target.entry != null
+        && target.entry.hasFlag(Flag.TABLE_BACKED)
+        && command.getRevision() != 0) {
+      if (target.entry.getField(Field.REVISION) >= command.getRevision()) {
+        current = target.entry;
+      } else if (command.hasEnvelope() && isWritePermitted(state, command)) {
+        current = target.storeEntry(command, /* tableBacked= */ true);
       }
-      startNumbers.checkAnnounced();
-      startNumbers.raiseHighestNumber(request.getOrder().getStartNumber());
-      FillToken token = memory.issueToken();
-      StoredEntry stored = segment.findEntry(key, nowNanos);
-      WriteOrder keyOrder = getKeyOrder(request.getAddress(), segment, key, stored);
-      WriteEntryResponse.Builder response =
-          WriteEntryResponse.newBuilder()
-              .setToken(token)
-              .setPreviousOrder(keyOrder)
-              .setStartNumber(startNumbers.getHighestNumber());
-      long minTokenCounter =
-          request.getFirstCounter() != 0 && memory.isOwnToken(request.getToken())
-              ? request.getFirstCounter()
-              : token.getCounter();
-      switch (decideWrite(request, stored, keyOrder)) {
-        case MERGE_FIRST -> response.setUnmergedEnvelope(requireNonNull(stored).getEnvelope());
-        case REFUSE -> {}
-        case KEEP_STORED -> {
-          requireNonNull(stored).setOrder(WriteOrders.getHigherOrder(keyOrder, request.getOrder()));
-          stored.raiseField(Field.MIN_TOKEN_COUNTER, minTokenCounter);
-          response.setApplied(true);
-        }
-        case DELETE -> {
-          segment.invalidateEntry(key, token.getCounter());
-          segment.removedOrders.recordDeletion(key.hash(), request.getOrder());
-          response.setApplied(true);
-        }
-        case STORE -> {
-          if (isTokenValid(request.getToken(), segment.getMinTokenCounter(key, stored))) {
-            StoredEntry entry = segment.storeEntry(key, stored, request.getEntry());
-            entry.setOrder(request.getOrder());
-            entry.raiseField(Field.MIN_TOKEN_COUNTER, minTokenCounter);
-            entry.setField(Field.EXPIRY_NANOS, computeExpiry(nowNanos, request.getTtlMillis()));
-            entry.setFlag(Flag.REFERENCED, stored != null);
-            response.setApplied(true);
-          }
-        }
-      }
-      return response.build();
     }
+    if (current == null) {
+      target.segment.invalidateEntry(target.key, memory.getNextCounter());
+    } else {
+      current.raiseField(Field.MIN_TOKEN_COUNTER, memory.getNextCounter());
+    }
+    return EntryReply.getDefaultInstance();
+  }
+
+  private EntryReply writeEntry(
+      FillToken latestToken, FillToken firstToken, EntryCommand command, Target target) {
+    WriteOrders.checkOrder(command.getOrder());
+    startNumbers.checkAnnounced();
+    startNumbers.raiseHighestNumber(command.getOrder().getStartNumber());
+    StoredEntry stored = target.entry;
+    WriteOrder keyOrder = getKeyOrder(command, target);
+    EntryReply.Builder reply = EntryReply.newBuilder().setOrder(keyOrder);
+    long minTokenCounter =
+        memory.isOwnToken(firstToken) ? firstToken.getCounter() : memory.getNextCounter();
+    switch (decideWrite(command, stored, keyOrder)) {
+      case MERGE_FIRST -> reply.setEnvelope(requireNonNull(stored).copyEnvelopeBytes());
+      case REFUSE -> {}
+      case KEEP_STORED -> {
+        requireNonNull(stored).setOrder(WriteOrders.getHigherOrder(keyOrder, command.getOrder()));
+        stored.raiseField(Field.MIN_TOKEN_COUNTER, minTokenCounter);
+        reply.setApplied(true);
+      }
+      case DELETE -> {
+        target.segment.invalidateEntry(target.key, memory.getNextCounter());
+        target.segment.removedOrders.recordDeletion(target.key.hash(), command.getOrder());
+        reply.setApplied(true);
+      }
+      case STORE -> {
+        if (isTokenValid(latestToken, target)) {
+          StoredEntry entry = target.storeEntry(command, /* tableBacked= */ false);
+          entry.setOrder(command.getOrder());
+          entry.raiseField(Field.MIN_TOKEN_COUNTER, minTokenCounter);
+          entry.setField(
+              Field.EXPIRY_NANOS, computeExpiry(target.nowNanos, command.getTtlMillis()));
+          entry.setFlag(Flag.REFERENCED, stored != null);
+          reply.setApplied(true);
+        }
+      }
+    }
+    return reply.build();
   }
 
   private enum WriteAction {
@@ -150,63 +168,64 @@ final class EntryOperations {
   }
 
   private static WriteAction decideWrite(
-      WriteEntryRequest request, @Nullable StoredEntry stored, WriteOrder keyOrder) {
-    long revision = request.hasEntry() ? request.getEntry().getRevision() : Long.MAX_VALUE;
+      EntryCommand command, @Nullable StoredEntry stored, WriteOrder keyOrder) {
+    long revision = EntryBatches.getWriteRevision(command);
     if (stored != null && stored.getField(Field.REVISION) == revision) {
       return WriteAction.KEEP_STORED;
     }
-    if (stored != null && isMergeRequired(request, stored)) {
+    if (stored != null && isMergeRequired(command, stored)) {
       return WriteAction.MERGE_FIRST;
     }
-    int comparison = WriteOrders.compareOrders(request.getOrder(), keyOrder);
+    int comparison = WriteOrders.compareOrders(command.getOrder(), keyOrder);
     if (comparison <= 0) {
-      if (!request.getOrderConfirmed() || stored == null || stored.hasFlag(Flag.TABLE_BACKED)) {
+      if (!command.getOrderConfirmed() || stored == null || stored.hasFlag(Flag.TABLE_BACKED)) {
         return WriteAction.REFUSE;
       }
       if (comparison < 0 || stored.getField(Field.REVISION) > revision) {
         return WriteAction.KEEP_STORED;
       }
     }
-    return request.hasEntry() ? WriteAction.STORE : WriteAction.DELETE;
+    return command.getKind() == EntryCommand.Kind.SET ? WriteAction.STORE : WriteAction.DELETE;
   }
 
-  private static boolean isMergeRequired(WriteEntryRequest request, StoredEntry stored) {
-    return request.getMergeBelowVersion() != 0
-        && (stored.getVersion() < request.getMergeBelowVersion()
+  private static boolean isMergeRequired(EntryCommand command, StoredEntry stored) {
+    return command.getMergeBelowVersion() != 0
+        && (stored.getVersion() < command.getMergeBelowVersion()
             || stored.hasFlag(Flag.HAS_RESIDUALS))
-        && request.getReadableVersionsList().contains(stored.getVersion());
+        && isReadable(command, stored);
   }
 
-  private WriteOrder getKeyOrder(
-      EntryAddress address, Segment segment, EntryKey key, @Nullable StoredEntry stored) {
-    if (stored != null && !stored.hasFlag(Flag.TABLE_BACKED)) {
-      return stored.getOrder();
+  private static boolean isReadable(EntryCommand command, StoredEntry entry) {
+    return command.getReadableVersionsList().contains(entry.getVersion());
+  }
+
+  private WriteOrder getKeyOrder(EntryCommand command, Target target) {
+    if (target.entry != null && !target.entry.hasFlag(Flag.TABLE_BACKED)) {
+      return target.entry.getOrder();
     }
     return WriteOrders.getHigherOrder(
-        segment.removedOrders.getUpperBound(key.hash()),
-        WriteOrders.createOrder(address.getGeneration(), startNumbers.getOwnNumber(), 0));
+        target.segment.removedOrders.getUpperBound(target.key.hash()),
+        WriteOrders.createOrder(command.getGeneration(), startNumbers.getOwnNumber(), 0));
   }
 
-  Empty invalidateEntry(InvalidateEntryRequest request) {
-    // No length check: a long row key and a prefix can form a key that no entry can have.
-    EntryKey key =
-        EntryKey.of(request.getAddress().getFormat(), request.getAddress().getKeyBytes());
-    Segment segment = memory.getSegment(key);
-    synchronized (segment) {
-      fence.getFence(request.getAddress());
-      segment.invalidateEntry(key, memory.issueToken().getCounter());
-    }
-    return Empty.getDefaultInstance();
-  }
-
-  private void checkWrite(RequestHeader header, EntryAddress address, CacheEntry entry) {
+  private static void checkWrite(FleetState state, EntryCommand command) {
     FenceRules.checkWrite(
-        fence.getFence(address), header, address.getFormat(), entry.getEnvelope().getVersion());
-    Limits.checkEnvelope(entry.getEnvelope());
+        state, command.getHeader(), command.getFormat(), command.getEnvelope().getVersion());
+    Limits.checkEnvelope(command.getEnvelope());
   }
 
-  private boolean isTokenValid(FillToken token, long minTokenCounter) {
-    return memory.isOwnToken(token) && token.getCounter() >= minTokenCounter;
+  private static boolean isWritePermitted(FleetState state, EntryCommand command) {
+    try {
+      checkWrite(state, command);
+      return true;
+    } catch (PhasegateException e) {
+      return false;
+    }
+  }
+
+  private boolean isTokenValid(FillToken token, Target target) {
+    return memory.isOwnToken(token)
+        && token.getCounter() >= target.segment.getMinTokenCounter(target.key, target.entry);
   }
 
   private static long computeExpiry(long nowNanos, long ttlMillis) {

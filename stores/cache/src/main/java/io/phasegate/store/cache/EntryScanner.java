@@ -12,32 +12,28 @@ import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.SplitRangeResponse;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import io.phasegate.store.cache.StoredEntry.Field;
+import io.phasegate.store.cache.StoredEntry.Flag;
+import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the entries that need conversion. A range bound is a two-byte segment index followed by a
- * key, and the locator of an entry is its key. Confined to the replica's background loop.
+ * Finds the entries that need conversion, in copies of one chunk at a time. A range bound is a
+ * two-byte segment index followed by an eight-byte address, and the locator of an entry is its key.
+ * Thread-safe.
  */
 final class EntryScanner {
-  private static final int MAX_SUSPENDED_SCAN_COUNT = 256;
-
   /** Bounds the time of a scan that finds few entries. */
-  private static final int MAX_VISITED_ENTRY_COUNT = 200_000;
+  private static final int MAX_SCANNED_CHUNK_COUNT = 128;
 
   private final ReplicaMemory memory;
   private final ReplicaFence fence;
+  private final int replicaIndex;
 
-  /** The remaining keys of a segment, by the request that will continue with them. */
-  private final Map<ScanRequest, List<String>> suspendedScans = new LinkedHashMap<>();
-
-  EntryScanner(ReplicaMemory memory, ReplicaFence fence) {
+  EntryScanner(ReplicaMemory memory, ReplicaFence fence, int replicaIndex) {
     this.memory = memory;
     this.fence = fence;
+    this.replicaIndex = replicaIndex;
   }
 
   static SplitRangeResponse splitRange(SplitRangeRequest request) {
@@ -51,7 +47,7 @@ final class EntryScanner {
       ByteString end =
           index == rangeCount
               ? range.getEnd()
-              : new Position(firstSegment + segmentCount * index / rangeCount, "").toBytes();
+              : new Position(firstSegment + segmentCount * index / rangeCount, 0).toBytes();
       response.addRanges(LocatorRange.newBuilder().setStart(start).setEnd(end));
       start = end;
     }
@@ -65,111 +61,98 @@ final class EntryScanner {
     Position position = Position.parseStart(request.getRange());
     Position end = Position.parseEnd(request.getRange());
     ScanResponse.Builder response = ScanResponse.newBuilder();
-    List<String> keys = suspendedScans.remove(describeScan(request, request.getRange().getStart()));
-    int responseBytes = 0;
-    int visitedEntryCount = 0;
-    while (position.isBefore(end)) {
-      if (visitedEntryCount >= MAX_VISITED_ENTRY_COUNT) {
+    int remainingBytes = Math.max(1, request.getMaxBytes());
+    for (int chunkCount = 0; position.isBefore(end); ) {
+      if (chunkCount == MAX_SCANNED_CHUNK_COUNT) {
         return response.setNextStart(position.toBytes()).build();
       }
-      Segment segment = memory.getSegments().get(position.segmentIndex());
-      if (keys == null) {
-        keys = new ArrayList<>();
-        visitedEntryCount += collectKeys(request, segment, keys);
-        Position start = position;
-        keys.removeIf(
-            key ->
-                key.compareTo(start.key()) < 0
-                    || !new Position(start.segmentIndex(), key).isBefore(end));
-        Collections.sort(keys);
+      Segment segment = getSegment(position.segmentIndex());
+      EntryLog.Chunk chunk;
+      int formatId;
+      synchronized (segment) {
+        chunk = segment.copyChunk(request, position.address());
+        formatId = segment.findFormatId(request.getFormat());
       }
-      for (int index = 0; index < keys.size(); index++) {
-        if (responseBytes >= Math.max(1, request.getMaxBytes())) {
-          response.setNextStart(new Position(position.segmentIndex(), keys.get(index)).toBytes());
-          suspendScan(
-              describeScan(request, response.getNextStart()), keys.subList(index, keys.size()));
-          return response.build();
+      if (chunk == null) {
+        position = new Position(position.segmentIndex() + 1, 0);
+        continue;
+      }
+      long nowNanos = memory.getElapsedNanos();
+      List<Integer> liveVersions = getLiveVersions(request.getFormat());
+      for (StoredEntry entry = chunk.findLiveEntry(0);
+          entry != null;
+          entry = entry.findNextLiveEntry()) {
+        Position entryPosition = new Position(position.segmentIndex(), entry.getAddress());
+        if (entryPosition.isBefore(position)
+            || !entryPosition.isBefore(end)
+            || entry.getFormatId() != formatId
+            || !isSelected(request, entry)) {
+          continue;
         }
-        ScannedRecord scanned =
-            readRecord(
-                request,
-                segment,
-                EntryKey.of(request.getFormat(), ByteString.copyFromUtf8(keys.get(index))));
-        if (scanned != null) {
+        if (remainingBytes <= 0) {
+          return response.setNextStart(entryPosition.toBytes()).build();
+        }
+        if (entry.getField(Field.EXPIRY_NANOS) <= nowNanos
+            || !liveVersions.contains(entry.getVersion())) {
+          removeIfUnusable(segment, EntryKey.of(request.getFormat(), entry.copyKey()), nowNanos);
+        } else if (request.getReadableVersionsList().contains(entry.getVersion())) {
+          ScannedRecord scanned = entry.toScannedRecord();
           response.addRecords(scanned);
-          responseBytes += scanned.getSerializedSize();
+          remainingBytes -= scanned.getSerializedSize();
         }
       }
-      keys = null;
-      position = new Position(position.segmentIndex() + 1, "");
+      chunkCount++;
+      position = new Position(position.segmentIndex(), chunk.getNextChunkAddress());
     }
     return response.build();
   }
 
   /**
-   * Adds the keys of the entries that the request selects, and returns the segment's entry count.
+   * Permutes the segments differently on each replica. A conversion is offered to all replicas, so
+   * concurrent scans of them must not return the same entries.
    */
-  private static int collectKeys(ScanRequest request, Segment segment, List<String> keys) {
-    synchronized (segment) {
-      return segment.visitEntries(
-          request.getFormat(),
-          entry -> {
-            if (isSelected(request, entry)) {
-              keys.add(entry.getKey().toStringUtf8());
-            }
-          });
-    }
+  private Segment getSegment(int segmentIndex) {
+    int permutedIndex =
+        segmentIndex * (2 * replicaIndex + 1) + replicaIndex * ReplicaMemory.SEGMENT_COUNT / 3;
+    return memory.getSegments().get(permutedIndex % ReplicaMemory.SEGMENT_COUNT);
   }
 
   private static boolean isSelected(ScanRequest request, StoredEntry entry) {
     return entry.getVersion() != request.getTargetVersion()
-        || (!entry.getResiduals().isEmpty()
+        || (entry.hasFlag(Flag.HAS_RESIDUALS)
             && entry.getResiduals().get(0).getVersion() < request.getMinResidualVersion());
   }
 
-  private @Nullable ScannedRecord readRecord(ScanRequest request, Segment segment, EntryKey key) {
+  /**
+   * Removes the entry if it has expired or its version is contracted. In the second case it is
+   * table-backed, or this replica was excluded from the contract.
+   */
+  private void removeIfUnusable(Segment segment, EntryKey key, long nowNanos) {
     synchronized (segment) {
-      StoredEntry entry = segment.findEntry(key, memory.getElapsedNanos());
-      if (entry == null || !isSelected(request, entry)) {
-        return null;
-      }
-      if (!fence
-          .getFence()
-          .getFormatsOrDefault(key.format(), FormatState.getDefaultInstance())
-          .getLiveVersionsList()
-          .contains(entry.getVersion())) {
-        // The entry is table-backed, or this replica was excluded while its version was contracted.
+      StoredEntry entry = segment.findEntry(key, nowNanos);
+      if (entry != null && !getLiveVersions(key.format()).contains(entry.getVersion())) {
         segment.evictEntry(entry);
-        return null;
       }
-      return request.getReadableVersionsList().contains(entry.getVersion())
-          ? entry.toScannedRecord()
-          : null;
     }
   }
 
-  private static ScanRequest describeScan(ScanRequest request, ByteString start) {
-    return request.toBuilder()
-        .clearMaxBytes()
-        .setRange(request.getRange().toBuilder().setStart(start))
-        .build();
+  private List<Integer> getLiveVersions(String format) {
+    return fence
+        .getFence()
+        .getFormatsOrDefault(format, FormatState.getDefaultInstance())
+        .getLiveVersionsList();
   }
 
-  private void suspendScan(ScanRequest continuation, List<String> remainingKeys) {
-    suspendedScans.put(continuation, remainingKeys);
-    if (suspendedScans.size() > MAX_SUSPENDED_SCAN_COUNT) {
-      suspendedScans.remove(suspendedScans.keySet().iterator().next());
-    }
-  }
+  private record Position(int segmentIndex, long address) {
+    private static final int BYTES = Short.BYTES + Long.BYTES;
 
-  private record Position(int segmentIndex, String key) {
     static Position parseStart(LocatorRange range) {
-      return range.getStart().isEmpty() ? new Position(0, "") : parse(range.getStart());
+      return range.getStart().isEmpty() ? new Position(0, 0) : parse(range.getStart());
     }
 
     static Position parseEnd(LocatorRange range) {
       return range.getEnd().isEmpty()
-          ? new Position(ReplicaMemory.SEGMENT_COUNT, "")
+          ? new Position(ReplicaMemory.SEGMENT_COUNT, 0)
           : parse(range.getEnd());
     }
 
@@ -180,18 +163,21 @@ final class EntryScanner {
             ErrorCode.INVALID_ARGUMENT,
             "range has a bound with the invalid segmentIndex=" + segmentIndex);
       }
-      return new Position(segmentIndex, bound.substring(Short.BYTES).toStringUtf8());
+      // A checkpoint of release 0.1.0 has a key in place of the address.
+      return new Position(
+          segmentIndex,
+          bound.size() == BYTES ? bound.asReadOnlyByteBuffer().slice().getLong(Short.BYTES) : 0);
     }
 
     boolean isBefore(Position other) {
       return segmentIndex != other.segmentIndex
           ? segmentIndex < other.segmentIndex
-          : key.compareTo(other.key) < 0;
+          : Long.compareUnsigned(address, other.address) < 0;
     }
 
     ByteString toBytes() {
-      return ByteString.copyFrom(new byte[] {(byte) (segmentIndex >> 8), (byte) segmentIndex})
-          .concat(ByteString.copyFromUtf8(key));
+      return ByteString.copyFrom(
+          ByteBuffer.allocate(BYTES).putShort((short) segmentIndex).putLong(address).flip());
     }
   }
 }

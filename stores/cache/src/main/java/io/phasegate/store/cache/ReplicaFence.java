@@ -2,7 +2,6 @@ package io.phasegate.store.cache;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.CacheReplicaMap;
-import io.phasegate.protocol.EntryAddress;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
@@ -37,16 +36,15 @@ final class ReplicaFence {
   }
 
   /** Like {@link #getFence()}, and throws unless the caller's replica map is current. */
-  FleetState getFence(EntryAddress address) {
+  FleetState getFence(long generation) {
     FleetState state = getFence();
     CacheReplicaMap replicaMap = state.getCacheReplicaMap();
-    if (address.getGeneration() < replicaMap.getGeneration() + (replicaMap.getSealed() ? 1 : 0)) {
+    if (generation < replicaMap.getGeneration() + (replicaMap.getSealed() ? 1 : 0)) {
       throw new PhasegateException(
           Failure.newBuilder()
               .setCode(ErrorCode.STALE_REPLICA_MAP)
               .setFence(state)
-              .setMessage(
-                  "generation=" + address.getGeneration() + " of the cache replica map is sealed")
+              .setMessage("generation=" + generation + " of the cache replica map is sealed")
               .build());
     }
     return state;

@@ -22,8 +22,11 @@ final class ReplicaMemory {
     this.environment = environment;
     this.startNanos = environment.getMonotonicNanos();
     this.incarnation = environment.nextRandomLong() | 1;
+    ChunkPool chunkPool = new ChunkPool(maxBytes / SEGMENT_COUNT);
     this.segments =
-        Stream.generate(() -> new Segment(maxBytes / SEGMENT_COUNT)).limit(SEGMENT_COUNT).toList();
+        Stream.generate(() -> new Segment(maxBytes / SEGMENT_COUNT, chunkPool))
+            .limit(SEGMENT_COUNT)
+            .toList();
   }
 
   List<Segment> getSegments() {
@@ -45,11 +48,9 @@ final class ReplicaMemory {
         .build();
   }
 
-  /** Makes the counter of every later token higher than {@code order}. */
-  void advanceTokenCounter(long order) {
-    if (order > tokenCounter.get()) {
-      tokenCounter.accumulateAndGet(order, Math::max);
-    }
+  /** Returns the minimum counter that revokes every token issued so far. */
+  long getNextCounter() {
+    return tokenCounter.get() + 1;
   }
 
   boolean isOwnToken(FillToken token) {

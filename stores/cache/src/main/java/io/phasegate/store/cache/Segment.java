@@ -1,6 +1,6 @@
 package io.phasegate.store.cache;
 
-import io.phasegate.protocol.CacheEntry;
+import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.VersionCounts;
 import io.phasegate.store.cache.StoredEntry.Field;
 import io.phasegate.store.cache.StoredEntry.Flag;
@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Segment {
   static final int INDEX_BITS = 9;
   private static final int SLOT_BITS = 6;
-  private static final int MIN_CHUNK_COUNT = 16;
-  private static final int MAX_COMPACTED_CHUNK_COUNT = 3;
+  private static final int MAX_COMPACTED_CHUNK_COUNT = 2;
   private static final int BYTES_PER_REMOVAL_SLOT = 4096;
-  private static final long FILL_HINT_NANOS = 2_000_000;
+  private static final long FILL_HINT_NANOS = 5_000_000;
 
   final RemovedOrders removedOrders;
   private final long maxBytes;
@@ -38,10 +36,10 @@ final class Segment {
 
   private long allocatedBytesAfterCompaction;
 
-  Segment(long maxBytes) {
+  Segment(long maxBytes, ChunkPool chunkPool) {
     this.maxBytes = maxBytes;
     this.removedOrders = new RemovedOrders((int) (1 + maxBytes / BYTES_PER_REMOVAL_SLOT));
-    this.log = new EntryLog(maxBytes / MIN_CHUNK_COUNT);
+    this.log = new EntryLog(chunkPool);
   }
 
   static int getSegmentIndex(EntryKey key) {
@@ -63,7 +61,7 @@ final class Segment {
     }
     if (entry.getField(Field.EXPIRY_NANOS) <= nowNanos
         || entry.getFormatId() != findFormatId(key.format())
-        || !entry.getKey().equals(key.key())) {
+        || !entry.copyKey().equals(key.key())) {
       deleteEntry(entry);
       return null;
     }
@@ -71,17 +69,14 @@ final class Segment {
   }
 
   /**
-   * Passes each entry of {@code format} to {@code visitor}, and returns the count of all entries.
+   * Returns a copy of the first chunk from {@code address}, or null if none remains or the counts
+   * show no entry that {@code request} selects.
    */
-  int visitEntries(String format, Consumer<StoredEntry> visitor) {
-    int formatId = findFormatId(format);
-    log.visitEntries(
-        entry -> {
-          if (entry.getFormatId() == formatId) {
-            visitor.accept(entry);
-          }
-        });
-    return log.getEntryCount();
+  EntryLog.@Nullable Chunk copyChunk(ScanRequest request, long address) {
+    int formatId = findFormatId(request.getFormat());
+    return formatId >= 0 && countsByFormatId.get(formatId).hasSelectedEntry(request)
+        ? log.copyChunk(address)
+        : null;
   }
 
   long getMinTokenCounter(EntryKey key, @Nullable StoredEntry entry) {
@@ -91,19 +86,24 @@ final class Segment {
   }
 
   /** Stores {@code content}, and keeps the other fields of {@code existing} unless that is null. */
-  StoredEntry storeEntry(EntryKey key, @Nullable StoredEntry existing, CacheEntry content) {
-    int size = StoredEntry.computeSize(key.key(), content.getEnvelope());
+  StoredEntry storeEntry(EntryKey key, @Nullable StoredEntry existing, EntryContent content) {
+    int size = StoredEntry.computeSize(key.key(), content.envelope());
+    boolean changesCounts = existing == null || !existing.isCountedLike(content);
     StoredEntry entry;
     if (existing == null) {
       entry = log.appendEntry(key.hash(), size);
       entry.setKey(registerFormat(key.format()), key);
       entry.setField(Field.MIN_TOKEN_COUNTER, getMinTokenCounter(key, null));
     } else {
-      updateCounts(existing, -1);
+      if (changesCounts) {
+        updateCounts(existing, -1);
+      }
       entry = size <= existing.getCapacity() ? existing : log.moveEntry(existing, size);
     }
     entry.setContent(content);
-    updateCounts(entry, 1);
+    if (changesCounts) {
+      updateCounts(entry, 1);
+    }
     if (log.getAllocatedBytes() == allocatedBytesAfterCompaction) {
       return entry;
     }
@@ -200,7 +200,8 @@ final class Segment {
     countsByFormatId.get(entry.getFormatId()).updateCounts(entry, delta);
   }
 
-  private int findFormatId(String format) {
+  /** Returns the ID that the entries of {@code format} have, or a negative number. */
+  int findFormatId(String format) {
     return formatIds.getOrDefault(format, -1);
   }
 

@@ -3,22 +3,20 @@ package io.phasegate.store.cache;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.phasegate.core.store.WriteOrders;
-import io.phasegate.protocol.CacheEntry;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.Residual;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.WriteOrder;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.phasegate.store.driver.Messages;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view of one entry in a chunk: a header, the key and the serialized envelope. It is valid under
  * the segment's lock until the segment next stores an entry.
  */
-// The layout never leaves the process, and every chunk comes from ByteBuffer.allocate.
-@SuppressWarnings({"EnumOrdinal", "ByteBufferBackingArray"})
+@SuppressWarnings("EnumOrdinal") // The layout never leaves the process.
 final class StoredEntry {
   /** The 64-bit fields of the header. */
   enum Field {
@@ -47,13 +45,24 @@ final class StoredEntry {
   private static final int KEY_LENGTH_OFFSET = ENVELOPE_LENGTH_OFFSET + Integer.BYTES;
   private static final int FLAGS_OFFSET = KEY_LENGTH_OFFSET + Short.BYTES;
   private static final int HEADER_BYTES = FLAGS_OFFSET + Flag.values().length;
+  private static final byte[] EMPTY_HEADER = new byte[HEADER_BYTES];
 
-  private final ByteBuffer chunk;
+  final EntryLog.Chunk chunk;
+  private final ByteBuffer buffer;
   private final int offset;
 
-  StoredEntry(ByteBuffer chunk, int offset) {
+  StoredEntry(EntryLog.Chunk chunk, int offset) {
     this.chunk = chunk;
+    this.buffer = chunk.buffer;
     this.offset = offset;
+  }
+
+  long getAddress() {
+    return chunk.address + offset;
+  }
+
+  @Nullable StoredEntry findNextLiveEntry() {
+    return chunk.findLiveEntry(offset + getCapacity());
   }
 
   static int computeSize(ByteString key, Envelope envelope) {
@@ -62,23 +71,25 @@ final class StoredEntry {
 
   /** Returns the bytes that the entry occupies, which a smaller envelope does not reduce. */
   int getCapacity() {
-    return chunk.getInt(offset + CAPACITY_OFFSET);
+    return buffer.getInt(offset + CAPACITY_OFFSET);
   }
 
-  void setCapacity(int capacity) {
-    chunk.putInt(offset + CAPACITY_OFFSET, capacity);
+  /** Makes this a live entry whose other fields are zero. */
+  void initializeHeader(int capacity) {
+    buffer.put(offset, EMPTY_HEADER).putInt(offset + CAPACITY_OFFSET, capacity);
+    setFlag(Flag.LIVE, true);
   }
 
   int getSize() {
-    return getEnvelopeOffset() - offset + chunk.getInt(offset + ENVELOPE_LENGTH_OFFSET);
+    return getEnvelopeOffset() - offset + buffer.getInt(offset + ENVELOPE_LENGTH_OFFSET);
   }
 
   long getField(Field field) {
-    return chunk.getLong(offset + field.ordinal() * Long.BYTES);
+    return buffer.getLong(offset + field.ordinal() * Long.BYTES);
   }
 
   void setField(Field field, long value) {
-    chunk.putLong(offset + field.ordinal() * Long.BYTES, value);
+    buffer.putLong(offset + field.ordinal() * Long.BYTES, value);
   }
 
   void raiseField(Field field, long value) {
@@ -99,54 +110,58 @@ final class StoredEntry {
   }
 
   boolean hasFlag(Flag flag) {
-    return chunk.get(offset + FLAGS_OFFSET + flag.ordinal()) != 0;
+    return buffer.get(offset + FLAGS_OFFSET + flag.ordinal()) != 0;
   }
 
   void setFlag(Flag flag, boolean value) {
-    chunk.put(offset + FLAGS_OFFSET + flag.ordinal(), (byte) (value ? 1 : 0));
+    buffer.put(offset + FLAGS_OFFSET + flag.ordinal(), (byte) (value ? 1 : 0));
   }
 
   int getVersion() {
-    return chunk.getInt(offset + VERSION_OFFSET);
+    return buffer.getInt(offset + VERSION_OFFSET);
   }
 
   int getFormatId() {
-    return chunk.getInt(offset + FORMAT_ID_OFFSET);
+    return buffer.getInt(offset + FORMAT_ID_OFFSET);
   }
 
-  /** Returns the key without copying it. Its bytes never change, because no chunk is reused. */
-  ByteString getKey() {
-    return UnsafeByteOperations.unsafeWrap(
-        chunk.array(), offset + HEADER_BYTES, chunk.getShort(offset + KEY_LENGTH_OFFSET));
+  ByteString copyKey() {
+    return copyBytes(offset + HEADER_BYTES, buffer.getShort(offset + KEY_LENGTH_OFFSET));
   }
 
   void setKey(int formatId, EntryKey key) {
     setField(Field.KEY_HASH, key.hash());
-    chunk
+    buffer
         .putInt(offset + FORMAT_ID_OFFSET, formatId)
         .putShort(offset + KEY_LENGTH_OFFSET, (short) key.key().size());
-    key.key().copyTo(chunk.array(), offset + HEADER_BYTES);
+    buffer.put(offset + HEADER_BYTES, key.key().toByteArray());
+  }
+
+  ByteString copyEnvelopeBytes() {
+    return copyBytes(getEnvelopeOffset(), buffer.getInt(offset + ENVELOPE_LENGTH_OFFSET));
   }
 
   Envelope getEnvelope() {
-    try {
-      return Envelope.parser()
-          .parseFrom(
-              chunk.array(), getEnvelopeOffset(), chunk.getInt(offset + ENVELOPE_LENGTH_OFFSET));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Messages.parseMessage(Envelope.parser(), copyEnvelopeBytes());
   }
 
-  void setContent(CacheEntry content) {
-    Envelope envelope = content.getEnvelope();
-    setField(Field.REVISION, content.getRevision());
-    setFlag(Flag.TABLE_BACKED, content.getTableBacked());
+  void setContent(EntryContent content) {
+    Envelope envelope = content.envelope();
+    setField(Field.REVISION, content.revision());
+    setFlag(Flag.TABLE_BACKED, content.tableBacked());
     setFlag(Flag.HAS_RESIDUALS, envelope.getResidualsCount() > 0);
-    chunk
+    buffer
         .putInt(offset + VERSION_OFFSET, envelope.getVersion())
         .putInt(offset + ENVELOPE_LENGTH_OFFSET, envelope.getSerializedSize())
         .put(getEnvelopeOffset(), envelope.toByteArray());
+  }
+
+  /** Returns whether storing {@code content} would leave the counts by version unchanged. */
+  boolean isCountedLike(EntryContent content) {
+    return getVersion() == content.envelope().getVersion()
+        && hasFlag(Flag.TABLE_BACKED) == content.tableBacked()
+        && !hasFlag(Flag.HAS_RESIDUALS)
+        && content.envelope().getResidualsCount() == 0;
   }
 
   List<Residual> getResiduals() {
@@ -155,7 +170,7 @@ final class StoredEntry {
 
   ScannedRecord toScannedRecord() {
     return ScannedRecord.newBuilder()
-        .setLocator(getKey())
+        .setLocator(copyKey())
         .setRevision(getField(Field.REVISION))
         .setEnvelope(getEnvelope())
         .build();
@@ -164,11 +179,19 @@ final class StoredEntry {
   /** Copies everything but the capacity to {@code target}. */
   void copyTo(StoredEntry target) {
     int capacity = target.getCapacity();
-    target.chunk.put(target.offset, chunk.array(), offset, getSize());
-    target.setCapacity(capacity);
+    target
+        .buffer
+        .put(target.offset, buffer, offset, getSize())
+        .putInt(target.offset + CAPACITY_OFFSET, capacity);
+  }
+
+  private ByteString copyBytes(int start, int length) {
+    byte[] bytes = new byte[length];
+    buffer.get(start, bytes);
+    return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
   private int getEnvelopeOffset() {
-    return offset + HEADER_BYTES + chunk.getShort(offset + KEY_LENGTH_OFFSET);
+    return offset + HEADER_BYTES + buffer.getShort(offset + KEY_LENGTH_OFFSET);
   }
 }

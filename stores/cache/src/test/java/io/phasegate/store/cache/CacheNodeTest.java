@@ -1,6 +1,5 @@
 package io.phasegate.store.cache;
 
-import static io.phasegate.store.conformance.StoreFixtures.FORMAT;
 import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static io.phasegate.store.conformance.StoreFixtures.createState;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,11 +14,10 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.protocol.CacheReplicaMap;
-import io.phasegate.protocol.EntryAddress;
+import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
-import io.phasegate.protocol.InvalidateEntryRequest;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.ChannelPool;
@@ -112,7 +110,7 @@ class CacheNodeTest extends CacheConformance {
     awaitResult(writeRecord(1, "key", kibibyte));
     for (int index = 0; index < 10_000; index++) {
       awaitResult(writeRecord(1, "cold-" + index, kibibyte));
-      assertThat(awaitResult(sendRead(1, 1)).hasEntry()).isTrue();
+      assertThat(awaitResult(sendRead(1, 1)).getRevision()).isPositive();
     }
     assertThat(countRecords().get(1)).isBetween(2000L, 4096L);
   }
@@ -125,13 +123,9 @@ class CacheNodeTest extends CacheConformance {
             .setCacheReplicaMap(CacheReplicaMap.newBuilder().setSealed(true))
             .build();
     awaitResult(store.raiseFence(RaiseFenceRequest.newBuilder().setState(sealed).build()));
-    EntryAddress.Builder address = EntryAddress.newBuilder().setFormat(FORMAT).setKey("key");
-    assertFailure(
-        store.invalidateEntry(InvalidateEntryRequest.newBuilder().setAddress(address).build()),
-        ErrorCode.STALE_REPLICA_MAP);
-    awaitResult(
-        store.invalidateEntry(
-            InvalidateEntryRequest.newBuilder().setAddress(address.setGeneration(1)).build()));
+    EntryCommand.Builder invalidation = createCommand(EntryCommand.Kind.INVALIDATE);
+    assertFailure(sendCommand(invalidation), ErrorCode.STALE_REPLICA_MAP);
+    awaitResult(sendCommand(invalidation.setGeneration(1)));
   }
 
   @Test

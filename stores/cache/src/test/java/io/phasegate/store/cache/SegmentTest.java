@@ -3,8 +3,8 @@ package io.phasegate.store.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.phasegate.protocol.CacheEntry;
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.VersionCounts;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,7 +17,7 @@ class SegmentTest {
   @CsvSource({"8000000, false", "200000, true"})
   void matchesMapUnderRandomWritesOfMixedSizes(long maxBytes, boolean evicts) {
     Random random = new Random(1);
-    Segment segment = new Segment(maxBytes);
+    Segment segment = new Segment(maxBytes, new ChunkPool(maxBytes));
     Map<EntryKey, Envelope> expected = new HashMap<>();
     int evictionCount = 0;
     for (int operation = 1; operation <= 200_000; operation++) {
@@ -41,15 +41,22 @@ class SegmentTest {
               .setPayload(ByteString.copyFromUtf8(payload))
               .build();
       segment.storeEntry(
-          key,
-          stored,
-          CacheEntry.newBuilder().setRevision(operation).setEnvelope(envelope).build());
+          key, stored, new EntryContent(operation, envelope, /* tableBacked= */ false));
       expected.put(key, envelope);
       assertThat(segment.getUsedBytes()).isLessThanOrEqualTo(Math.min(maxBytes, 4_000_000));
     }
     assertThat(evictionCount > 0).isEqualTo(evicts);
     Map<Integer, Long> visitedCounts = new HashMap<>();
-    segment.visitEntries("format", entry -> visitedCounts.merge(entry.getVersion(), 1L, Long::sum));
+    ScanRequest scan = ScanRequest.newBuilder().setFormat("format").build();
+    for (EntryLog.Chunk chunk = segment.copyChunk(scan, 0);
+        chunk != null;
+        chunk = segment.copyChunk(scan, chunk.getNextChunkAddress())) {
+      for (StoredEntry entry = chunk.findLiveEntry(0);
+          entry != null;
+          entry = entry.findNextLiveEntry()) {
+        visitedCounts.merge(entry.getVersion(), 1L, Long::sum);
+      }
+    }
     VersionCounts.Builder counts = VersionCounts.newBuilder();
     segment.addCounts("format", counts);
     assertThat(counts.getRecordCountsMap()).hasSize(2).isEqualTo(visitedCounts);

@@ -5,29 +5,28 @@ import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static io.phasegate.store.conformance.StoreFixtures.createHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.phasegate.core.store.CacheStore;
+import io.phasegate.core.store.EntryBatches;
 import io.phasegate.core.store.WriteOrders;
-import io.phasegate.protocol.CacheEntry;
-import io.phasegate.protocol.EntryAddress;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryBatchResponse;
+import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.EntryCommand.Kind;
+import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.FillEntryRequest;
 import io.phasegate.protocol.FillToken;
-import io.phasegate.protocol.InvalidateEntryRequest;
-import io.phasegate.protocol.ReadEntryRequest;
-import io.phasegate.protocol.ReadEntryResponse;
-import io.phasegate.protocol.WriteEntryRequest;
-import io.phasegate.protocol.WriteEntryResponse;
 import io.phasegate.protocol.WriteOrder;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The contract of {@link CacheStore}, checked on the replica of shard 0. */
 public abstract class CacheConformance extends FencedStoreConformance {
-  private static final EntryAddress ADDRESS =
-      EntryAddress.newBuilder().setFormat(FORMAT).setKey("key").build();
+  private static final String KEY = "key";
 
   @Override
   protected abstract CacheStore getStore();
@@ -45,29 +44,34 @@ public abstract class CacheConformance extends FencedStoreConformance {
 
   @Override
   protected CompletableFuture<?> writeRecord(long epoch, String key, Envelope envelope) {
-    WriteEntryRequest.Builder request =
-        WriteEntryRequest.newBuilder()
+    EntryCommand.Builder command =
+        createCommand(Kind.SET)
             .setHeader(createHeader(epoch))
-            .setAddress(ADDRESS.toBuilder().setKey(key))
-            .setEntry(CacheEntry.newBuilder().setRevision(1).setEnvelope(envelope));
-    return getStore()
-        .writeEntry(request.build())
+            .setKey(ByteString.copyFromUtf8(key))
+            .setRevision(1)
+            .setEnvelope(envelope);
+    return sendBatch(FillToken.getDefaultInstance(), command)
         .thenCompose(
             response ->
-                getStore()
-                    .writeEntry(
-                        request
-                            .setToken(response.getToken())
-                            .setOrder(addMicros(response.getPreviousOrder(), 1))
-                            .build()));
+                sendBatch(
+                    response.getToken(),
+                    command.setOrder(addMicros(EntryBatches.getOnlyReply(response).getOrder(), 1))))
+        .thenApply(EntryBatches::getOnlyReply);
   }
 
   @Test
   void returnsFilledEntryOnlyToReaderOfItsVersion() {
     raiseFence(2, 1, 1, 2);
-    fillEntry(readEntry().getToken(), 7);
-    assertThat(readEntry().getEntry()).isEqualTo(createEntry(7).setTableBacked(true).build());
-    assertThat(awaitResult(sendRead(2, 2)).hasEntry()).isFalse();
+    fillEntry(requestToken(), 7);
+    assertThat(readEntry().toBuilder().clearOrder().build())
+        .isEqualTo(
+            EntryReply.newBuilder()
+                .setRevision(7)
+                .setEnvelope(createEnvelope(1, "7").toByteString())
+                .setTableBacked(true)
+                .build());
+    assertThat(awaitResult(sendRead(2, 2)).getEnvelope()).isEmpty();
+    assertThat(awaitResult(sendRead(2, 2)).getRevision()).isZero();
     assertFailure(sendRead(1, 1), ErrorCode.STALE_EPOCH);
     assertThat(countRecords()).isEmpty();
     assertThat(countVersions(0).getRecomputableCountsMap()).containsOnlyKeys(1);
@@ -76,19 +80,34 @@ public abstract class CacheConformance extends FencedStoreConformance {
   @Test
   void refusesFillWithTokenFromBeforeInvalidation() {
     raiseFence(2, 1, 1);
-    FillToken token = readEntry().getToken();
+    FillToken token = requestToken();
     invalidateEntry();
     fillEntry(token, 7);
-    assertThat(readEntry().hasEntry()).isFalse();
-    fillEntry(readEntry().getToken(), 8);
+    assertThat(readRevision()).isZero();
+    fillEntry(requestToken(), 8);
     fillEntry(token, 9);
     assertThat(readRevision()).isEqualTo(8);
   }
 
   @Test
+  void keepsNoOlderRowAfterInvalidationThatCarriesRow() {
+    raiseFence(2, 1, 1);
+    FillToken token = requestToken();
+    fillEntry(token, 7);
+    awaitResult(sendCommand(createEntryCommand(Kind.INVALIDATE, 9)));
+    awaitResult(sendCommand(createEntryCommand(Kind.INVALIDATE, 8)));
+    fillEntry(token, 10);
+    assertThat(readRevision()).isIn(0L, 9L);
+    awaitResult(sendCommand(createEntryCommand(Kind.INVALIDATE, 12).setHeader(createHeader(1))));
+    assertThat(readRevision()).isZero();
+    awaitResult(sendCommand(createEntryCommand(Kind.INVALIDATE, 11)));
+    assertThat(readRevision()).isZero();
+  }
+
+  @Test
   void keepsHigherRevisionOfConcurrentFills() {
     raiseFence(2, 1, 1);
-    FillToken token = readEntry().getToken();
+    FillToken token = requestToken();
     fillEntry(token, 8);
     fillEntry(token, 7);
     assertThat(readRevision()).isEqualTo(8);
@@ -98,54 +117,57 @@ public abstract class CacheConformance extends FencedStoreConformance {
   @Tag("C1")
   void refusesTokenFromBeforeRestart() {
     raiseFence(2, 1, 1);
-    FillToken token = readEntry().getToken();
+    FillToken token = requestToken();
     fillEntry(token, 7);
     restartReplica();
     fillEntry(token, 7);
-    assertThat(applyWrite(createWrite(token, 8))).isFalse();
-    assertThat(readEntry().hasEntry()).isFalse();
+    assertThat(runWrite(token, createSet(8)).getApplied()).isFalse();
+    assertThat(readRevision()).isZero();
     assertFailure(sendRead(1, 1), ErrorCode.STALE_EPOCH);
   }
 
   @Test
   void fencesDeleteButNotInvalidation() {
     raiseFence(2, 1, 1);
-    fillEntry(readEntry().getToken(), 7);
-    assertFailure(
-        getStore().writeEntry(createDelete().setHeader(createHeader(1)).build()),
-        ErrorCode.STALE_EPOCH);
+    fillEntry(requestToken(), 7);
+    assertFailure(sendCommand(createDelete().setHeader(createHeader(1))), ErrorCode.STALE_EPOCH);
     assertThat(readRevision()).isEqualTo(7);
     invalidateEntry();
-    assertThat(readEntry().hasEntry()).isFalse();
+    assertThat(readRevision()).isZero();
+  }
+
+  @Test
+  void runsOtherCommandsOfBatchWithStaleCommand() {
+    raiseFence(2, 1, 1);
+    EntryBatchResponse response =
+        awaitResult(
+            sendBatch(requestToken(), createSet(7).setHeader(createHeader(1)), createSet(8)));
+    assertThat(response.getReplies(0).getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
+    assertThat(response.getReplies(1).getApplied()).isTrue();
+    assertThat(readRevision()).isEqualTo(8);
   }
 
   @Test
   @Tag("C4")
-  void refusesDelayedWriteAfterDeleteOrLaterWrite() {
+  void refusesDelayedWriteAfterDeleteInvalidationOrLaterWrite() {
     raiseFence(2, 1, 1);
-    WriteEntryRequest.Builder delayed = createWrite(readEntry().getToken(), 7);
-    assertThat(applyWrite(createWrite(readEntry().getToken(), 8))).isTrue();
-    assertThat(applyWrite(delayed.setOrder(addMicros(delayed.getOrder(), 1000)))).isFalse();
-    assertThat(applyWrite(delayed.setOrderConfirmed(true))).isFalse();
+    assertRevokesDelayedSet(() -> assertThat(applyWrite(createSet(8))).isTrue());
     assertThat(readRevision()).isEqualTo(8);
-    delayed = createWrite(readEntry().getToken(), 9);
-    assertThat(applyWrite(createDelete())).isTrue();
-    assertThat(applyWrite(delayed.setOrder(addMicros(delayed.getOrder(), 1000)))).isFalse();
-    assertThat(applyWrite(delayed.setOrderConfirmed(true))).isFalse();
-    assertThat(readEntry().hasEntry()).isFalse();
+    assertRevokesDelayedSet(() -> assertThat(applyWrite(createDelete())).isTrue());
+    assertThat(readRevision()).isZero();
+    assertRevokesDelayedSet(this::invalidateEntry);
+    assertThat(readRevision()).isZero();
   }
 
   @Test
   void supersedesWriteOnlyByConcurrentWrite() {
     raiseFence(2, 1, 1);
-    WriteEntryRequest.Builder loser = createWrite(readEntry().getToken(), 7);
-    WriteEntryRequest.Builder winner =
-        createWrite(readEntry().getToken(), 8).setOrder(addMicros(loser.getOrder(), 1));
+    EntryCommand.Builder loser = createSet(7);
+    EntryCommand.Builder winner = createSet(8).setOrder(addMicros(loser.getOrder(), 1));
     assertThat(applyWrite(winner)).isTrue();
     assertThat(applyWrite(winner)).isTrue();
-    assertThat(applyWrite(loser.setToken(readEntry().getToken()))).isFalse();
-    assertThat(applyWrite(createWrite(readEntry().getToken(), 9).setOrder(winner.getOrder())))
-        .isFalse();
+    assertThat(applyWrite(loser)).isFalse();
+    assertThat(applyWrite(createSet(9).setOrder(winner.getOrder()))).isFalse();
     assertThat(applyWrite(createDelete().setOrder(loser.getOrder()))).isFalse();
     assertThat(applyWrite(loser.setOrderConfirmed(true))).isTrue();
     assertThat(readRevision()).isEqualTo(8);
@@ -155,99 +177,115 @@ public abstract class CacheConformance extends FencedStoreConformance {
   @Test
   void keepsOrderOfKeyAfterExpiryDeleteAndRestart() {
     raiseFence(2, 1, 1);
-    WriteEntryRequest.Builder write = createWrite(readEntry().getToken(), 7).setTtlMillis(50);
+    EntryCommand.Builder write = createSet(7).setTtlMillis(50);
     assertThat(applyWrite(write)).isTrue();
     advanceTime(Duration.ofMillis(200));
     assertKeyOrderIsAtLeast(write.getOrder());
-    WriteEntryRequest.Builder delete = createDelete();
+    EntryCommand.Builder delete = createDelete();
     assertThat(applyWrite(delete)).isTrue();
     assertKeyOrderIsAtLeast(delete.getOrder());
     restartReplica();
     assertKeyOrderIsAtLeast(delete.getOrder());
-    assertThat(applyWrite(write.setToken(readEntry().getToken()).setOrderConfirmed(true)))
-        .isFalse();
+    assertThat(applyWrite(write.setOrderConfirmed(true))).isFalse();
   }
 
   @Test
   void returnsEntryThatWriterMustMerge() {
     raiseFence(2, 1, 1, 2);
     Envelope withResidual = createEnvelope(1, "1", 2);
-    awaitResult(writeRecord(2, ADDRESS.getKey(), withResidual));
-    WriteEntryResponse response =
-        awaitResult(
-            getStore()
-                .writeEntry(
-                    createWrite(readEntry().getToken(), 8).setMergeBelowVersion(1).build()));
-    assertThat(response.getApplied()).isFalse();
-    assertThat(response.getUnmergedEnvelope()).isEqualTo(withResidual);
-    assertThat(applyWrite(createWrite(response.getToken(), 8))).isTrue();
-    assertThat(applyWrite(createWrite(readEntry().getToken(), 9).setMergeBelowVersion(2)))
-        .isFalse();
-    assertThat(applyWrite(createWrite(readEntry().getToken(), 9).setMergeBelowVersion(1))).isTrue();
+    awaitResult(writeRecord(2, KEY, withResidual));
+    EntryReply reply = runWrite(requestToken(), createSet(8).setMergeBelowVersion(1));
+    assertThat(reply.getApplied()).isFalse();
+    assertThat(reply.getEnvelope()).isEqualTo(withResidual.toByteString());
+    assertThat(applyWrite(createSet(8))).isTrue();
+    assertThat(applyWrite(createSet(9).setMergeBelowVersion(2))).isFalse();
+    assertThat(applyWrite(createSet(9).setMergeBelowVersion(1))).isTrue();
   }
 
   @Test
   void replacesEntryThatWriterCannotDecodeWithoutMerge() {
     raiseFence(2, 1, 1, 2);
-    awaitResult(writeRecord(2, ADDRESS.getKey(), createEnvelope(1, "1", 2)));
-    assertThat(
-            applyWrite(
-                createWrite(readEntry().getToken(), 8)
-                    .setMergeBelowVersion(2)
-                    .setReadableVersions(0, 2)))
-        .isTrue();
+    awaitResult(writeRecord(2, KEY, createEnvelope(1, "1", 2)));
+    assertThat(applyWrite(createSet(8).setMergeBelowVersion(2).setReadableVersions(0, 2))).isTrue();
   }
 
   @Test
   void expiresEntryAndStopsCountingItAfterScan() {
     raiseFence(2, 1, 1, 2);
-    assertThat(applyWrite(createWrite(readEntry().getToken(), 7).setTtlMillis(50))).isTrue();
+    assertThat(applyWrite(createSet(7).setTtlMillis(50))).isTrue();
     advanceTime(Duration.ofMillis(200));
     raiseFence(3, 2, 1, 2);
     assertThat(prepareConversions(3, 2)).isEmpty();
     assertThat(countRecords()).isEmpty();
-    assertThat(awaitResult(sendRead(3, 1)).hasEntry()).isFalse();
+    assertThat(awaitResult(sendRead(3, 1)).getRevision()).isZero();
+  }
+
+  /** Returns a command of epoch 2 for the key of this suite. */
+  protected static EntryCommand.Builder createCommand(Kind kind) {
+    return EntryCommand.newBuilder()
+        .setKind(kind)
+        .setHeader(createHeader(2))
+        .setFormat(FORMAT)
+        .setKey(ByteString.copyFromUtf8(KEY))
+        .addReadableVersions(1);
+  }
+
+  protected final CompletableFuture<EntryReply> sendCommand(EntryCommand.Builder command) {
+    return sendBatch(FillToken.getDefaultInstance(), command).thenApply(EntryBatches::getOnlyReply);
   }
 
   /** Reads the key of this suite from shard 0. */
-  protected final CompletableFuture<ReadEntryResponse> sendRead(long epoch, int readableVersion) {
-    return getStore()
-        .readEntry(
-            ReadEntryRequest.newBuilder()
-                .setHeader(createHeader(epoch))
-                .setAddress(ADDRESS)
-                .addReadableVersions(readableVersion)
-                .build());
+  protected final CompletableFuture<EntryReply> sendRead(long epoch, int readableVersion) {
+    return sendCommand(
+        createCommand(Kind.READ)
+            .setHeader(createHeader(epoch))
+            .setReadableVersions(0, readableVersion));
   }
 
-  private ReadEntryResponse readEntry() {
+  private CompletableFuture<EntryBatchResponse> sendBatch(
+      FillToken token, EntryCommand.Builder... commands) {
+    EntryBatch.Builder batch = EntryBatch.newBuilder().setToken(token);
+    List.of(commands).forEach(batch::addCommands);
+    return getStore().runBatch(batch.build());
+  }
+
+  private FillToken requestToken() {
+    return awaitResult(sendBatch(FillToken.getDefaultInstance(), createCommand(Kind.READ)))
+        .getToken();
+  }
+
+  private EntryReply readEntry() {
     return awaitResult(sendRead(2, 1));
   }
 
   private long readRevision() {
-    return readEntry().getEntry().getRevision();
+    return readEntry().getRevision();
   }
 
   private void fillEntry(FillToken token, long revision) {
-    awaitResult(
-        getStore()
-            .fillEntry(
-                FillEntryRequest.newBuilder()
-                    .setHeader(createHeader(2))
-                    .setAddress(ADDRESS)
-                    .setToken(token)
-                    .setEntry(createEntry(revision).setTableBacked(true))
-                    .build()));
+    awaitResult(sendCommand(createEntryCommand(Kind.FILL, revision).addTokens(token)));
   }
 
   private void invalidateEntry() {
-    awaitResult(
-        getStore()
-            .invalidateEntry(InvalidateEntryRequest.newBuilder().setAddress(ADDRESS).build()));
+    awaitResult(sendCommand(createCommand(Kind.INVALIDATE).clearHeader()));
   }
 
-  private boolean applyWrite(WriteEntryRequest.Builder request) {
-    return awaitResult(getStore().writeEntry(request.build())).getApplied();
+  private EntryReply runWrite(FillToken token, EntryCommand.Builder command) {
+    return EntryBatches.getOnlyReply(awaitResult(sendBatch(token, command)));
+  }
+
+  private boolean applyWrite(EntryCommand.Builder command) {
+    return runWrite(requestToken(), command).getApplied();
+  }
+
+  /**
+   * Asserts that a set with a token from before {@code laterWrite} fails, even with a higher order.
+   */
+  private void assertRevokesDelayedSet(Runnable laterWrite) {
+    FillToken token = requestToken();
+    laterWrite.run();
+    assertThat(runWrite(token, createSet(7)).getApplied()).isFalse();
+    assertThat(runWrite(token, createSet(7).setOrderConfirmed(true)).getApplied()).isFalse();
   }
 
   private void assertKeyOrderIsAtLeast(WriteOrder expected) {
@@ -258,23 +296,17 @@ public abstract class CacheConformance extends FencedStoreConformance {
     return order.toBuilder().setTimestampMicros(order.getTimestampMicros() + micros).build();
   }
 
-  private WriteEntryRequest.Builder createDelete() {
-    return createWrite(FillToken.getDefaultInstance(), 0).clearEntry();
+  /** Returns a set whose order is just above the key's. */
+  private EntryCommand.Builder createSet(long revision) {
+    return createEntryCommand(Kind.SET, revision).setOrder(addMicros(readEntry().getOrder(), 1));
   }
 
-  /** Returns a write whose order is just above the key's. */
-  private WriteEntryRequest.Builder createWrite(FillToken token, long revision) {
-    return WriteEntryRequest.newBuilder()
-        .setHeader(createHeader(2))
-        .setAddress(ADDRESS)
-        .setToken(token)
-        .setOrder(addMicros(readEntry().getOrder(), 1))
-        .addReadableVersions(1)
-        .setEntry(createEntry(revision));
+  private EntryCommand.Builder createDelete() {
+    return createSet(0).setKind(Kind.DELETE).clearEnvelope();
   }
 
-  private static CacheEntry.Builder createEntry(long revision) {
-    return CacheEntry.newBuilder()
+  private static EntryCommand.Builder createEntryCommand(Kind kind, long revision) {
+    return createCommand(kind)
         .setRevision(revision)
         .setEnvelope(createEnvelope(1, Long.toString(revision)));
   }

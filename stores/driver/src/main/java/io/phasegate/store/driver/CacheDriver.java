@@ -8,28 +8,31 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.Empty;
-import io.phasegate.protocol.FillEntryRequest;
-import io.phasegate.protocol.InvalidateEntryRequest;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.RaiseFenceRequest;
-import io.phasegate.protocol.ReadEntryRequest;
-import io.phasegate.protocol.ReadEntryResponse;
-import io.phasegate.protocol.WriteEntryRequest;
-import io.phasegate.protocol.WriteEntryResponse;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /** The client side of the built-in cache. Shard {@code i} is node {@code i} of the cluster file. */
 public final class CacheDriver extends StoreDriver implements CacheStore {
   private static final Duration FOREGROUND_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_PENDING_OFFER_COUNT = 16;
 
+  private final Map<Integer, Semaphore> offerPermits = new ConcurrentHashMap<>();
   private final ChannelPool channelPool;
   private final StoreConfig config;
   private volatile Routes routes;
@@ -117,23 +120,31 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
   }
 
   @Override
-  public CompletableFuture<ReadEntryResponse> readEntry(ReadEntryRequest request) {
-    return call(request.getAddress().getShard(), CacheMethods.READ_ENTRY, request);
+  public void scheduleSend(int shard, Runnable task) {
+    routes.channels().get(shard).execute(task);
   }
 
   @Override
-  public CompletableFuture<Empty> fillEntry(FillEntryRequest request) {
-    return call(request.getAddress().getShard(), CacheMethods.FILL_ENTRY, request);
+  public CompletableFuture<EntryBatchResponse> runBatch(EntryBatch batch) {
+    return call(batch.getShard(), CacheMethods.RUN_BATCH, batch);
   }
 
+  /**
+   * Also offers the records to the shard's peers, so that each entry is converted once and not once
+   * per replica. The scan of a peer finds whatever it did not get.
+   */
   @Override
-  public CompletableFuture<WriteEntryResponse> writeEntry(WriteEntryRequest request) {
-    return call(request.getAddress().getShard(), CacheMethods.WRITE_ENTRY, request);
-  }
-
-  @Override
-  public CompletableFuture<Empty> invalidateEntry(InvalidateEntryRequest request) {
-    return call(request.getAddress().getShard(), CacheMethods.INVALIDATE_ENTRY, request);
+  public CompletableFuture<ConvertResponse> convertRecords(ConvertRequest request) {
+    int firstShard = request.getShard() - request.getShard() % getReplicaCount();
+    for (int shard = firstShard; shard < firstShard + getReplicaCount(); shard++) {
+      Semaphore permits =
+          offerPermits.computeIfAbsent(shard, unused -> new Semaphore(MAX_PENDING_OFFER_COUNT));
+      if (shard != request.getShard() && permits.tryAcquire()) {
+        super.convertRecords(request.toBuilder().setShard(shard).build())
+            .whenComplete((response, error) -> permits.release());
+      }
+    }
+    return super.convertRecords(request);
   }
 
   private record Routes(long generation, List<RpcChannel> channels) {}

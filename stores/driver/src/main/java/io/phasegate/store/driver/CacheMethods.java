@@ -2,13 +2,9 @@ package io.phasegate.store.driver;
 
 import com.google.protobuf.UInt64Value;
 import io.phasegate.protocol.Empty;
-import io.phasegate.protocol.FillEntryRequest;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.FleetState;
-import io.phasegate.protocol.InvalidateEntryRequest;
-import io.phasegate.protocol.ReadEntryRequest;
-import io.phasegate.protocol.ReadEntryResponse;
-import io.phasegate.protocol.WriteEntryRequest;
-import io.phasegate.protocol.WriteEntryResponse;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.RpcMethod;
@@ -16,38 +12,15 @@ import java.util.Set;
 
 /** The RPC methods of a built-in cache replica. */
 public final class CacheMethods {
-  public static final RpcMethod<ReadEntryRequest, ReadEntryResponse> READ_ENTRY =
+  // IDs 550 to 553 belonged to the single commands of release 0.1.0.
+  public static final RpcMethod<EntryBatch, EntryBatchResponse> RUN_BATCH =
       new RpcMethod<>(
-          550,
-          "cache.readEntry",
-          ReadEntryRequest.parser(),
-          ReadEntryResponse.parser(),
+          558,
+          "cache.runBatch",
+          EntryBatch.parser(),
+          EntryBatchResponse.parser(),
           Priority.FOREGROUND,
           StoreMethods.DATA_ROLES);
-  public static final RpcMethod<FillEntryRequest, Empty> FILL_ENTRY =
-      new RpcMethod<>(
-          551,
-          "cache.fillEntry",
-          FillEntryRequest.parser(),
-          Empty.parser(),
-          Priority.FOREGROUND,
-          StoreMethods.DATA_ROLES);
-  public static final RpcMethod<WriteEntryRequest, WriteEntryResponse> WRITE_ENTRY =
-      new RpcMethod<>(
-          552,
-          "cache.writeEntry",
-          WriteEntryRequest.parser(),
-          WriteEntryResponse.parser(),
-          Priority.FOREGROUND,
-          StoreMethods.DATA_ROLES);
-  public static final RpcMethod<InvalidateEntryRequest, Empty> INVALIDATE_ENTRY =
-      new RpcMethod<>(
-          553,
-          "cache.invalidateEntry",
-          InvalidateEntryRequest.parser(),
-          Empty.parser(),
-          Priority.FOREGROUND,
-          StoreMethods.ALL_ROLES);
 
   /** Returns the fence to a restarted peer. */
   public static final RpcMethod<Empty, FleetState> GET_FENCE =

@@ -59,8 +59,10 @@ final class RowWrites {
       }
       currentRows.add(row);
     }
+    boolean keepsResiduals = false;
     for (int index = 0; index < currentRows.size(); index++) {
       applyWrite(transaction, request.getWrites(index), currentRows.get(index));
+      keepsResiduals |= keepsAnyResidual(request.getWrites(index), currentRows.get(index));
     }
     PendingInvalidations.add(transaction, request.getInvalidationsList());
     if (request.hasMarker()) {
@@ -72,6 +74,7 @@ final class RowWrites {
     }
     return response
         .setOutcome(CommitResponse.Outcome.COMMITTED)
+        .setPutsStoredUnchanged(!keepsResiduals)
         .setRevision(transaction.getCommandSequence())
         .build();
   }
@@ -97,6 +100,12 @@ final class RowWrites {
     return row.isPresent()
         && !write.getEquivalentDigest().isEmpty()
         && write.getEquivalentDigest().equals(row.get().getEnvelope().getHiddenFieldsDigest());
+  }
+
+  private static boolean keepsAnyResidual(RowWrite write, Optional<ScannedRecord> row) {
+    return row.isPresent()
+        && row.get().getEnvelope().getResidualsList().stream()
+            .anyMatch(residual -> keepsResidual(write, residual.getVersion()));
   }
 
   private static boolean keepsResidual(RowWrite write, int version) {

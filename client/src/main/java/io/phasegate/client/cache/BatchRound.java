@@ -1,0 +1,112 @@
+package io.phasegate.client.cache;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.EntryBatchResponse;
+import io.phasegate.protocol.EntryReply;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the responses of a group's replicas to one batch, and completes its calls. Thread-safe.
+ */
+final class BatchRound {
+  /** The responses so far, by replica index. Never changed after its construction. */
+  static final class Progress {
+    final @Nullable EntryBatchResponse[] responses;
+    final int responseCount;
+
+    private Progress(@Nullable EntryBatchResponse[] responses, int responseCount) {
+      this.responses = responses;
+      this.responseCount = responseCount;
+    }
+  }
+
+  final ReplicaGroup group;
+
+  /** Completes when every replica has responded or failed. */
+  final CompletableFuture<Progress> completion = new CompletableFuture<>();
+
+  private final int callCount;
+
+  /** Emptied once all are complete, so that a paused replica does not keep them in memory. */
+  private volatile List<QuorumCall> calls;
+
+  private volatile Progress progress;
+
+  BatchRound(ReplicaGroup group, List<QuorumCall> calls) {
+    this.group = group;
+    this.calls = calls;
+    this.callCount = calls.size();
+    this.progress = new Progress(new EntryBatchResponse[group.replicaCount], 0);
+  }
+
+  void recordResponse(int replicaIndex, EntryBatchResponse response) {
+    if (response.getRepliesCount() != callCount) {
+      recordFailure(
+          replicaIndex,
+          PhasegateException.createUnknownOutcome(
+              ErrorCode.INTERNAL,
+              "a cache replica returned replyCount="
+                  + response.getRepliesCount()
+                  + " for commandCount="
+                  + callCount));
+      return;
+    }
+    Progress current = addResponse(replicaIndex, response);
+    if (current.responseCount == group.quorumSize) {
+      group.releaseBatch();
+    }
+    if (current.responseCount == group.replicaCount) {
+      completeCalls(current, /* isFinal= */ true);
+      completion.complete(current);
+    } else if (current.responseCount >= group.quorumSize
+        && !completeCalls(current, /* isFinal= */ false)) {
+      group.minorityTimer.addTask(() -> completeCalls(progress, /* isFinal= */ true));
+    }
+  }
+
+  void recordFailure(int replicaIndex, PhasegateException failure) {
+    EntryReply reply = EntryReply.newBuilder().setFailure(failure.getFailure()).build();
+    recordResponse(
+        replicaIndex,
+        EntryBatchResponse.newBuilder()
+            .addAllReplies(Collections.nCopies(callCount, reply))
+            .build());
+  }
+
+  private synchronized Progress addResponse(int replicaIndex, EntryBatchResponse response) {
+    @Nullable EntryBatchResponse[] responses = progress.responses.clone();
+    responses[replicaIndex] = response;
+    progress = new Progress(responses, progress.responseCount + 1);
+    return progress;
+  }
+
+  /** Returns whether every call is complete. If {@code isFinal}, any majority decides a call. */
+  private boolean completeCalls(Progress current, boolean isFinal) {
+    List<QuorumCall> pendingCalls = calls;
+    boolean allComplete = true;
+    for (int index = 0; index < pendingCalls.size(); index++) {
+      QuorumCall call = pendingCalls.get(index);
+      allComplete &=
+          call.result().isDone() || completeCall(call, new Replies(this, current, index), isFinal);
+    }
+    if (allComplete) {
+      calls = List.of();
+    }
+    return allComplete;
+  }
+
+  private static boolean completeCall(QuorumCall call, Replies replies, boolean isFinal) {
+    Failure failure = replies.findDecisiveFailure();
+    if (failure != null) {
+      call.result().completeExceptionally(new PhasegateException(failure));
+    } else if (replies.hasMajority(reply -> true) && (isFinal || call.isDecided().test(replies))) {
+      call.result().complete(replies);
+    }
+    return call.result().isDone();
+  }
+}

@@ -1,0 +1,81 @@
+package io.phasegate.client.cache;
+
+import io.phasegate.protocol.EntryReply;
+import io.phasegate.protocol.ErrorCode;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides from the replies to a READ which entry, if any, a reader may return. */
+final class ReadRules {
+  private static final Comparator<EntryReply> BY_REVISION =
+      Comparator.comparingLong(EntryReply::getRevision);
+
+  private ReadRules() {}
+
+  /**
+   * Returns the newest table-backed entry, if a majority holds one. A replica of that majority has
+   * run the invalidation of each acknowledged write, and holds nothing older since.
+   */
+  static @Nullable EntryReply findRowEntry(Replies replies) {
+    return replies.hasMajority(EntryReply::getTableBacked)
+        ? replies.findHighest(EntryReply::getTableBacked, BY_REVISION)
+        : null;
+  }
+
+  static boolean isRowReadDecided(Replies replies) {
+    return replies.hasMajority(EntryReply::getTableBacked)
+        || replies.hasMajority(reply -> !reply.getTableBacked());
+  }
+
+  /** Returns a reply whose revision, or whose miss, a majority shares. */
+  static @Nullable EntryReply findAgreedReply(Replies replies) {
+    for (int index = 0; index < replies.getReplicaCount(); index++) {
+      EntryReply reply = replies.findReply(index);
+      if (reply != null
+          && replies.hasMajority(other -> other.getRevision() == reply.getRevision())) {
+        return reply;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns a reply with the cache-only entry, or with the miss, that no acknowledged write has
+   * replaced. If no majority agrees, that is the oldest write above which a majority has applied
+   * nothing. Returns null if the replies prove neither.
+   */
+  static @Nullable EntryReply findCurrentReply(Replies replies) {
+    EntryReply agreed = findAgreedReply(replies);
+    return agreed != null
+        ? agreed
+        : replies.findHighest(
+            reply -> isCurrent(replies, reply), Collections.reverseOrder(Replies::compareOrders));
+  }
+
+  private static boolean isCurrent(Replies replies, EntryReply candidate) {
+    boolean isWrite =
+        candidate.getDeleted() || (Replies.hasEnvelope(candidate) && !candidate.getTableBacked());
+    // An entry that release 0.1.0 wrote to an external server has no order.
+    return isWrite
+        && candidate.getOrder().getTimestampMicros() != 0
+        && replies.hasMajority(other -> !mayReplace(other, candidate));
+  }
+
+  private static boolean mayReplace(EntryReply other, EntryReply candidate) {
+    int comparison = Replies.compareOrders(other, candidate);
+    return comparison > 0 || (comparison == 0 && other.getDeleted() && !candidate.getDeleted());
+  }
+
+  /** Returns whether a request timed out or met an overloaded replica, which may answer later. */
+  static boolean hasSlowReplica(Replies replies) {
+    return IntStream.range(0, replies.getReplicaCount())
+        .mapToObj(replies::findFailure)
+        .anyMatch(
+            failure ->
+                failure != null
+                    && (failure.getCode() == ErrorCode.TIMEOUT
+                        || failure.getCode() == ErrorCode.OVERLOADED));
+  }
+}
