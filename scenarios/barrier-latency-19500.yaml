@@ -5,6 +5,10 @@ extends: [barrier-latency.yaml]
 variables:
   changeCount: 30
 
+# Each session takes two ephemeral ports, of which one network namespace has 28,232.
+topology:
+  network: namespaces
+
 fleet:
   web: {processes: 10, sessionsPerProcess: 1950, sendingSessionsPerProcess: 21}
 
