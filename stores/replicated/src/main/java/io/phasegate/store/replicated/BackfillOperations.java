@@ -3,7 +3,6 @@ package io.phasegate.store.replicated;
 import com.google.protobuf.ByteString;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.CountVersionsRequest;
-import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
@@ -47,11 +46,7 @@ final class BackfillOperations {
   /** Divides the range by the sizes of the largest group that does not have the write version. */
   static Supplier<SplitRangeResponse> prepareSplit(
       ShardTransaction transaction, SplitRangeRequest request) {
-    int writeVersion =
-        transaction
-            .getFence()
-            .getFormatsOrDefault(request.getFormat(), FormatState.getDefaultInstance())
-            .getWriteVersion();
+    int writeVersion = transaction.getWriteVersion(request.getFormat());
     List<VersionGroup> groups =
         transaction.getState().getGroupCounts().getGroups(request.getFormat());
     Optional<VersionGroup> largestGroup =

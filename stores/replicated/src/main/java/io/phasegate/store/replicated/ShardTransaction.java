@@ -2,6 +2,7 @@ package io.phasegate.store.replicated;
 
 import com.google.protobuf.Parser;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.ShardControlState;
 import io.phasegate.store.driver.Messages;
 import io.phasegate.store.replicated.storage.Cursor;
@@ -112,6 +113,12 @@ public final class ShardTransaction {
     if (Arrays.compareUnsigned(start, end) < 0) {
       mutations.add(new Mutation.DeleteRange(start, end));
     }
+  }
+
+  int getWriteVersion(String format) {
+    return getFence()
+        .getFormatsOrDefault(format, FormatState.getDefaultInstance())
+        .getWriteVersion();
   }
 
   ShardState getState() {

@@ -45,7 +45,15 @@ public final class VersionedRecords {
 
   public Optional<ScannedRecord> find(String format, ByteString locator) {
     state.getGroupCounts().getGroups(format).forEach(this::openGroup);
-    return searchGroups(format, group -> group.findByKey(locator))
+    // Hot records have been rewritten, so they are in the write version.
+    int writeVersion = transaction.getWriteVersion(format);
+    return searchGroups(
+            format,
+            group ->
+                group.getGroup().getVersion() == writeVersion
+                    ? group.findByKey(locator)
+                    : Optional.empty())
+        .or(() -> searchGroups(format, group -> group.findByKey(locator)))
         .or(() -> searchGroups(format, group -> group.findInPages(locator)));
   }
 

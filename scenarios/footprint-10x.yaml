@@ -1,0 +1,5 @@
+# The footprint scenario with ten times the rows.
+extends: [footprint.yaml]
+
+data:
+  records: {listings: 10000000}
