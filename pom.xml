@@ -255,6 +255,29 @@
       </activation>
       <build>
         <plugins>
+          <!-- The Protobuf plugin keeps the classes of removed messages, which then fail to compile. -->
+          <plugin>
+            <artifactId>maven-antrun-plugin</artifactId>
+            <version>3.2.0</version>
+            <executions>
+              <execution>
+                <id>delete-outdated-sources</id>
+                <phase>initialize</phase>
+                <goals>
+                  <goal>run</goal>
+                </goals>
+                <configuration>
+                  <target>
+                    <mkdir dir="target"/>
+                    <dependset>
+                      <srcfileset dir="src" includes="*/protobuf/**"/>
+                      <targetfileset dir="target" includes="generated-*/protobuf/** protobuf-maven-plugin/**/*.json"/>
+                    </dependset>
+                  </target>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
           <plugin>
             <groupId>io.github.ascopes</groupId>
             <artifactId>protobuf-maven-plugin</artifactId>
