@@ -9,25 +9,52 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** Runs the timeline, checks its history, and exits with a code that docs/audit.md lists. */
-final class AuditMain {
+@Command(name = "harness/audit/run", exitCodeOnExecutionException = AuditMain.INCOMPLETE_RUN)
+final class AuditMain implements Callable<Integer> {
   private static final int SAFETY_VIOLATION = 1;
-  private static final int INCOMPLETE_RUN = 2;
+  static final int INCOMPLETE_RUN = 2;
   private static final int AVAILABILITY_VIOLATION = 3;
   private static final int MAX_PRINTED_VIOLATIONS = 10;
 
+  @Option(names = "--checkout", required = true, hidden = true)
+  private Path checkoutDirectory;
+
+  @Option(
+      names = "--upgrade-from",
+      paramLabel = "CHECKOUT",
+      description =
+          "Starts on this built checkout of an earlier release, and leaves it during the backfill.")
+  private @Nullable Path previousDirectory;
+
+  @Option(names = "--relays", description = "Sends the applications' traffic through relays.")
+  private boolean usesRelays;
+
   private AuditMain() {}
 
-  /** The argument is the path of the {@code phasegate} command. */
-  public static void main(String[] arguments) throws IOException, InterruptedException {
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new AuditMain()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
     Runtime.getRuntime().addShutdownHook(new Thread(AuditMain::killChildren));
     Path directory = Files.createTempDirectory("phasegate-audit");
     System.out.println("Histories and logs, which are kept only after a failure: " + directory);
     boolean completed = false;
     try {
-      new Timeline(Path.of(arguments[0]), directory).runStages();
+      Checkout initialCheckout =
+          new Checkout(Objects.requireNonNullElse(previousDirectory, checkoutDirectory));
+      new Timeline(new Cluster(initialCheckout, directory, usesRelays), directory)
+          .runStages(new Checkout(checkoutDirectory));
       completed = true;
     } catch (IOException | RuntimeException e) {
       System.out.println("The timeline stopped: " + e);
@@ -39,7 +66,7 @@ final class AuditMain {
       new ProcessBuilder("rm", "-r", directory.toString()).inheritIO().start().waitFor();
     }
     System.out.println(exitCode == 0 ? "PASSED" : "FAILED with exitCode=" + exitCode);
-    System.exit(exitCode);
+    return exitCode;
   }
 
   private static void killChildren() {

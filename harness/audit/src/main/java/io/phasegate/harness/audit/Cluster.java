@@ -20,21 +20,35 @@ import java.util.concurrent.ThreadLocalRandom;
 final class Cluster {
   static final List<String> COORDINATORS =
       List.of("coordinator-1", "coordinator-2", "coordinator-3");
-  private static final List<String> KINDS = List.of("coordinator", "table", "queue", "cache");
 
-  private final Path launcher;
+  private final List<String> kinds =
+      new ArrayList<>(List.of("coordinator", "table", "queue", "cache"));
   private final Path directory;
   private final Map<String, Integer> ports = new HashMap<>();
   private final Map<String, ChildProcess> nodes = new HashMap<>();
 
-  Cluster(Path launcher, Path directory) {
-    this.launcher = launcher;
+  private Checkout checkout;
+
+  Cluster(Checkout checkout, Path directory, boolean usesRelays) {
+    this.checkout = checkout;
     this.directory = directory;
+    if (usesRelays) {
+      kinds.add("relay");
+    }
+  }
+
+  Checkout getCheckout() {
+    return checkout;
+  }
+
+  /** Selects the code of the processes that start from now on. */
+  void setCheckout(Checkout checkout) {
+    this.checkout = checkout;
   }
 
   /** Returns the node of each kind for each of {@code replicaNumbers}. */
-  static List<String> listNodes(int... replicaNumbers) {
-    return KINDS.stream()
+  List<String> listNodes(int... replicaNumbers) {
+    return kinds.stream()
         .flatMap(kind -> Arrays.stream(replicaNumbers).mapToObj(number -> kind + "-" + number))
         .toList();
   }
@@ -72,15 +86,16 @@ final class Cluster {
     }
   }
 
-  private static String formatClusterFile(Map<String, Integer> ports) {
+  private String formatClusterFile(Map<String, Integer> ports) {
     StringBuilder text = new StringBuilder("name: audit\n");
-    for (String kind : KINDS) {
+    for (String kind : kinds) {
       text.append(kind)
           .append(":\n")
           .append(
               switch (kind) {
                 case "coordinator" -> "  sessionTimeout: 5s\n";
                 case "cache" -> "";
+                case "relay" -> "  groups: 1\n";
                 default -> "  shards: 3\n  options: {memoryMebibytes: 64}\n";
               })
           .append("  nodes:\n");
@@ -98,7 +113,7 @@ final class Cluster {
   }
 
   private List<String> createCommand(String... arguments) {
-    List<String> command = new ArrayList<>(List.of(launcher.toString()));
+    List<String> command = new ArrayList<>(List.of(checkout.getLauncher().toString()));
     Collections.addAll(command, arguments);
     Collections.addAll(command, "--cluster", getClusterFile().toString(), "--timeout", "150s");
     return command;
@@ -158,7 +173,7 @@ final class Cluster {
 
   private List<String> listDisks(List<String> nodeIds) {
     return nodeIds.stream()
-        .filter(nodeId -> !nodeId.startsWith("cache"))
+        .filter(nodeId -> !nodeId.startsWith("cache") && !nodeId.startsWith("relay"))
         .map(nodeId -> directory.resolve("data").resolve(nodeId).toString())
         .toList();
   }

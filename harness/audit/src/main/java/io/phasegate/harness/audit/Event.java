@@ -39,6 +39,8 @@ record Event(
     SETTLED_VERSION,
     /** The process named by the key was paused, evicted or without a quorum. */
     UNHEALTHY,
+    /** A cache replica was down or had not yet recovered, so entries may have been lost. */
+    CACHE_LOSS,
     /** A forward step that was requested during a partition. OK if it committed. */
     PARTITIONED_ADVANCE,
     /** An expand that was requested while an old build ran. OK if it committed. */

@@ -87,12 +87,13 @@ final class HistoryChecker {
   }
 
   private void checkValues() {
+    List<Event> cacheLosses = history.selectEvents(Kind.CACHE_LOSS);
     for (History keyHistory : calls.splitByKey()) {
       for (Field field : Field.values()) {
         new LogChecker(keyHistory, field, violations::add).checkReads();
         checkPayloads(keyHistory, field);
       }
-      RegisterChecker.checkReads(keyHistory, violations::add);
+      RegisterChecker.checkReads(keyHistory, cacheLosses, violations::add);
     }
   }
 

@@ -14,7 +14,8 @@ import java.util.function.Consumer;
 final class RegisterChecker {
   private RegisterChecker() {}
 
-  static void checkReads(History keyHistory, Consumer<Violation> violations) {
+  static void checkReads(
+      History keyHistory, List<Event> cacheLosses, Consumer<Violation> violations) {
     for (Field field : Field.values()) {
       List<Event> writes =
           keyHistory.selectEvents(Kind.PUT, Kind.DELETE).stream()
@@ -26,29 +27,47 @@ final class RegisterChecker {
         }
       }
     }
-    // A cache-only entry may be absent at any time, and its hidden fields are lost with it.
-    List<Event> cacheWrites = keyHistory.selectEvents(Kind.CACHE_SET, Kind.CACHE_DELETE);
+    checkCacheReads(keyHistory, cacheLosses, violations);
+  }
+
+  /** Checks only the shared field, because one of two concurrent writes wins as a whole. */
+  private static void checkCacheReads(
+      History keyHistory, List<Event> cacheLosses, Consumer<Violation> violations) {
+    List<Event> writes = keyHistory.selectEvents(Kind.CACHE_SET, Kind.CACHE_DELETE);
     for (Event read : keyHistory.selectSuccesses(Kind.CACHE_READ)) {
-      if (read.outcome().version() != 0 && !isCurrent(read, Field.SHARED, cacheWrites)) {
+      if (isCurrent(read, Field.SHARED, writes)) {
+        continue;
+      }
+      if (read.outcome().version() != 0) {
         violations.accept(createViolation(Promise.P5, read, Field.SHARED));
+      } else if (cacheLosses.stream()
+          .noneMatch(loss -> canBeLatest(loss, read, findLatestWrite(read, writes)))) {
+        violations.accept(
+            new Violation(
+                Promise.P2, "the entry is absent, but no replica was lost since its write", read));
       }
     }
   }
 
   private static boolean isCurrent(Event read, Field field, List<Event> writes) {
     String token = read.outcome().value().getField(field);
-    Optional<Event> latestWrite =
-        writes.stream()
-            .filter(write -> write.isAcknowledgedBefore(read))
-            .max(Comparator.comparingLong(Event::startNanos));
+    Optional<Event> latestWrite = findLatestWrite(read, writes);
     return (token.isEmpty() && latestWrite.isEmpty())
         || writes.stream()
             .anyMatch(
-                write ->
-                    write.token().equals(token)
-                        && !write.isRefused()
-                        && write.startNanos() < read.endNanos()
-                        && latestWrite.filter(write::isAcknowledgedBefore).isEmpty());
+                write -> write.token().equals(token) && canBeLatest(write, read, latestWrite));
+  }
+
+  private static Optional<Event> findLatestWrite(Event read, List<Event> writes) {
+    return writes.stream()
+        .filter(write -> write.isAcknowledgedBefore(read))
+        .max(Comparator.comparingLong(Event::startNanos));
+  }
+
+  private static boolean canBeLatest(Event change, Event read, Optional<Event> latestWrite) {
+    return !change.isRefused()
+        && change.startNanos() < read.endNanos()
+        && latestWrite.filter(change::isAcknowledgedBefore).isEmpty();
   }
 
   private static Violation createViolation(Promise promise, Event read, Field field) {

@@ -33,15 +33,23 @@ final class Timeline {
   private final Map<String, ChildProcess> applications = new HashMap<>();
   private final long startNanos = System.nanoTime();
 
-  Timeline(Path launcher, Path directory) throws IOException {
+  Timeline(Cluster cluster, Path directory) throws IOException {
     this.directory = directory;
-    cluster = new Cluster(launcher, directory);
+    this.cluster = cluster;
     recorder = new Recorder(directory, "operator", Build.DUAL);
   }
 
-  void runStages() throws IOException, InterruptedException {
+  /** Runs every stage, and moves to {@code checkout} if the cluster starts on another one. */
+  void runStages(Checkout checkout) throws IOException, InterruptedException {
     startOldFleet();
-    runUpgrade();
+    if (checkout.equals(cluster.getCheckout())) {
+      startUpgrade("dual1", "dual2");
+    } else {
+      startUpgrade("dual0");
+      upgradePhasegate(checkout);
+      startApplications(Build.DUAL, "dual1", "dual2");
+    }
+    finishUpgrade();
     runRollback();
     runSecondUpgrade();
     runContract();
@@ -50,22 +58,37 @@ final class Timeline {
   private void startOldFleet() throws IOException, InterruptedException {
     printProgress("Starting the cluster and the old build");
     cluster.initializeFiles(proxy);
-    cluster.startNodes(Cluster.listNodes(1, 2, 3));
+    cluster.startNodes(cluster.listNodes(1, 2, 3));
     startApplications(Build.OLD, "old1", "old2");
     runApplicationCommand("old1", ApplicationMain.Command.SEED_REGISTERS);
-    cluster.saveDisks(Cluster.listNodes(1));
+    cluster.saveDisks(cluster.listNodes(1));
   }
 
-  private void runUpgrade() throws IOException, InterruptedException {
+  private void startUpgrade(String... dualProcesses) throws IOException, InterruptedException {
     printProgress("Starting the upgrade while the old build runs");
     Event advance = recorder.startEvent(Kind.UNCONFIRMED_ADVANCE, "", "");
     startChange();
-    startApplications(Build.DUAL, "dual1", "dual2");
+    startApplications(Build.DUAL, dualProcesses);
     finishAdvance(advance, "[1]");
     killApplication("old1");
     getApplication("old2").waitForSuccess();
     waitForPhase("migrating");
+  }
 
+  /** The later stages also restore disk images of the earlier release. */
+  private void upgradePhasegate(Checkout checkout) throws IOException, InterruptedException {
+    printProgress("Killing every process, and starting the new release of Phasegate on its data");
+    Event outage = recorder.startEvent(Kind.UNHEALTHY, Event.ALL_PROCESSES, "");
+    Event cacheLoss = recorder.startEvent(Kind.CACHE_LOSS, "", "");
+    cluster.killNodes(cluster.listNodes(1, 2, 3));
+    killApplication("dual0");
+    cluster.setCheckout(checkout);
+    cluster.startNodes(cluster.listNodes(1, 2, 3));
+    recorder.finishEvent(cacheLoss, COMPLETED);
+    recorder.finishEvent(outage, COMPLETED);
+  }
+
+  private void finishUpgrade() throws IOException, InterruptedException {
     printProgress("Restarting replica 1 of each kind with an old disk, during the backfill");
     restartWithOldDisks();
     waitForPhase("migrated");
@@ -73,9 +96,9 @@ final class Timeline {
 
     printProgress("Pausing replica 3 of each kind and an application");
     Event pause = pauseApplication("dual2");
-    cluster.signalNodes(Cluster.listNodes(3), "STOP");
+    cluster.signalNodes(cluster.listNodes(3), "STOP");
     Thread.sleep(SILENCE_MILLIS);
-    cluster.signalNodes(Cluster.listNodes(3), "CONT");
+    cluster.signalNodes(cluster.listNodes(3), "CONT");
     connectIncapableBuild(Build.OLD);
     getApplication("dual2").sendSignal("CONT");
     recorder.finishEvent(pause, COMPLETED);
@@ -88,9 +111,11 @@ final class Timeline {
     printProgress("Rolling back; killing a worker, and restarting replica 2 with an empty disk");
     cluster.runCommand("rollback", FORMAT);
     killApplication("dual1");
-    cluster.killNodes(Cluster.listNodes(2));
-    cluster.eraseDisks(Cluster.listNodes(2));
-    cluster.startNodes(Cluster.listNodes(2));
+    Event cacheLoss = recorder.startEvent(Kind.CACHE_LOSS, "", "");
+    cluster.killNodes(cluster.listNodes(2));
+    cluster.eraseDisks(cluster.listNodes(2));
+    cluster.startNodes(cluster.listNodes(2));
+    recorder.finishEvent(cacheLoss, COMPLETED);
     waitForPhase("rolled-back");
     Event settled = recorder.startEvent(Kind.SETTLED_VERSION, "", "");
     startApplications(Build.OLD, "old3");
@@ -122,15 +147,17 @@ final class Timeline {
   /** Leaves the latest writes on replica 2 only, and lets the two others start first. */
   private void restartCluster() throws IOException, InterruptedException {
     printProgress("Killing the whole cluster; a lagging replica and an old disk return first");
-    cluster.killNodes(Cluster.listNodes(3));
+    Event cacheLoss = recorder.startEvent(Kind.CACHE_LOSS, "", "");
+    cluster.killNodes(cluster.listNodes(3));
     Thread.sleep(3000);
     Event outage = recorder.startEvent(Kind.UNHEALTHY, Event.ALL_PROCESSES, "");
-    cluster.killNodes(Cluster.listNodes(1, 2));
-    cluster.restoreDisks(Cluster.listNodes(1));
-    cluster.launchNodes(Cluster.listNodes(1, 3));
+    cluster.killNodes(cluster.listNodes(1, 2));
+    cluster.restoreDisks(cluster.listNodes(1));
+    cluster.launchNodes(cluster.listNodes(1, 3));
     cluster.waitForNodeOutput(" ready");
     Thread.sleep(4000);
-    cluster.startNodes(Cluster.listNodes(2));
+    cluster.startNodes(cluster.listNodes(2));
+    recorder.finishEvent(cacheLoss, COMPLETED);
     recorder.finishEvent(outage, COMPLETED);
   }
 
@@ -159,7 +186,7 @@ final class Timeline {
     runApplicationCommand("new1", ApplicationMain.Command.READ_ALL_ROWS);
     getApplication("new1").waitForSuccess();
     recorder.finishEvent(settled, Outcome.fromVersion(2));
-    cluster.killNodes(Cluster.listNodes(1, 2, 3));
+    cluster.killNodes(cluster.listNodes(1, 2, 3));
   }
 
   /**
@@ -179,9 +206,11 @@ final class Timeline {
   }
 
   private void restartWithOldDisks() throws IOException, InterruptedException {
-    cluster.killNodes(Cluster.listNodes(1));
-    cluster.restoreDisks(Cluster.listNodes(1));
-    cluster.startNodes(Cluster.listNodes(1));
+    Event cacheLoss = recorder.startEvent(Kind.CACHE_LOSS, "", "");
+    cluster.killNodes(cluster.listNodes(1));
+    cluster.restoreDisks(cluster.listNodes(1));
+    cluster.startNodes(cluster.listNodes(1));
+    recorder.finishEvent(cacheLoss, COMPLETED);
   }
 
   /** The throttle makes the backfill last long enough for faults to interrupt it. */
@@ -236,7 +265,7 @@ final class Timeline {
     Collections.addAll(
         command,
         "-cp",
-        System.getProperty("java.class.path"),
+        cluster.getCheckout().readApplicationClassPath(),
         ApplicationMain.class.getName(),
         clusterFile.toString(),
         name,

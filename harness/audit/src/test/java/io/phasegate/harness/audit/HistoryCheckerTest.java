@@ -84,9 +84,12 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void detectsReplacedCacheOnlyEntryButPermitsMiss() {
+  void detectsReplacedCacheOnlyEntryAndMissWithoutReplicaLoss() {
     addEvent(Kind.CACHE_SET, KEY, "a", OK);
+    addEvent(Kind.CACHE_LOSS, "", "", OK);
     addEvent(Kind.CACHE_SET, KEY, "b", OK);
+    assertViolation(Promise.P2, () -> addEvent(Kind.CACHE_READ, KEY, "", Outcome.fromVersion(0)));
+    addEvent(Kind.CACHE_LOSS, "", "", OK);
     addEvent(Kind.CACHE_READ, KEY, "", Outcome.fromVersion(0));
     assertViolation(Promise.P5, () -> addRead(Kind.CACHE_READ, "a", "a"));
   }
