@@ -62,9 +62,14 @@ final class MessageReceiver<T> {
               List<ReceivedMessage> messages =
                   error == null ? response.getMessagesList() : List.of();
               permits.release(permitCount - messages.size());
+              SettlementGroup group =
+                  SettlementGroup.start(
+                      client.getRunner().getEnvironment(),
+                      messages.size(),
+                      options.visibilityTimeout(),
+                      batch -> settlements.addSettlements(partition, batch));
               for (ReceivedMessage received : messages) {
-                handleMessage(partition, received)
-                    .thenAccept(settlement -> settlements.addSettlement(partition, settlement));
+                handleMessage(partition, received).thenAccept(group::addSettlement);
               }
             });
   }

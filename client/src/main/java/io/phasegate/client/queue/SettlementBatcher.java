@@ -25,16 +25,17 @@ final class SettlementBatcher {
     this.sender = sender;
   }
 
-  void addSettlement(QueuePartition partition, Settlement settlement) {
+  /** Adds up to {@link QueueRules#MAX_PAGE_COUNT} settlements, and at least one. */
+  void addSettlements(QueuePartition partition, List<Settlement> settlements) {
     synchronized (this) {
       List<Settlement> pending = pendingByShard.get(partition.getShard());
       if (pending != null) {
-        pending.add(settlement);
+        pending.addAll(settlements);
         return;
       }
       pendingByShard.put(partition.getShard(), new ArrayList<>());
     }
-    sendBatch(partition, List.of(settlement));
+    sendBatch(partition, settlements);
   }
 
   private void sendBatch(QueuePartition partition, List<Settlement> batch) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class QueueConsumerTest extends QueueFixture {
@@ -33,6 +34,23 @@ class QueueConsumerTest extends QueueFixture {
     simulation.awaitResult(closed);
 
     assertThat(countPendingMessages("payments")).isEqualTo(15);
+  }
+
+  @Test
+  void settlesLargeReceiveWhileMostOfItsHandlersRun() {
+    worker.enqueuePayments(Collections.nCopies(100, PAYMENT));
+    AtomicInteger deliveryCount = new AtomicInteger();
+
+    worker.payments.consumeAsync(
+        OPTIONS.withConcurrency(200),
+        message ->
+            deliveryCount.incrementAndGet() <= 30
+                ? acknowledgeMessage(message)
+                : new CompletableFuture<>());
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(deliveryCount).hasValue(100);
+    assertThat(countPendingMessages("payments")).isEqualTo(70);
   }
 
   @Test

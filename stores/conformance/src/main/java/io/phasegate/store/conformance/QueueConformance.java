@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -88,10 +89,10 @@ public abstract class QueueConformance extends FencedStoreConformance {
     assertThat(received).hasSize(500);
     Collections.shuffle(received, new Random(1));
 
-    for (int index = 0; index < 400; index += 100) {
-      settleMessages(Action.ACKNOWLEDGE, received.subList(index, index + 1));
-      settleMessages(Action.ACKNOWLEDGE, received.subList(index + 1, index + 100));
-    }
+    settleMessages(Action.ACKNOWLEDGE, received.subList(0, 1));
+    settleMessages(Action.ACKNOWLEDGE, received.subList(0, 300));
+    settleMessages(Action.ACKNOWLEDGE, received.subList(300, 305));
+    settleMessages(Action.ACKNOWLEDGE, received.subList(100, 400));
     advanceTime(Duration.ofMillis(2_500));
 
     List<ReceivedMessage> redelivered = receiveMessages(createReceive(1));
@@ -99,6 +100,7 @@ public abstract class QueueConformance extends FencedStoreConformance {
         .containsExactlyInAnyOrderElementsOf(getPayloads(received.subList(400, 500)));
     assertThat(redelivered).allMatch(message -> message.getMessage().getAttemptCount() == 2);
     assertThat(getStatus().getPendingCount()).isEqualTo(1_100);
+    assertThat(countRecords()).isEqualTo(Map.of(1, 1_100L));
   }
 
   @Test

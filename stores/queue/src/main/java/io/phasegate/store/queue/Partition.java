@@ -8,6 +8,7 @@ import io.phasegate.protocol.DeadLetterEntry;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ListDeadLettersResponse;
+import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.PartitionStatus;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.QueuedMessage;
@@ -16,6 +17,7 @@ import io.phasegate.protocol.Settlement;
 import io.phasegate.store.driver.Messages;
 import io.phasegate.store.queue.layout.PartitionState;
 import io.phasegate.store.replicated.Keys;
+import io.phasegate.store.replicated.RecordCursor;
 import io.phasegate.store.replicated.ShardTransaction;
 import io.phasegate.store.replicated.VersionedRecords;
 import io.phasegate.store.replicated.storage.Cursor;
@@ -23,7 +25,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * One transaction's view of a partition. Each message has a payload, which is a versioned record,
@@ -31,6 +35,9 @@ import java.util.Optional;
  * so conversion treats all states alike.
  */
 final class Partition {
+  /** The number of neighbouring payloads from which a scan is cheaper than point reads. */
+  static final int MIN_SCAN_COUNT = 32;
+
   private static final int MAX_QUEUE_COUNT = 1_024;
 
   /** A smaller batch would not fill a page. */
@@ -127,33 +134,76 @@ final class Partition {
     return transaction.getRecords().find(format, createLocator(sequence));
   }
 
-  void settleMessages(List<Settlement> settlements) {
-    Map<Schedule.Lease, QueuedMessage> leased = schedule.removeLeases(settlements);
-    // In sequence order, the payloads of one page are adjacent.
-    for (Settlement settlement :
-        settlements.stream().sorted(Comparator.comparingLong(Settlement::getSequence)).toList()) {
-      Schedule.Lease lease = new Schedule.Lease(settlement.getLease(), settlement.getSequence());
-      settleMessage(settlement, Optional.ofNullable(leased.remove(lease)));
+  /**
+   * Returns payloads of {@code range} by sequence, from its start until they fill {@code maxBytes}.
+   */
+  Map<Long, ScannedRecord> scanPayloads(SequenceRange range, int maxBytes) {
+    LocatorRange locators =
+        LocatorRange.newBuilder()
+            .setStart(createLocator(range.start()))
+            .setEnd(createLocator(range.end()))
+            .build();
+    try (RecordCursor cursor = transaction.getRecords().openCursor(format, locators)) {
+      return cursor.readBatch(maxBytes).stream()
+          .collect(
+              Collectors.toMap(
+                  payload -> extractSequence(payload.getLocator()), payload -> payload));
     }
   }
 
-  private void settleMessage(Settlement settlement, Optional<QueuedMessage> leased) {
-    long sequence = settlement.getSequence();
-    Optional<ScannedRecord> payload = findPayload(sequence);
-    if (payload.isEmpty()) {
+  void settleMessages(List<Settlement> settlements) {
+    Map<Schedule.Lease, QueuedMessage> leased = schedule.removeLeases(settlements);
+    // In sequence order, the payloads of one page are adjacent.
+    Map<Boolean, List<Settlement>> byAcknowledgement =
+        settlements.stream()
+            .sorted(Comparator.comparing(Settlement::getSequence, Long::compareUnsigned))
+            .collect(
+                Collectors.partitioningBy(
+                    settlement -> settlement.getAction() == Settlement.Action.ACKNOWLEDGE));
+    for (Settlement settlement : Objects.requireNonNull(byAcknowledgement.get(false))) {
+      QueuedMessage message =
+          leased.remove(new Schedule.Lease(settlement.getLease(), settlement.getSequence()));
+      if (message != null && findPayload(message.getSequence()).isPresent()) {
+        settleFailure(settlement, message);
+      }
+    }
+    acknowledgeMessages(
+        Objects.requireNonNull(byAcknowledgement.get(true)).stream()
+            .map(Settlement::getSequence)
+            .toList());
+  }
+
+  private void settleFailure(Settlement settlement, QueuedMessage leased) {
+    if (settlement.getAction() == Settlement.Action.DEAD_LETTER) {
+      addDeadLetter(leased, settlement.getReason());
       return;
     }
-    if (settlement.getAction() == Settlement.Action.ACKNOWLEDGE) {
-      transaction.getRecords().delete(format, payload.get());
-      recordRemoval(sequence);
-    } else if (settlement.getAction() == Settlement.Action.DEAD_LETTER) {
-      leased.ifPresent(message -> addDeadLetter(message, settlement.getReason()));
-    } else if (leased.isPresent()) {
-      QueuedMessage.Builder message = leased.get().toBuilder();
-      if (settlement.getAction() == Settlement.Action.RELEASE) {
-        message.setAttemptCount(Math.max(0, message.getAttemptCount() - 1));
-      }
-      schedule.addRun(message.build(), 1, settlement.getDelayMillis());
+    QueuedMessage.Builder message = leased.toBuilder();
+    if (settlement.getAction() == Settlement.Action.RELEASE) {
+      message.setAttemptCount(Math.max(0, message.getAttemptCount() - 1));
+    }
+    schedule.addRun(message.build(), 1, settlement.getDelayMillis());
+  }
+
+  /** Removes the messages at the ascending {@code sequences}. */
+  private void acknowledgeMessages(List<Long> sequences) {
+    VersionedRecords records = transaction.getRecords();
+    int count = sequences.size();
+    if (count >= MIN_SCAN_COUNT
+        && Long.compareUnsigned(sequences.get(count - 1) - sequences.get(0), 2L * count) < 0) {
+      records
+          .deleteAll(
+              format, sequences.stream().map(this::createLocator).collect(Collectors.toSet()))
+          .forEach(locator -> recordRemoval(extractSequence(locator)));
+      return;
+    }
+    for (long sequence : sequences) {
+      findPayload(sequence)
+          .ifPresent(
+              payload -> {
+                records.delete(format, payload);
+                recordRemoval(sequence);
+              });
     }
   }
 
@@ -240,5 +290,9 @@ final class Partition {
   /** Returns the queue name followed by {@code sequence}. */
   private ByteString createLocator(long sequence) {
     return UnsafeByteOperations.unsafeWrap(QueueKeys.appendLong(locatorPrefix, sequence));
+  }
+
+  private static long extractSequence(ByteString locator) {
+    return QueueKeys.readLastLong(locator.toByteArray());
   }
 }

@@ -10,6 +10,7 @@ import io.phasegate.protocol.ReceivedMessage;
 import io.phasegate.protocol.ScannedRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Selects and leases the messages of one receive. */
@@ -19,12 +20,20 @@ final class ReceiveOperation {
 
   private static final int MAX_EXAMINED_BYTES = Limits.MAX_BATCH_BYTES / 2;
 
+  /**
+   * The payloads to read ahead for each consecutive message so far, which bounds the unused ones.
+   */
+  private static final int PREFETCH_FACTOR = 16;
+
   private record Candidate(QueuedMessage message, Envelope envelope) {}
 
   private final Partition partition;
   private final ReceiveRequest request;
   private final List<Candidate> deliverable = new ArrayList<>();
   private final List<QueuedMessage> unreadable = new ArrayList<>();
+  private Map<Long, ScannedRecord> prefetchedPayloads = Map.of();
+  private long lastSequence;
+  private int consecutiveCount;
   private int examinedCount;
   private int examinedBytes;
 
@@ -56,7 +65,7 @@ final class ReceiveOperation {
   /** Classifies a ready message, and returns whether the receive takes another. */
   private boolean examineMessage(QueuedMessage message) {
     examinedCount++;
-    Optional<ScannedRecord> payload = partition.findPayload(message.getSequence());
+    Optional<ScannedRecord> payload = findPayload(message.getSequence());
     if (payload.isPresent()) {
       Envelope envelope = payload.get().getEnvelope();
       examinedBytes += envelope.getSerializedSize();
@@ -69,6 +78,25 @@ final class ReceiveOperation {
       }
     }
     return !isFull();
+  }
+
+  private Optional<ScannedRecord> findPayload(long sequence) {
+    consecutiveCount = sequence == lastSequence + 1 ? consecutiveCount + 1 : 1;
+    lastSequence = sequence;
+    int prefetchCount =
+        Math.min(PREFETCH_FACTOR * consecutiveCount, request.getMaxCount() - deliverable.size());
+    ScannedRecord prefetched = prefetchedPayloads.get(sequence);
+    if (prefetched != null) {
+      return Optional.of(prefetched);
+    }
+    Optional<ScannedRecord> payload = partition.findPayload(sequence);
+    if (payload.isPresent() && prefetchCount >= Partition.MIN_SCAN_COUNT) {
+      prefetchedPayloads =
+          partition.scanPayloads(
+              new SequenceRange(sequence + 1, sequence + prefetchCount),
+              MAX_EXAMINED_BYTES - examinedBytes);
+    }
+    return payload;
   }
 
   private boolean isFull() {

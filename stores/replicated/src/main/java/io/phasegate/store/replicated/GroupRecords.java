@@ -3,8 +3,10 @@ package io.phasegate.store.replicated;
 import com.google.protobuf.ByteString;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.store.replicated.protocol.PackedRecords;
+import io.phasegate.store.replicated.storage.Cursor;
 import io.phasegate.store.replicated.storage.Mutation;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A transaction's access to the records of one version group, in pages or under their own keys. */
@@ -70,6 +72,32 @@ final class GroupRecords {
       transaction.delete(recordKeys.createKey(locator));
     }
     countDelta--;
+  }
+
+  /**
+   * Deletes the records at {@code locators}, which lie in {@code span}, and returns their locators.
+   */
+  Set<ByteString> deleteAll(LocatorSpan span, Set<ByteString> locators) {
+    Set<ByteString> deleted = pages.removeRecords(span, locators);
+    try (Cursor cursor =
+        transaction.openCursor(
+            recordKeys.createKey(span.first()),
+            Keys.getSuccessor(recordKeys.createKey(span.last())))) {
+      while (cursor.advance()) {
+        byte[] key = cursor.getKey();
+        ByteString locator = recordKeys.extractLocator(key);
+        if (locators.contains(locator)) {
+          transaction.delete(key);
+          if (RecordValues.isTombstone(cursor.getValue())) {
+            deleted.remove(locator);
+          } else {
+            deleted.add(locator);
+          }
+        }
+      }
+    }
+    countDelta -= deleted.size();
+    return deleted;
   }
 
   /** Deletes all {@code recordCount} records in {@code span}. */

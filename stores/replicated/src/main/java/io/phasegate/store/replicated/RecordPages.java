@@ -5,7 +5,9 @@ import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.store.replicated.protocol.PackedPage;
 import io.phasegate.store.replicated.protocol.PackedRecords;
 import io.phasegate.store.replicated.storage.Cursor;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -101,6 +103,34 @@ final class RecordPages {
     transaction.put(lastKey, new byte[0]);
     putPage(firstPage.get().getRecordsBefore(span.first()));
     findPage(span.last()).ifPresent(page -> putPage(page.getRecordsAfter(span.last())));
+  }
+
+  /**
+   * Removes the records at {@code locators}, which lie in {@code span}, and returns their locators.
+   */
+  Set<ByteString> removeRecords(LocatorSpan span, Set<ByteString> locators) {
+    Set<ByteString> removed = new LinkedHashSet<>();
+    try (Cursor cursor =
+        group.getPageKeys().openCursor(transaction, span.first(), ByteString.EMPTY)) {
+      boolean reachedEnd = !mayExist();
+      while (!reachedEnd && cursor.advance()) {
+        Page page = readPage(cursor);
+        List<ScannedRecord> remaining = new ArrayList<>();
+        for (ScannedRecord record : page.records()) {
+          if (locators.contains(record.getLocator())) {
+            removed.add(record.getLocator());
+          } else {
+            remaining.add(record);
+          }
+        }
+        if (remaining.size() < page.records().size()) {
+          transaction.delete(cursor.getKey());
+          putPage(remaining);
+        }
+        reachedEnd = LocatorSpan.ORDER.compare(page.key(), span.last()) >= 0;
+      }
+    }
+    return removed;
   }
 
   /** Removes every page, in a transaction that is certain to commit. */

@@ -10,8 +10,10 @@ import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.store.replicated.protocol.PackedRecords;
 import io.phasegate.store.replicated.storage.Mutation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -87,6 +89,25 @@ public final class VersionedRecords {
   public void delete(String format, ScannedRecord record) {
     openGroup(format, record.getEnvelope()).delete(record.getLocator());
     changedSpans.add(new LocatorSpan(format, record.getLocator(), record.getLocator()));
+  }
+
+  /**
+   * Deletes the records at {@code locators}, and returns the locators that had one. Reads all
+   * records from the first locator to the last. This must be the transaction's only change of
+   * records, and its last access to them.
+   */
+  public List<ByteString> deleteAll(String format, Set<ByteString> locators) {
+    LocatorSpan span =
+        new LocatorSpan(
+            format,
+            Collections.min(locators, LocatorSpan.ORDER),
+            Collections.max(locators, LocatorSpan.ORDER));
+    List<ByteString> deleted = new ArrayList<>();
+    for (VersionGroup group : state.getGroupCounts().getGroups(format)) {
+      deleted.addAll(openGroup(group).deleteAll(span, locators));
+    }
+    changedSpans.add(span);
+    return deleted;
   }
 
   /** Deletes the record at {@code locator}, if there is one. */

@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -95,11 +96,12 @@ class VersionedRecordsTest {
   }
 
   private void applyRandomOperation(ShardTransaction transaction) {
-    switch (random.nextInt(12)) {
+    switch (random.nextInt(13)) {
       case 0, 1 -> writeNeighbours(transaction, random.nextInt(1, 4), 0.6);
       case 2 -> writeNeighbours(transaction, random.nextInt(40), 0);
       case 3 -> loadAbsentRecords(transaction);
       case 4, 5, 6 -> delayedConversions.add(prepareConversion(transaction));
+      case 7 -> deleteManyRecords(transaction);
       default -> {
         if (!delayedConversions.isEmpty()) {
           convertRecords(
@@ -128,6 +130,19 @@ class VersionedRecordsTest {
       }
       assertThat(records.find(FORMAT, locator).orElse(null)).isEqualTo(expected.get(locator));
     }
+  }
+
+  private void deleteManyRecords(ShardTransaction transaction) {
+    int startIndex = random.nextInt(LOCATOR_COUNT);
+    Set<ByteString> locators =
+        random
+            .ints(random.nextInt(1, 100), startIndex, startIndex + 30)
+            .mapToObj(VersionedRecordsTest::createLocator)
+            .collect(Collectors.toSet());
+    assertThat(transaction.getRecords().deleteAll(FORMAT, locators))
+        .containsExactlyInAnyOrderElementsOf(
+            locators.stream().filter(expected::containsKey).toList());
+    locators.forEach(expected::remove);
   }
 
   private void loadAbsentRecords(ShardTransaction transaction) {

@@ -11,6 +11,7 @@ import io.phasegate.protocol.InboxMarker;
 import io.phasegate.protocol.InboxMarkerId;
 import io.phasegate.protocol.InboxWatermark;
 import io.phasegate.protocol.StoredMarker;
+import io.phasegate.store.driver.Messages;
 import io.phasegate.store.replicated.Keys;
 import io.phasegate.store.replicated.ShardTransaction;
 import io.phasegate.store.replicated.storage.Cursor;
@@ -21,6 +22,8 @@ import java.util.List;
 final class Inbox {
   /** Bounds the time for which one request occupies the shard's loop. */
   private static final int MAX_REMOVED_MARKER_COUNT = 512;
+
+  private record MarkerEntry(ByteString key, String resultFormat) {}
 
   private Inbox() {}
 
@@ -113,61 +116,64 @@ final class Inbox {
     if (maxCount == 0 || removed.equals(settled)) {
       return 0;
     }
-    List<byte[]> keys = new ArrayList<>();
+    List<MarkerEntry> markers = new ArrayList<>();
     for (long sequence : removed.getUnsettledSequencesList()) {
       if (InboxWatermarks.isSettled(settled, sequence)) {
-        keys.addAll(
-            listSettledKeys(transaction, settled, sequence, sequence + 1, maxCount - keys.size()));
+        markers.addAll(
+            listSettledMarkers(
+                transaction, settled, sequence, sequence + 1, maxCount - markers.size()));
       }
     }
-    keys.addAll(
-        listSettledKeys(
+    markers.addAll(
+        listSettledMarkers(
             transaction,
             settled,
             removed.getSettledBelow(),
             settled.getSettledBelow(),
-            maxCount - keys.size()));
-    keys.forEach(key -> removeMarker(transaction, key));
-    getMarkerCounts(transaction).addToCount(source, -keys.size());
+            maxCount - markers.size()));
+    markers.forEach(marker -> removeMarker(transaction, marker));
+    getMarkerCounts(transaction).addToCount(source, -markers.size());
 
     long removedBelow =
-        keys.size() < maxCount
+        markers.size() < maxCount
             ? settled.getSettledBelow()
-            : TableKeys.parseMarkerKey(keys.get(maxCount - 1)).getSequence();
+            : TableKeys.parseMarkerKey(markers.get(maxCount - 1).key().toByteArray()).getSequence();
     putWatermark(
         transaction,
         TableKeys.REMOVAL_WATERMARK,
         InboxWatermarks.merge(removed, settled.toBuilder().setSettledBelow(removedBelow).build()));
-    return keys.size();
+    return markers.size();
   }
 
-  private static List<byte[]> listSettledKeys(
+  private static List<MarkerEntry> listSettledMarkers(
       ShardTransaction transaction,
       InboxWatermark settled,
       long startSequence,
       long endSequence,
       int maxCount) {
-    List<byte[]> keys = new ArrayList<>();
+    List<MarkerEntry> markers = new ArrayList<>();
     try (Cursor cursor =
         transaction.openCursor(
             TableKeys.createMarkerPrefix(settled.getSource(), startSequence),
             TableKeys.createMarkerPrefix(settled.getSource(), endSequence))) {
-      while (keys.size() < maxCount && cursor.advance()) {
+      while (markers.size() < maxCount && cursor.advance()) {
         byte[] key = cursor.getKey();
         if (InboxWatermarks.isSettled(settled, TableKeys.parseMarkerKey(key).getSequence())) {
-          keys.add(key);
+          markers.add(
+              new MarkerEntry(
+                  ByteString.copyFrom(key),
+                  Messages.parseMessage(StoredMarker.parser(), cursor.getValue())
+                      .getMarker()
+                      .getResultFormat()));
         }
       }
     }
-    return keys;
+    return markers;
   }
 
-  private static void removeMarker(ShardTransaction transaction, byte[] key) {
-    StoredMarker stored = transaction.findMessage(key, StoredMarker.parser()).orElseThrow();
-    transaction
-        .getRecords()
-        .deleteIfPresent(stored.getMarker().getResultFormat(), ByteString.copyFrom(key));
-    transaction.delete(key);
+  private static void removeMarker(ShardTransaction transaction, MarkerEntry marker) {
+    transaction.getRecords().deleteIfPresent(marker.resultFormat(), marker.key());
+    transaction.delete(marker.key().toByteArray());
   }
 
   private static byte[] createBoundKey(String source) {
