@@ -1,6 +1,10 @@
-# The longest request under the marketplace's traffic while one node of each store is paused (the
-# stage baseline) and after one is killed (the stage change).
+# The longest request under the marketplace's traffic. The report's phase BASELINE covers the pause and
+# the resumption of pausedNodes, and ROLLOUT the kill of killedNodes.
 extends: [marketplace.yaml]
+
+variables:
+  pausedNodes: [table-1, queue-1, cache-1]
+  killedNodes: [table-2, queue-2, cache-2]
 
 data:
   records: {listings: 1000000, logins: 200000, orders: 100000}
@@ -8,16 +12,16 @@ data:
 timeline:
   - load: {release: v1, threads: $bulkThreads}
   - deploy: {release: v1}
-  - sleep: 14s
+  - sleep: 8s
   - stage: baseline
   - sleep: 1s
-  - pause: [table-1, queue-1, cache-1]
+  - pause: $pausedNodes
   - sleep: 5s
   - resume: previous
-  - sleep: 12s
+  - sleep: 6s
   - stage: change
   - sleep: 1s
-  - kill: [table-2, queue-2, cache-2]
-  - sleep: 10s
+  - kill: $killedNodes
+  - sleep: 4s
   - stage: verification
   - stop: applications

@@ -35,7 +35,6 @@
     <dependency>
       <groupId>org.javassist</groupId>
       <artifactId>javassist</artifactId>
-      <version>3.33.0-GA</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 
@@ -40,9 +39,11 @@ public final class ClientBenchmark {
             .buildName("1")
             .format(FORMAT);
     try (Phasegate client = builder.connect()) {
-      IntStream.range(0, 100)
-          .forEach(
-              index -> client.getTable(FORMAT).put("key-" + index, new Counter(0)).getOrThrow());
+      for (int index = 0; index < 100; index++) {
+        client.getTable(FORMAT).put("key-" + index, new Counter(0)).getOrThrow();
+        client.getCache(FORMAT).set("key-" + index, new Counter(0)).getOrThrow();
+        client.getQueue(FORMAT, "counters").enqueue(new Counter(0)).getOrThrow();
+      }
       Thread.sleep(6000);
       printFootprint("idle");
     }

@@ -160,7 +160,7 @@ final class QuorumWrite {
             > 0;
     if (isMissing) {
       addFirstTokens(replies);
-      group.sendCommand(command.clearMergeBelowVersion().build(), unused -> true);
+      group.repairs.addCommand(command.clearMergeBelowVersion().build());
     }
     return isMissing;
   }

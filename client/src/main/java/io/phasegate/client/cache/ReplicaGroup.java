@@ -32,6 +32,7 @@ final class ReplicaGroup {
   final int replicaCount;
   final int quorumSize;
   final MinorityTimer minorityTimer;
+  final RepairQueue repairs = new RepairQueue(command -> sendCommand(command, replies -> true));
   private final CacheStore store;
   private final int firstShard;
   private final AtomicReferenceArray<FillToken> latestTokens;

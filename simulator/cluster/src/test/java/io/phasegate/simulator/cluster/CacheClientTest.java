@@ -16,6 +16,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetStatus;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.ReplaceCacheReplica;
+import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedNetwork;
 import io.phasegate.store.cache.CacheNode;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,34 @@ class CacheClientTest extends AccountFixture {
     setEntry(cache, new AccountV2(2, ""));
     assertThat(getEntry(newCache)).contains(new AccountV2(2, ""));
     assertThat(application.client.getSessionId()).isEqualTo(sessionId);
+  }
+
+  @Test
+  void convertsEachEntryOnceForAllReplicas() {
+    startApplication("old", OLD_BUILD).stop();
+    Cache<AccountV2> cache = startCache("dual", DUAL_BUILD);
+    int entryCount = 30_000;
+    AccountV2 account = new AccountV2(1, "e".repeat(200));
+    IntStream.range(0, entryCount)
+        .forEach(
+            index -> simulation.awaitResult(cache.setAsync("key-" + index, account)).getOrThrow());
+    AtomicInteger scannedCount = new AtomicInteger();
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call ->
+                call.response()
+                    .thenAccept(
+                        response ->
+                            scannedCount.addAndGet(
+                                response instanceof ScanResponse scan
+                                    ? scan.getRecordsCount()
+                                    : 0)));
+
+    runUpgrade();
+
+    // Concurrent scans of two replicas can meet in a segment.
+    assertThat(scannedCount.get()).isBetween(entryCount, entryCount * 3 / 2);
   }
 
   @Test

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.result.ReadResult;
+import io.phasegate.core.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,6 +110,24 @@ class CacheReplicaLossTest extends AccountFixture {
     setEntry(oldCache, SECOND);
 
     assertThat(getEntry(reader)).contains(new AccountV2(2, "email"));
+  }
+
+  @Test
+  void repairsReplicaThatRefusedWritesAfterTheirAcknowledgement() {
+    Cache<AccountV1> cache = startCache("web", OLD_BUILD);
+    List<String> keys = IntStream.range(0, 200).mapToObj(index -> "key-" + index).toList();
+    // The writer gets no token from the paused replica.
+    cluster.getNode("cache-3").getProcess().pause();
+    simulation.awaitResult(
+        Futures.whenAllComplete(keys.stream().map(key -> cache.setAsync(key, FIRST)).toList()));
+    cluster.getNode("cache-3").getProcess().resume();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    restartNode("cache-1");
+
+    keys.forEach(
+        key ->
+            assertThat(simulation.awaitResult(cache.getAsync(key)).getOrThrow()).contains(FIRST));
   }
 
   @Test
