@@ -1,5 +1,7 @@
 package io.phasegate.consensus;
 
+import static java.util.Objects.requireNonNull;
+
 import io.phasegate.consensus.protocol.NodePing;
 import io.phasegate.core.config.Address;
 import io.phasegate.rpc.RpcChannel;
@@ -48,6 +50,11 @@ final class PeerMonitor implements AutoCloseable {
       }
       link.channel().send(RaftMethods.PING_NODE, ping);
     }
+  }
+
+  /** Returns the connection of the pings, on which a small call waits behind no entry. */
+  RpcChannel getChannel(String nodeId) {
+    return requireNonNull(links.get(nodeId)).channel();
   }
 
   boolean isSuspected(String nodeId) {

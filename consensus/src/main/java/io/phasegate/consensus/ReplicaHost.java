@@ -27,19 +27,18 @@ final class ReplicaHost implements RaftHost {
 
   private static final int MIN_THREAD_COUNT = 2;
 
-  /** More loops would each be woken for fewer messages (journal/thread-wakeups.md). */
-  private static final int MAX_THREAD_COUNT = 4;
+  /** A group with its own loop waits for no other group's conversion batch or disk read. */
+  private static final int MAX_LOOP_COUNT = 16;
+
+  private static final int MAX_BACKGROUND_THREAD_COUNT = 4;
 
   private static final int MAX_CONCURRENT_DOWNLOADS = 2;
   private static final long MAX_PENDING_BYTES = 96 << 20;
 
-  /** A loop with its own connections, so that its messages spread over the I/O threads. */
-  private record Lane(EventLoop loop, ChannelPool channels) {}
-
-  private final Transport transport;
+  private final ChannelPool channels;
   private final HostResources host;
-  private final int threadCount;
-  private final List<Lane> lanes = new ArrayList<>();
+  private final int loopCount;
+  private final List<EventLoop> loops = new ArrayList<>();
   private final Map<Integer, Replica<?>> replicas = new ConcurrentSkipListMap<>();
   private final LogCompactor compactor;
   private volatile boolean closed;
@@ -48,9 +47,10 @@ final class ReplicaHost implements RaftHost {
     Environment environment = context.environment();
     String nodeId = context.node().id();
     Path logDirectory = HostResources.getLogDirectory(context.getDataDirectory());
-    transport = context.transport();
-    threadCount =
-        Math.max(MIN_THREAD_COUNT, Math.min(environment.getProcessorCount(), MAX_THREAD_COUNT));
+    Transport transport = context.transport();
+    channels = new ChannelPool(transport);
+    loopCount =
+        Math.max(MIN_THREAD_COUNT, Math.min(environment.getProcessorCount(), MAX_LOOP_COUNT));
     host =
         new HostResources(
             environment,
@@ -60,7 +60,8 @@ final class ReplicaHost implements RaftHost {
             options,
             new SharedLog(environment, disk, logDirectory, options.segmentBytes()),
             new PeerMonitor(transport, nodeId, this::checkLeaders),
-            environment.createWorkerPool("raft-background", threadCount),
+            environment.createWorkerPool(
+                "raft-background", Math.min(loopCount, MAX_BACKGROUND_THREAD_COUNT)),
             new ChannelPool(transport),
             new Semaphore(MAX_CONCURRENT_DOWNLOADS),
             new PendingBytes("node=" + nodeId, MAX_PENDING_BYTES, null));
@@ -86,20 +87,16 @@ final class ReplicaHost implements RaftHost {
           "groupId=%d must be new, and replicas=%s must be distinct and include node=%s"
               .formatted(groupId, nodes, host.nodeId()));
     }
-    if (lanes.size() < threadCount) {
-      lanes.add(
-          new Lane(
-              host.environment().createEventLoop("raft-" + lanes.size()),
-              new ChannelPool(transport)));
+    if (loops.size() < loopCount) {
+      loops.add(host.environment().createEventLoop("raft-" + loops.size()));
     }
-    Lane lane = lanes.get(replicas.size() % threadCount);
     GroupContext group =
         new GroupContext(
             host,
             groupId,
             addresses,
-            lane.loop(),
-            lane.channels(),
+            loops.get(replicas.size() % loopCount),
+            channels,
             host.sharedLog().openGroup(groupId));
     group.getPeerIds().forEach(id -> host.peerMonitor().addPeer(id, group.getAddress(id)));
     Replica<R> replica = new Replica<>(group, stateMachine, listener);
@@ -127,10 +124,10 @@ final class ReplicaHost implements RaftHost {
   public void close() {
     closed = true;
     host.peerMonitor().close();
-    lanes.forEach(lane -> lane.loop().close());
+    loops.forEach(EventLoop::close);
     host.backgroundPool().close();
     host.sharedLog().close();
-    lanes.forEach(lane -> lane.channels().close());
+    channels.close();
     host.snapshotChannels().close();
     replicas.values().forEach(Replica::close);
   }

@@ -42,6 +42,8 @@ final class TermVerifier {
 
   private CompletableFuture<Boolean> askPeer(int peerIndex, int term) {
     return group
+        .host()
+        .peerMonitor()
         .getChannel(peerIds.get(peerIndex))
         .call(RaftMethods.GET_TERM, request, CALL_TIMEOUT)
         .handle(
