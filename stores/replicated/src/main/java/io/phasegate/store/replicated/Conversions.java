@@ -61,9 +61,7 @@ final class Conversions {
           conversion.getFormat(),
           target.getVersion());
     }
-    ConvertResponse.Builder response =
-        ConvertResponse.newBuilder()
-            .setLagMillis(transaction.getState().getStorage().getLagMillis());
+    ConvertResponse.Builder response = ConvertResponse.newBuilder();
     LocatorSpan span =
         new LocatorSpan(
             conversion.getFormat(), conversion.getFirstLocator(), conversion.getLastLocator());

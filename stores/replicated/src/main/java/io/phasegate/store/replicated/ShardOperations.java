@@ -287,13 +287,18 @@ public final class ShardOperations {
                 Conversions::applyConversion));
     handlers.register(
         method,
-        (peer, request) ->
-            runCommand(
-                method,
-                request,
-                request.getShard(),
-                request.getHeader(),
-                () -> ShardCommands.wrapPackedRequest(Conversions.packRequest(request))));
+        (peer, request) -> {
+          // Read here, because it takes a lock of the storage that the shard's loop must not wait
+          // for.
+          int lagMillis = replicas.apply(request.getShard()).getLagMillis();
+          return runCommand(
+                  method,
+                  request,
+                  request.getShard(),
+                  request.getHeader(),
+                  () -> ShardCommands.wrapPackedRequest(Conversions.packRequest(request)))
+              .thenApply(response -> response.toBuilder().setLagMillis(lagMillis).build());
+        });
   }
 
   private static <Q extends Message, T> T runFenced(

@@ -12,6 +12,7 @@ import io.phasegate.store.replicated.protocol.ShardCommand;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The local replica of one shard. Thread-safe. */
 record ShardReplica(
@@ -20,14 +21,14 @@ record ShardReplica(
     RaftGroup<CompletableFuture<MessageLite>> group) {
   <T> CompletableFuture<T> read(Function<ShardTransaction, T> query) {
     return group.readLinearizable(
-        () -> {
-          try {
-            return query.apply(stateMachine.beginTransaction(environment.getWallClockMillis()));
-          } catch (UncheckedIOException e) {
-            throw new PhasegateException(
-                ErrorCode.UNAVAILABLE, "the replica's storage failed: " + e.getMessage());
-          }
-        });
+        () ->
+            callStorage(
+                () ->
+                    query.apply(stateMachine.beginTransaction(environment.getWallClockMillis()))));
+  }
+
+  int getLagMillis() {
+    return callStorage(stateMachine::getLagMillis);
   }
 
   CompletableFuture<MessageLite> write(RpcMethod<?, ?> method, ShardCommand.Builder request) {
@@ -39,5 +40,14 @@ record ShardReplica(
   /** Returns true only if the header's epoch is below the fence. This replica's fence may lag. */
   boolean isStale(RequestHeader header) {
     return header.getEpoch() < stateMachine.getFenceEpoch();
+  }
+
+  private static <T> T callStorage(Supplier<T> call) {
+    try {
+      return call.get();
+    } catch (UncheckedIOException e) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE, "the replica's storage failed: " + e.getMessage());
+    }
   }
 }

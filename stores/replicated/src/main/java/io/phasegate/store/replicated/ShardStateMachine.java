@@ -45,6 +45,11 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
     return state.getControl().getFence().getEpoch();
   }
 
+  /** Thread-safe. */
+  int getLagMillis() {
+    return storage.getLagMillis();
+  }
+
   ShardTransaction beginTransaction(long wallClockMillis) {
     return new ShardTransaction(state, wallClockMillis);
   }

@@ -21,8 +21,10 @@ import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.VersionCounts;
+import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.store.conformance.StoreFixtures;
 import io.phasegate.store.replicated.storage.BufferedStorage;
+import io.phasegate.store.replicated.storage.Cursor;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
 import io.phasegate.store.replicated.storage.MemoryStorage;
 import io.phasegate.store.replicated.storage.RocksEngine;
@@ -38,6 +40,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -68,16 +71,7 @@ class VersionedRecordsTest {
     try (StorageEngine engine = seed % 4 == 0 ? new RocksEngine(store, 2) : MemoryStorage::new;
         KeyValueStorage storage =
             new BufferedStorage(engine.openStorage(new SystemDisk(), directory.resolve("shard")))) {
-      state = new ShardState(storage);
-      FleetState fence =
-          FleetState.newBuilder()
-              .setEpoch(1)
-              .putFormats(FORMAT, FormatState.newBuilder().addAllLiveVersions(VERSIONS).build())
-              .build();
-      runCommand(
-          transaction ->
-              ControlOperations.raiseFence(
-                  transaction, RaiseFenceRequest.newBuilder().setState(fence).build()));
+      openShard(storage);
       for (int step = 1; step <= 1500; step++) {
         runCommand(this::applyRandomOperation);
         assertMatchesModel(new ShardTransaction(state, 0));
@@ -87,6 +81,68 @@ class VersionedRecordsTest {
         }
       }
     }
+  }
+
+  @Test
+  void storesPagesAlthoughRecordsChangedSinceScan() {
+    random = new SplittableRandom(1);
+    openShard(new MemoryStorage(new SimulatedDisk(), Path.of("/shard")));
+    Envelope oldEnvelope = createEnvelope(1, "1".repeat(500));
+    Envelope newEnvelope = createEnvelope(2, "2".repeat(500));
+    runCommand(
+        transaction ->
+            transaction
+                .getRecords()
+                .insertAll(
+                    FORMAT,
+                    IntStream.range(0, 100)
+                        .mapToObj(
+                            index ->
+                                VersionedRecords.createRecord(createLocator(index), 1, oldEnvelope))
+                        .toList()));
+    ScanRequest scan =
+        ScanRequest.newBuilder()
+            .setFormat(FORMAT)
+            .setTargetVersion(2)
+            .setMaxBytes(1 << 20)
+            .addAllReadableVersions(VERSIONS)
+            .setHeader(HEADER)
+            .build();
+    ScanResponse page = BackfillOperations.prepareScan(new ShardTransaction(state, 0), scan).get();
+    runCommand(
+        transaction ->
+            transaction.getRecords().replace(FORMAT, page.getRecords(40), 9, newEnvelope));
+
+    runCommand(
+        transaction ->
+            assertThat(
+                    Conversions.applyConversion(
+                            transaction,
+                            Conversions.packRequest(
+                                StoreFixtures.createConversion(
+                                    scan, page, envelope -> newEnvelope)))
+                        .getConvertedCount())
+                .isEqualTo(99));
+
+    byte[] prefix = Keys.createKey(Keys.RECORD);
+    try (Cursor recordKeys = state.getStorage().openCursor(prefix, Keys.getPrefixEnd(prefix))) {
+      assertThat(recordKeys.advance()).isTrue();
+      assertThat(recordKeys.getKey()).endsWith(createLocator(40).toByteArray());
+      assertThat(recordKeys.advance()).isFalse();
+    }
+  }
+
+  private void openShard(KeyValueStorage storage) {
+    state = new ShardState(storage);
+    FleetState fence =
+        FleetState.newBuilder()
+            .setEpoch(1)
+            .putFormats(FORMAT, FormatState.newBuilder().addAllLiveVersions(VERSIONS).build())
+            .build();
+    runCommand(
+        transaction ->
+            ControlOperations.raiseFence(
+                transaction, RaiseFenceRequest.newBuilder().setState(fence).build()));
   }
 
   private void runCommand(Consumer<ShardTransaction> command) {

@@ -41,7 +41,7 @@ public final class BufferedStorage implements KeyValueStorage {
     }
     value = storage.get(key);
     if (value != null) {
-      cache.addEntry(new Mutation.Put(key, value));
+      cache.putValue(key, value);
     }
     return value;
   }

@@ -6,9 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ordered key-value data of one shard replica. One thread reads and writes; {@link #flush},
- * {@link #createSnapshot}, {@link #findSplitKeys} and open cursors may run beside it. A crash
- * leaves a prefix of the writes that includes every flushed one. Both bounds of a range are bulk
- * keys, or neither is. A storage failure throws {@link java.io.UncheckedIOException}.
+ * {@link #createSnapshot}, {@link #findSplitKeys}, {@link #getLagMillis} and open cursors may run
+ * beside it. A crash leaves a prefix of the writes that includes every flushed one. Both bounds of
+ * a range are bulk keys, or neither is. A storage failure throws {@link
+ * java.io.UncheckedIOException}.
  */
 public interface KeyValueStorage extends AutoCloseable {
   /** The first byte of the keys whose values are large, written in bulk and rarely replaced. */

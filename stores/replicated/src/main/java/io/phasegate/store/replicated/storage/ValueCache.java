@@ -11,37 +11,53 @@ final class ValueCache {
   private static final int SLOT_COUNT = 509;
   private static final int MAX_VALUE_BYTES = 1024;
 
-  private final Mutation.@Nullable Put[] slots = new Mutation.Put[SLOT_COUNT];
+  private final byte[] @Nullable [] keys = new byte[SLOT_COUNT][];
+  private final byte[] @Nullable [] values = new byte[SLOT_COUNT][];
 
   byte @Nullable [] findValue(byte[] key) {
-    Mutation.Put entry = slots[getSlot(key)];
-    return entry != null && Arrays.equals(entry.key(), key) ? entry.value() : null;
+    int slot = getSlot(key);
+    return Arrays.equals(keys[slot], key) ? values[slot] : null;
   }
 
-  void addEntry(Mutation.Put entry) {
-    slots[getSlot(entry.key())] = entry.value().length <= MAX_VALUE_BYTES ? entry : null;
+  void putValue(byte[] key, byte[] value) {
+    int slot = getSlot(key);
+    if (value.length > MAX_VALUE_BYTES || KeyValueStorage.isBulkKey(key)) {
+      clearSlot(slot);
+    } else {
+      keys[slot] = key;
+      values[slot] = value;
+    }
   }
 
   /** Updates or removes the entries that {@code mutation} changes, and adds none. */
   void applyMutation(Mutation mutation) {
+    if (KeyValueStorage.isBulkKey(mutation.key())) {
+      return;
+    }
     if (mutation instanceof Mutation.DeleteRange range) {
       for (int slot = 0; slot < SLOT_COUNT; slot++) {
-        Mutation.Put entry = slots[slot];
-        if (entry != null && range.containsKey(entry.key())) {
-          slots[slot] = null;
+        byte[] key = keys[slot];
+        if (key != null && range.containsKey(key)) {
+          clearSlot(slot);
         }
       }
     } else if (findValue(mutation.key()) != null) {
       if (mutation instanceof Mutation.Put put) {
-        addEntry(put);
+        putValue(put.key(), put.value());
       } else {
-        slots[getSlot(mutation.key())] = null;
+        clearSlot(getSlot(mutation.key()));
       }
     }
   }
 
   void clear() {
-    Arrays.fill(slots, null);
+    Arrays.fill(keys, null);
+    Arrays.fill(values, null);
+  }
+
+  private void clearSlot(int slot) {
+    keys[slot] = null;
+    values[slot] = null;
   }
 
   private static int getSlot(byte[] key) {
