@@ -90,3 +90,30 @@ lowered the share to 15% in a second profile; that run was cut short, so it has 
 - The header, epoch and version checks take 37 to 63 ns per commit and replica in a loop, and run once per
   version in a conversion batch. That is under 0.1% of the 240 us a replica above. It is not an
   end-to-end comparison with the checks removed.
+
+## Layout version 2
+
+[Updates no longer unpack pages](table-isolation.md), and pages use Zstandard. The 1.2 GB/s above holds only for
+overwrites: new blocks took 220 to 600 MB/s, so the disk roofline was lower than assumed.
+
+The conversion of 4 million marketplace rows on three nodes, with 6 saturated cores for all processes, one run each:
+
+| Variant | Conversion, s | CPU, s | Load, s | A node's data after the load, MiB |
+|---|---|---|---|---|
+| a6a52c4 | 17.1 | 87.6 | 18.4 | 597 |
+| Batches that end with a page, and are parsed off the I/O thread | 16.4 | 89.1 | 17.1 | 597 |
+| Also Zstandard level 1 in place of LZ4, and loads packed by the leader | 16.4 | 88.2 | 15.8 | 390 |
+
+Zstandard saves 35% of the bytes in the log, on the network and in blob files, for no net CPU time: the leader's
+compression costs what three replicas save in copies and checksums. It adds about 40% to the lookup of a cold row, even
+with a binary search that parses only 5 of a page's records. Packing a load once gained less than expected.
+
+A fifth of a node's time in these short runs is JIT compilation. The rest is flat: scans and packing 30%, applying 21%,
+sockets and parsing 15%, the log 6%, flushes 6% and compactions 3%.
+
+SST ingestion was not built again. Pages already write the data once, and what ingestion could save, the memtable write
+and the flush, is 8% of a node's time. A batch of 70 KB would also make a file and an fsync of its own.
+
+A rollback of about 76,000 scattered rows of 5 million took 4.9 s on the same six cores, with 38% of a node's time in JIT
+compilation and 10% in conversions. Before version 2, the uniform writes that precede it unpacked about a quarter of the table,
+and nearly every batch would have overlapped a write and taken the per-record path; that run was not profiled.
