@@ -1,5 +1,7 @@
 # Ordering cache-only writes
 
+[cache-write-order.md](cache-write-order.md) replaces the read rule and the counting of replicas below. The tokens remain.
+
 ## Problem
 
 A delayed `set` must not undo a later acknowledged `set` or `delete`, with no leader and no clock. The

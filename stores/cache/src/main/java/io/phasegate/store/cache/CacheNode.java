@@ -33,15 +33,15 @@ public final class CacheNode implements NodeService {
   private final StartNumbers startNumbers = new StartNumbers();
   final ReplicaRecovery recovery;
   private final NodeMember member;
-  private final EventLoop recoveryLoop;
+  private final EventLoop controlLoop;
   private final ChannelPool peerChannels;
 
   private CacheNode(NodeContext context, ReplicaFence fence, List<NodeConfig> peers) {
     this.context = context;
     this.fence = fence;
-    this.recoveryLoop = context.environment().createEventLoop("cache-recovery");
+    this.controlLoop = context.environment().createEventLoop("cache-control");
     this.peerChannels = new ChannelPool(context.transport());
-    this.recovery = new ReplicaRecovery(recoveryLoop, peers, peerChannels, fence, startNumbers);
+    this.recovery = new ReplicaRecovery(controlLoop, peers, peerChannels, fence, startNumbers);
     this.member = NodeMember.start(context, recovery::adoptStart);
   }
 
@@ -126,7 +126,14 @@ public final class CacheNode implements NodeService {
     // A replica admits no process, so it has none to report.
     registerMethod(
         StoreMethods.CONFIRM_PROPOSAL, request -> ConfirmProposalResponse.getDefaultInstance());
-    registerMethod(StoreMethods.COUNT_VERSIONS, operations::countVersions);
+    // A count visits every segment, which would delay the batches of an I/O thread.
+    context
+        .handlers()
+        .register(
+            StoreMethods.COUNT_VERSIONS,
+            (peer, request) ->
+                CompletableFuture.supplyAsync(
+                    () -> operations.countVersions(request), controlLoop));
     registerMethod(StoreMethods.SPLIT_RANGE, EntryScanner::splitRange);
     registerMethod(StoreMethods.INSPECT_RECORD, operations::inspectRecord);
     registerMethod(StoreMethods.REPAIR_RECORD, operations::repairRecord);
@@ -149,7 +156,7 @@ public final class CacheNode implements NodeService {
 
   @Override
   public void close() {
-    recoveryLoop.close();
+    controlLoop.close();
     member.close();
     peerChannels.close();
   }
