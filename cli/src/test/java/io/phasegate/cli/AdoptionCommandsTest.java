@@ -77,7 +77,8 @@ class AdoptionCommandsTest {
       assertThat(writer.executeUpdate("UPDATE carts SET body = '[]'")).isEqualTo(5000);
       String output =
           CommandResult.runCommand("enforce", "cart", "-c", clusterFile)
-              .expectExitCode(ExitCode.SUCCESS);
+              .expectExitCode(ExitCode.SUCCESS)
+              .output();
 
       assertThat(output).contains("invalidatedKeyCount=5000");
       assertThatThrownBy(() -> writer.execute("DELETE FROM carts"))

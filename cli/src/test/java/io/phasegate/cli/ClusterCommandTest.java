@@ -49,10 +49,11 @@ class ClusterCommandTest {
     writeClusterFile(FreePorts.allocatePort());
     runCommand("cluster", "init").expectExitCode(ExitCode.SUCCESS);
 
-    String firstOutput = runCommand("cluster", "up").expectExitCode(ExitCode.SUCCESS);
+    String firstOutput = runCommand("cluster", "up").expectExitCode(ExitCode.SUCCESS).output();
     assertThat(firstOutput).containsPattern("only +ready \\(pid [0-9]+\\)");
-    assertThat(runCommand("cluster", "up").expectExitCode(ExitCode.SUCCESS)).isEqualTo(firstOutput);
-    assertThat(runCommand("node", "only").expectExitCode(ExitCode.REFUSED))
+    assertThat(runCommand("cluster", "up").expectExitCode(ExitCode.SUCCESS).output())
+        .isEqualTo(firstOutput);
+    assertThat(runCommand("node", "only").expectExitCode(ExitCode.REFUSED).errors())
         .contains("already running");
     runCommand("status").expectExitCode(ExitCode.SUCCESS);
 
@@ -66,7 +67,7 @@ class ClusterCommandTest {
       writeClusterFile(socket.getLocalPort());
       runCommand("cluster", "init").expectExitCode(ExitCode.SUCCESS);
 
-      assertThat(runCommand("cluster", "up").expectExitCode(ExitCode.UNAVAILABLE))
+      assertThat(runCommand("cluster", "up").expectExitCode(ExitCode.UNAVAILABLE).errors())
           .contains("nodeId=only exited", "cannot listen on address");
     }
   }
@@ -79,7 +80,7 @@ class ClusterCommandTest {
     assertThat(nodeDirectory).isNotEmptyDirectory();
     FileUtils.deleteDirectory(nodeDirectory.toFile());
 
-    assertThat(runCommand("cluster", "init").expectExitCode(ExitCode.SUCCESS))
+    assertThat(runCommand("cluster", "init").expectExitCode(ExitCode.SUCCESS).output())
         .startsWith("Already initialized");
     assertThat(nodeDirectory).doesNotExist();
   }
@@ -90,7 +91,8 @@ class ClusterCommandTest {
     runCommand("cluster", "init").expectExitCode(ExitCode.SUCCESS);
     FileUtils.deleteDirectory(ClusterFile.load(clusterFile).dataDirectory().toFile());
 
-    assertThat(runCommand("cluster", "up", "--timeout=1s").expectExitCode(ExitCode.TIMEOUT))
+    assertThat(
+            runCommand("cluster", "up", "--timeout=1s").expectExitCode(ExitCode.TIMEOUT).errors())
         .contains("running but not ready");
     await()
         .atMost(TestCluster.TIMEOUT)
@@ -101,7 +103,7 @@ class ClusterCommandTest {
   void nodeRefusesAnUnknownId() throws IOException {
     writeClusterFile(1);
 
-    assertThat(runCommand("node", "other").expectExitCode(ExitCode.USAGE))
+    assertThat(runCommand("node", "other").expectExitCode(ExitCode.USAGE).errors())
         .contains("nodeId=other", "[only]");
   }
 }

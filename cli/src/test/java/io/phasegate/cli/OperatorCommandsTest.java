@@ -3,7 +3,6 @@ package io.phasegate.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.phasegate.cli.TestCluster.Execution;
 import io.phasegate.client.Phasegate;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
@@ -77,7 +76,7 @@ class OperatorCommandsTest {
     try (Phasegate unused = cluster.connectClient("billing", defineDualFormat("invoice"))) {
       cluster.runSuccessfully("start invoice --to 2");
 
-      Execution wait = cluster.runCommand("wait invoice --until expanded --timeout 1s");
+      CommandResult wait = cluster.runCommand("wait invoice --until expanded --timeout 1s");
 
       assertThat(wait.exitCode()).isEqualTo(ExitCode.TIMEOUT);
       assertThat(wait.errors())
@@ -114,7 +113,7 @@ class OperatorCommandsTest {
         "quarantine repair cart 1 ."
       })
   void rejectsInvalidArguments(String commandLine) throws IOException {
-    Execution execution = cluster.runCommand(commandLine + " --json");
+    CommandResult execution = cluster.runCommand(commandLine + " --json");
 
     assertThat(execution.exitCode()).isEqualTo(ExitCode.USAGE);
     assertThat(execution.errors()).startsWith("error: ").doesNotContain("Error: ", "Exception");
@@ -126,14 +125,15 @@ class OperatorCommandsTest {
     assertThat(
             CommandResult.runCommand(
                     "cluster", "init", "--cluster", cluster.clusterFile.resolve("nested.yaml"))
-                .expectExitCode(ExitCode.USAGE))
+                .expectExitCode(ExitCode.USAGE)
+                .errors())
         .contains(cluster.clusterFile + ": a file with this name exists");
   }
 
   @Test
   void reportsUnavailableCoordinator(@TempDir Path directory) throws IOException {
     try (TestCluster stopped = new TestCluster(directory, 1, "")) {
-      Execution execution = stopped.runCommand("status --timeout 1s");
+      CommandResult execution = stopped.runCommand("status --timeout 1s");
       assertThat(execution.exitCode()).isIn(ExitCode.UNAVAILABLE, ExitCode.TIMEOUT);
       assertThat(execution.errors()).contains("127.0.0.1");
     }

@@ -44,7 +44,8 @@ class ReleaseCommandsTest {
     Files.writeString(
         oldManifest,
         CommandResult.runCommand("manifest", getJar("v1"), "--service=web", "--json")
-            .expectExitCode(ExitCode.SUCCESS));
+            .expectExitCode(ExitCode.SUCCESS)
+            .output());
     String checkOld = "can-deploy " + oldManifest;
     String checkNew = "can-deploy --service web " + getJar("v2");
     try (BuildJar jar = openJar("v1-v2");

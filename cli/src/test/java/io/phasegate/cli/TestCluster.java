@@ -1,10 +1,7 @@
 package io.phasegate.cli;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.phasegate.client.Phasegate;
 import io.phasegate.core.config.ClusterConfig;
@@ -22,8 +19,6 @@ import io.phasegate.rpc.config.ClusterFile;
 import io.phasegate.rpc.netty.NettyTransport;
 import io.phasegate.store.driver.StoreConnector;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,17 +38,6 @@ final class TestCluster implements AutoCloseable {
 
   private final SystemEnvironment environment = new SystemEnvironment();
   private final Map<String, Node> nodes = new LinkedHashMap<>();
-
-  record Execution(int exitCode, String output, String errors) {
-    Execution expectExitCode(int expectedExitCode) {
-      assertThat(exitCode).as("%s", this).isEqualTo(expectedExitCode);
-      return this;
-    }
-
-    JsonNode parseJson() throws IOException {
-      return new ObjectMapper().readTree(output);
-    }
-  }
 
   /** Writes a cluster file, to which {@code settings} are appended, and starts no node. */
   TestCluster(Path directory, int coordinatorCount, String settings) throws IOException {
@@ -116,21 +100,14 @@ final class TestCluster implements AutoCloseable {
         .connect();
   }
 
-  Execution runCommand(String commandLine) {
-    StringWriter output = new StringWriter();
-    StringWriter errors = new StringWriter();
+  CommandResult runCommand(String commandLine) {
+
     List<String> arguments = new ArrayList<>(List.of(commandLine.split(" ")));
     arguments.add("--cluster=" + clusterFile);
     if (!arguments.contains("--timeout")) {
       arguments.add("--timeout=" + TIMEOUT.toSeconds() + "s");
     }
-    String[] argumentArray = arguments.toArray(String[]::new);
-    int exitCode =
-        PhasegateCommand.createCommandLine(argumentArray)
-            .setOut(new PrintWriter(output))
-            .setErr(new PrintWriter(errors))
-            .execute(argumentArray);
-    return new Execution(exitCode, output.toString(), errors.toString());
+    return CommandResult.runCommand(arguments.toArray());
   }
 
   String runSuccessfully(String commandLine) {
