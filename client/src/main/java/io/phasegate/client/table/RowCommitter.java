@@ -143,7 +143,7 @@ public final class RowCommitter {
                 if (error != null) {
                   decided.completeExceptionally(error);
                 } else if (isRetryableConflict(exchange)) {
-                  retryExchange(exchange, environment.getMonotonicNanos() - startNanos);
+                  retryExchange(environment.getMonotonicNanos() - startNanos);
                 } else {
                   decided.complete(exchange);
                 }
@@ -194,20 +194,8 @@ public final class RowCommitter {
               || exchange.request().getWrites(index).getReplaceableVersionsCount() > 0);
     }
 
-    /**
-     * Returns whether any number of such writes can succeed at once, so that none needs a backoff.
-     */
-    private boolean keepsHiddenFields(RowWrite write) {
-      return table.supportsEquivalentDigest()
-          && !write.getEquivalentDigest().isEmpty()
-          && write.getEquivalentDigest().equals(write.getPut().getHiddenFieldsDigest());
-    }
-
-    private void retryExchange(Exchange failed, long exchangeNanos) {
-      if (++conflictCount < MIN_BACKOFF_CONFLICT_COUNT
-          && keepsHiddenFields(failed.request().getWrites(failed.response().getConflictIndex()))) {
-        runExchange();
-      } else if (conflictCount < MAX_CONFLICT_COUNT) {
+    private void retryExchange(long exchangeNanos) {
+      if (++conflictCount < MAX_CONFLICT_COUNT) {
         startConflictBackoff(exchangeNanos, conflictCount - 1).thenRun(this::runExchange);
       } else {
         decided.completeExceptionally(

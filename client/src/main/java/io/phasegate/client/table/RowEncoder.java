@@ -61,8 +61,12 @@ record RowEncoder(
 
   private CompletableFuture<RowWrite.Builder> readAndMergeRow(
       RowWrite.Builder write, RowMutation.Write action) {
-    GetRowRequest request = createReadRequest(attempt, mutation.format, mutation.key);
-    boolean reserves = action.readsValue() && onlyMutation;
+    GetRowRequest request =
+        createReadRequest(attempt, mutation.format, mutation.key).toBuilder()
+            .setSharedReservation(!action.readsValue())
+            .build();
+    // A write on a known revision would only give the other writers time to replace that revision.
+    boolean reserves = onlyMutation && !write.hasExpectedRevision();
     return clearUnknownOutcome(reserves ? table.reserveRow(request) : table.getRow(request))
         .thenApply(
             row -> {

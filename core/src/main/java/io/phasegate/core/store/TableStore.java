@@ -38,8 +38,8 @@ public interface TableStore extends FencedStore {
 
   /**
    * Reads a row that the caller is about to write. A store may delay the read until the row's
-   * earlier reservations have ended, by a commit, {@link #releaseRow} or a timeout. This only
-   * avoids conflicts: the write still needs its condition.
+   * earlier writes have ended, and delay later ones until a commit, {@link #releaseRow} or a
+   * timeout. This only avoids conflicts: the write still needs its condition.
    */
   default CompletableFuture<GetRowResponse> reserveRow(GetRowRequest request) {
     return getRow(request);
@@ -49,11 +49,6 @@ public interface TableStore extends FencedStore {
    * Ends the reservation that {@code request} made, if no commit will follow. May have no effect.
    */
   default void releaseRow(GetRowRequest request) {}
-
-  /** Returns whether the store keeps hidden field digests and checks {@code equivalent_digest}. */
-  default boolean supportsEquivalentDigest() {
-    return false;
-  }
 
   /**
    * Applies all parts of the request, or none. The marker is checked before the rows' conditions.

@@ -11,6 +11,7 @@ import io.phasegate.core.store.TableStore;
 import io.phasegate.membership.TrackingTransport;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedProcess;
@@ -102,6 +103,21 @@ class ClientUpgradeTest extends AccountFixture {
 
     assertThat(startApplication("old", OLD_BUILD).get("key"))
         .contains(new AccountV1(2, "555-0100"));
+  }
+
+  @Test
+  void rollsBackWithoutWaitingForATimer() {
+    cluster.startChange(FORMAT, 2, Hold.BEFORE_BACKFILL);
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATING);
+    canary.put("key", new AccountV2(2, "a@example.com")).getOrThrow();
+    simulation.runFor(Duration.ofSeconds(5));
+    long startNanos = simulation.getNowNanos();
+
+    cluster.rollBackChange(FORMAT);
+    cluster.runUntilPhase(FORMAT, Phase.ROLLED_BACK);
+
+    assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(70));
   }
 
   @Test

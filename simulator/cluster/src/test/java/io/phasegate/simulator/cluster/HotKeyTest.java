@@ -2,13 +2,16 @@ package io.phasegate.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.client.Phasegate;
 import io.phasegate.client.result.WriteResult;
+import io.phasegate.client.table.RowMutation;
 import io.phasegate.client.table.Table;
 import io.phasegate.core.runtime.Futures;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.RequestHeader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -67,6 +70,22 @@ class HotKeyTest extends AccountFixture {
   }
 
   @Test
+  void commitsMergingPutAndUpdateAmidContinuousBlindPuts() {
+    List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      oldApplication.client.writeBatchAsync(
+          List.of(RowMutation.put(OLD_BUILD, KEY, new AccountV1(1, "fax-" + index))));
+      if (index == 50) {
+        writes.add(tables.get(0).putAsync(KEY, new AccountV2(1, "email")));
+        writes.add(tables.get(1).updateAsync(KEY, AccountFixture::incrementBalance));
+      }
+      simulation.runFor(Duration.ofNanos(uncontendedNanos / 20));
+    }
+
+    assertThat(writes).allMatch(write -> write.getNow(null) instanceof WriteResult.Acknowledged);
+  }
+
+  @Test
   void keepsNewerResidualInPutOfOldBuild() {
     oldApplication.put(KEY, new AccountV1(9, "fax-2")).getOrThrow();
 
@@ -89,6 +108,30 @@ class HotKeyTest extends AccountFixture {
 
     assertThat(callCount).hasValue(PROCESS_COUNT);
     assertThat(oldApplication.get(KEY)).contains(new AccountV1(PROCESS_COUNT, "fax-1"));
+  }
+
+  @Test
+  void keepsFieldThatOldBuildChangesDuringUnreservedMergingPuts() {
+    String key = "{hot}:1";
+    Phasegate client = startApplication("batch", DUAL_BUILD).client;
+    for (int round = 0; round < 50; round++) {
+      AccountV1 expected = new AccountV1(1, "fax-" + round);
+      List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
+      for (int index = 0; index < 20; index++) {
+        // A commit of several rows makes no reservation, so only the digest protects the field.
+        writes.add(
+            index == 8
+                ? oldApplication.table.putAsync(key, expected)
+                : client.writeBatchAsync(
+                    List.of(
+                        RowMutation.put(DUAL_BUILD, key, new AccountV2(1, "email")),
+                        RowMutation.delete(DUAL_BUILD, "{hot}:2"))));
+        simulation.runFor(Duration.ofNanos(uncontendedNanos / 8));
+      }
+      simulation.awaitResult(Futures.collectResults(writes)).forEach(WriteResult::getOrThrow);
+
+      assertThat(oldApplication.get(key)).contains(expected);
+    }
   }
 
   @Test

@@ -46,11 +46,6 @@ public final class TableDriver extends ReplicatedStoreDriver implements TableSto
   }
 
   @Override
-  public boolean supportsEquivalentDigest() {
-    return true;
-  }
-
-  @Override
   public CompletableFuture<CommitResponse> commit(CommitRequest request) {
     return callDeduplicated(request.getShard(), TableMethods.COMMIT, request);
   }

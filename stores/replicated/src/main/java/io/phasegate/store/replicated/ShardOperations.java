@@ -36,7 +36,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -137,13 +136,17 @@ public final class ShardOperations {
   /**
    * Serves a write that a driver sends with {@code callDeduplicated}. Only responses are
    * remembered, so an outcome that a delayed attempt could change, such as a conflict, must be a
-   * response. {@code successListener} runs on the node that answers.
+   * response. {@code scheduler} starts the write on the node that receives it.
    */
   public <Q extends Message, R extends MessageLite> void addDeduplicatedWrite(
       RpcMethod<Q, R> method,
       ToIntFunction<Q> shardOf,
       BiFunction<ShardTransaction, Q, R> operation,
-      Consumer<Q> successListener) {
+      BiFunction<
+              Q,
+              Supplier<CompletableFuture<DeduplicatedResponse>>,
+              CompletableFuture<DeduplicatedResponse>>
+          scheduler) {
     addDeduplicatedCommand(method, method.requestParser(), operation);
     RpcMethod<DeduplicatedRequest, DeduplicatedResponse> wrappedMethod =
         Deduplication.wrapMethod(method);
@@ -151,12 +154,11 @@ public final class ShardOperations {
         wrappedMethod,
         (peer, wrapped) -> {
           Q request = Messages.parseMessage(method.requestParser(), wrapped.getRequest());
-          return runWrite(wrappedMethod, wrapped, shardOf.applyAsInt(request), findHeader(request))
-              .thenApply(
-                  response -> {
-                    successListener.accept(request);
-                    return response;
-                  });
+          return scheduler.apply(
+              request,
+              () ->
+                  runWrite(
+                      wrappedMethod, wrapped, shardOf.applyAsInt(request), findHeader(request)));
         });
   }
 

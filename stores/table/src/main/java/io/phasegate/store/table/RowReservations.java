@@ -1,22 +1,26 @@
 package io.phasegate.store.table;
 
+import io.phasegate.core.Limits;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.RowWrite;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
- * Serves the readers that intend to write a row one at a time, in arrival order, so that they do
- * not conflict. Local to one node and advisory: no commit waits for a reservation or depends on
- * one. Thread-safe.
+ * Orders the writers of each row so that they do not conflict. Writers that cannot conflict with
+ * each other run together, and such groups run in arrival order. Local to one node and advisory: it
+ * only delays requests, for a bounded time. Thread-safe.
  */
 final class RowReservations {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(25);
@@ -24,21 +28,40 @@ final class RowReservations {
   /** Bounds the delay that a crashed or paused holder causes. */
   private static final int MAX_HOLD_CHECK_COUNT = 2;
 
-  /** Keeps a wait below the driver's attempt timeout. The waiter then reads with no reservation. */
+  /** Bounds a wait. The request then runs with no reservation. */
   private static final int MAX_WAIT_CHECK_COUNT = 10;
+
+  private enum Mode {
+    BLIND_WRITE,
+    MERGING_PUT,
+    UPDATE
+  }
 
   private record RowId(String format, String key) {}
 
-  private record Waiter(long sessionId, long expiryCheckCount, CompletableFuture<Void> ready) {}
-
   private static final class Reservation {
-    final Deque<Waiter> waiters = new ArrayDeque<>(0);
-    long holderSessionId;
+    final RowId row;
+    final long sessionId;
+    final Mode mode;
+    final CompletableFuture<Void> ready = new CompletableFuture<>();
     long expiryCheckCount;
+
+    Reservation(RowId row, RequestHeader header, Mode mode) {
+      this.row = row;
+      this.sessionId = header.getSessionId();
+      this.mode = mode;
+    }
+
+    boolean isCompatibleWith(Reservation other) {
+      return mode == other.mode && mode != Mode.UPDATE;
+    }
   }
 
+  /** Both queues are in the order of expiry. A row with no holder has no entry. */
+  private record RowQueue(Deque<Reservation> holders, Deque<Reservation> waiters) {}
+
   private final Environment environment;
-  private final Map<RowId, Reservation> reservations = new LinkedHashMap<>();
+  private final Map<RowId, RowQueue> queues = new LinkedHashMap<>();
   private long checkCount;
   private boolean checkScheduled;
 
@@ -46,81 +69,145 @@ final class RowReservations {
     this.environment = environment;
   }
 
-  /** Completes when the request's session holds the row's reservation, or has waited too long. */
-  synchronized CompletableFuture<Void> reserveRow(GetRowRequest request) {
-    RowId row = new RowId(request.getFormat(), request.getKey());
-    Waiter waiter =
-        new Waiter(
-            request.getHeader().getSessionId(),
-            checkCount + MAX_WAIT_CHECK_COUNT,
-            new CompletableFuture<>());
-    boolean held = reservations.containsKey(row);
-    Reservation reservation = reservations.computeIfAbsent(row, unused -> new Reservation());
-    if (held) {
-      reservation.waiters.add(waiter);
-    } else {
-      setHolder(reservation, waiter);
-      waiter.ready().complete(null);
-      scheduleCheck();
-    }
-    return waiter.ready();
+  /** Starts {@code read} when the request's session holds the row, or has waited too long. */
+  <R> CompletableFuture<R> reserveRow(GetRowRequest request, Supplier<CompletableFuture<R>> read) {
+    Limits.checkKey(request.getKey());
+    Reservation reservation =
+        new Reservation(
+            new RowId(request.getFormat(), request.getKey()),
+            request.getHeader(),
+            request.getSharedReservation() ? Mode.MERGING_PUT : Mode.UPDATE);
+    addReservation(reservation);
+    return runWhenReady(reservation, read);
   }
 
-  /** Passes the row's reservation to its next waiter, if the session in {@code header} holds it. */
-  void releaseRow(RequestHeader header, String format, String key) {
-    RowId row = new RowId(format, key);
-    List<Waiter> readyWaiters = new ArrayList<>();
-    synchronized (this) {
-      Reservation reservation = reservations.get(row);
-      if (reservation != null
-          && reservation.holderSessionId == header.getSessionId()
-          && !replaceHolder(reservation, readyWaiters)) {
-        reservations.remove(row);
-      }
+  void releaseRow(GetRowRequest request) {
+    findReader(new RowId(request.getFormat(), request.getKey()), request.getHeader())
+        .ifPresent(this::releaseReservation);
+  }
+
+  /**
+   * Runs {@code commit}, which waits only if it is a blind write, and then ends its reservation.
+   */
+  <R> CompletableFuture<R> runCommit(CommitRequest request, Supplier<CompletableFuture<R>> commit) {
+    if (request.getWritesCount() != 1) {
+      return commit.get();
     }
-    readyWaiters.forEach(waiter -> waiter.ready().complete(null));
+    RowWrite write = request.getWrites(0);
+    RowId row = new RowId(write.getFormat(), write.getKey());
+    Optional<Reservation> held = findReader(row, request.getHeader());
+    if (held.isEmpty() && write.hasExpectedRevision()) {
+      return commit.get();
+    }
+    Reservation reservation =
+        held.orElseGet(
+            () -> addReservation(new Reservation(row, request.getHeader(), Mode.BLIND_WRITE)));
+    CompletableFuture<R> response = runWhenReady(reservation, commit);
+    response.thenRun(() -> releaseReservation(reservation));
+    return response;
+  }
+
+  /** Ends {@code reservation} if {@code request} fails. */
+  private <R> CompletableFuture<R> runWhenReady(
+      Reservation reservation, Supplier<CompletableFuture<R>> request) {
+    return reservation
+        .ready
+        .thenCompose(unused -> request.get())
+        .whenComplete(
+            (response, error) -> {
+              if (error != null) {
+                // Deferred, because a series of immediate failures would otherwise recurse.
+                List<Reservation> granted = removeHolder(reservation);
+                if (!granted.isEmpty()) {
+                  environment.schedule(Duration.ZERO, () -> startRequests(granted));
+                }
+              }
+            });
+  }
+
+  private synchronized Optional<Reservation> findReader(RowId row, RequestHeader header) {
+    RowQueue queue = queues.get(row);
+    return queue == null || queue.holders().element().mode == Mode.BLIND_WRITE
+        ? Optional.empty()
+        : queue.holders().stream()
+            .filter(holder -> holder.sessionId == header.getSessionId())
+            .findFirst();
+  }
+
+  private synchronized Reservation addReservation(Reservation reservation) {
+    RowQueue queue =
+        queues.computeIfAbsent(
+            reservation.row, unused -> new RowQueue(new ArrayDeque<>(1), new ArrayDeque<>(0)));
+    if (queue.holders().isEmpty()
+        || (queue.waiters().isEmpty() && reservation.isCompatibleWith(queue.holders().element()))) {
+      addHolder(queue, reservation);
+      reservation.ready.complete(null);
+      scheduleCheck();
+    } else {
+      reservation.expiryCheckCount = checkCount + MAX_WAIT_CHECK_COUNT;
+      queue.waiters().add(reservation);
+    }
+    return reservation;
+  }
+
+  private void releaseReservation(Reservation reservation) {
+    startRequests(removeHolder(reservation));
+  }
+
+  /** Returns the waiters that become holders. */
+  private synchronized List<Reservation> removeHolder(Reservation reservation) {
+    RowQueue queue = queues.get(reservation.row);
+    if (queue == null || !queue.holders().remove(reservation) || !queue.holders().isEmpty()) {
+      return List.of();
+    }
+    Reservation first = queue.waiters().poll();
+    if (first == null) {
+      queues.remove(reservation.row);
+      return List.of();
+    }
+    addHolder(queue, first);
+    queue.waiters().stream()
+        .filter(first::isCompatibleWith)
+        .forEach(waiter -> addHolder(queue, waiter));
+    queue.waiters().removeIf(first::isCompatibleWith);
+    return List.copyOf(queue.holders());
+  }
+
+  private void addHolder(RowQueue queue, Reservation reservation) {
+    reservation.expiryCheckCount = checkCount + MAX_HOLD_CHECK_COUNT;
+    queue.holders().add(reservation);
   }
 
   private void scheduleCheck() {
-    if (!checkScheduled && !reservations.isEmpty()) {
+    if (!checkScheduled && !queues.isEmpty()) {
       checkScheduled = true;
-      environment.schedule(
-          CHECK_INTERVAL,
-          () -> expireReservations().forEach(waiter -> waiter.ready().complete(null)));
+      environment.schedule(CHECK_INTERVAL, () -> startRequests(expireReservations()));
     }
   }
 
   /** Returns the waiters that no longer wait. */
-  private synchronized List<Waiter> expireReservations() {
+  private synchronized List<Reservation> expireReservations() {
     checkCount++;
-    List<Waiter> readyWaiters = new ArrayList<>();
-    for (Iterator<Reservation> iterator = reservations.values().iterator(); iterator.hasNext(); ) {
-      Reservation reservation = iterator.next();
-      if (reservation.expiryCheckCount <= checkCount && !replaceHolder(reservation, readyWaiters)) {
-        iterator.remove();
+    List<Reservation> started = new ArrayList<>();
+    for (RowQueue queue : List.copyOf(queues.values())) {
+      while (isFirstExpired(queue.holders())) {
+        started.addAll(removeHolder(queue.holders().element()));
       }
-      while (!reservation.waiters.isEmpty()
-          && reservation.waiters.element().expiryCheckCount() <= checkCount) {
-        readyWaiters.add(reservation.waiters.remove());
+      while (isFirstExpired(queue.waiters())) {
+        started.add(queue.waiters().remove());
       }
     }
     checkScheduled = false;
     scheduleCheck();
-    return readyWaiters;
+    return started;
   }
 
-  /** Makes the first waiter the holder, and returns whether there was one. */
-  private boolean replaceHolder(Reservation reservation, List<Waiter> readyWaiters) {
-    Waiter next = reservation.waiters.poll();
-    if (next != null) {
-      setHolder(reservation, next);
-      readyWaiters.add(next);
-    }
-    return next != null;
+  private boolean isFirstExpired(Deque<Reservation> reservations) {
+    return !reservations.isEmpty() && reservations.element().expiryCheckCount <= checkCount;
   }
 
-  private void setHolder(Reservation reservation, Waiter holder) {
-    reservation.holderSessionId = holder.sessionId();
-    reservation.expiryCheckCount = checkCount + MAX_HOLD_CHECK_COUNT;
+  /** Runs outside the lock. */
+  private static void startRequests(List<Reservation> reservations) {
+    reservations.forEach(reservation -> reservation.ready.complete(null));
   }
 }

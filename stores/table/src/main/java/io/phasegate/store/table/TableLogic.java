@@ -1,7 +1,6 @@
 package io.phasegate.store.table;
 
 import com.google.protobuf.ByteString;
-import io.phasegate.core.Limits;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.Sharding;
 import io.phasegate.protocol.AdvanceWatermarksRequest;
@@ -9,7 +8,6 @@ import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.GetMarkerRequest;
-import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.ListOutboxRequest;
 import io.phasegate.protocol.ListPendingWorkRequest;
 import io.phasegate.protocol.ListPendingWorkResponse;
@@ -21,18 +19,15 @@ import io.phasegate.store.replicated.ShardLogic;
 import io.phasegate.store.replicated.ShardOperations;
 import io.phasegate.store.replicated.ShardTransaction;
 import io.phasegate.store.replicated.protocol.PackedLoad;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Binds the table's RPC methods to its operations. */
 final class TableLogic implements ShardLogic {
-  private final Environment environment;
   private final int shardCount;
   private final RowReservations reservations;
 
   TableLogic(Environment environment, int shardCount) {
-    this.environment = environment;
     this.reservations = new RowReservations(environment);
     this.shardCount = shardCount;
   }
@@ -48,37 +43,22 @@ final class TableLogic implements ShardLogic {
         TableMethods.LIST_ROWS, ListRowsRequest::getShard, RowReads::prepareListing);
     operations.addHandler(
         TableMethods.RESERVE_ROW,
-        request -> {
-          Limits.checkKey(request.getKey());
-          int shard = Sharding.getShard(request.getKey(), shardCount);
-          return reservations
-              .reserveRow(request)
-              .thenCompose(unused -> operations.runRead(shard, request, RowReads::getRow))
-              .whenComplete(
-                  (response, error) -> {
-                    if (error != null) {
-                      // Deferred, because a series of immediate failures would otherwise recurse.
-                      environment.schedule(Duration.ZERO, () -> releaseRow(request));
-                    }
-                  });
-        });
+        request ->
+            reservations.reserveRow(
+                request,
+                () ->
+                    operations.runRead(
+                        Sharding.getShard(request.getKey(), shardCount),
+                        request,
+                        RowReads::getRow)));
     operations.addHandler(
         TableMethods.RELEASE_ROW,
         request -> {
-          releaseRow(request);
+          reservations.releaseRow(request);
           return CompletableFuture.completedFuture(Empty.getDefaultInstance());
         });
     operations.addDeduplicatedWrite(
-        TableMethods.COMMIT,
-        CommitRequest::getShard,
-        writes::commit,
-        request ->
-            request
-                .getWritesList()
-                .forEach(
-                    write ->
-                        reservations.releaseRow(
-                            request.getHeader(), write.getFormat(), write.getKey())));
+        TableMethods.COMMIT, CommitRequest::getShard, writes::commit, reservations::runCommit);
     operations.addPackedWrite(
         TableMethods.LOAD_ROWS,
         LoadRowsRequest::getShard,
@@ -119,10 +99,6 @@ final class TableLogic implements ShardLogic {
               sequence ->
                   Outbox.removeEntries(transaction, request.getFormat(), List.of(sequence)));
     }
-  }
-
-  private void releaseRow(GetRowRequest request) {
-    reservations.releaseRow(request.getHeader(), request.getFormat(), request.getKey());
   }
 
   private static ListPendingWorkResponse listPendingWork(
