@@ -22,7 +22,7 @@ data:
 
 fleet:
   web:
-    warmup: 30s
+    warmup: 50s
     jvmOptions: [-Xmx256m, -Xms128m, -Xmn48m, -XX:TieredStopAtLevel=1]
     traffic:
       - {dataset: logins, operation: cache_write, ratePerSecond: $cacheWritesPerSecond}
@@ -31,13 +31,13 @@ fleet:
       - {dataset: listings, operation: table_write, ratePerSecond: $tableWritesPerSecond}
       - {dataset: orders, operation: enqueue, ratePerSecond: $messagesPerSecond}
   worker:
-    sessionsPerProcess: 2
-    sendingSessionsPerProcess: 1
-    churnPerSecond: $churnPerSecond
     jvmOptions: [-Xmx128m, -Xmn16m, -XX:TieredStopAtLevel=1]
     traffic:
       - {dataset: orders, operation: consume, ratePerSecond: $messagesPerSecond}
   converter:
+    sessionsPerProcess: 3
+    sendingSessionsPerProcess: 1
+    churnPerSecond: $churnPerSecond
     backfillThreadsPerProcess: 2
     jvmOptions: $bulkOptions
   last:
@@ -55,27 +55,25 @@ timeline:
   - pause: paused
   - deploy: {release: v1-v2, targets: [worker, converter]}
   - deploy: {release: v1-v2, targets: web}
-  - sleep: 20s
   - stage: baseline
   - sleep: 20s
 
-  # The speed change: all data, first under the adaptive budget and then without it.
+  # The speed change: all data, under the adaptive budget.
   - stage: change
   - start: {formats: $formats, version: 2}
   - sleep: 2s
   - stop: last
   - waitForPhase: {formats: $formats, phase: migrating}
-  - sleep: 40s
-  - throttle: {formats: $formats, unthrottled: true}
   - waitForPhase: {formats: $formats, phase: migrated, timeout: 20m}
   - contract: {formats: $formats}
   - waitForPhase: {formats: $formats, phase: stable}
 
   # The second change, with faults. Inject each when host 0 prints that it waits for it.
   - stage: verification
-  - $beforeRollout
+  # A rolling replacement of seven JVMs on one core takes over four minutes.
+  - stop: [web, worker, converter]
   - deploy: {release: v2-v3, targets: [worker, converter]}
-  - deploy: {release: v2-v3, targets: web, batchSize: $webBatchSize}
+  - deploy: {release: v2-v3, targets: web}
   - partition: {from: "zone:c", to: all}
   - sleep: 10s
   - start: {formats: [order], version: 3}

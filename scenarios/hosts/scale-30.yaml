@@ -2,8 +2,6 @@
 extends: [../common/one-core-machines.yaml]
 
 variables:
-  beforeRollout: {stop: [web, worker, converter]}
-  webBatchSize: 16
   cacheWritesPerSecond: 6667
   readsPerSecond: 267
   tableWritesPerSecond: 133
@@ -15,11 +13,12 @@ topology:
   queue: {nodes: 3, shards: 3}
   cache: {nodes: 3}
   relay: {nodes: 6}
+  relayGroups: 3
 
 data:
   records: {listings: 100000000, logins: 160000, orders: 800000}
 
 fleet:
-  web: {processes: 16, warmup: 70s}
-  worker: {processes: 40, sessionsPerProcess: 1, churnPerSecond: 0}
-  converter: {processes: 3, sessionsPerProcess: 3, churnPerSecond: $churnPerSecond}
+  web: {processes: 16}
+  worker: {processes: 40}
+  converter: {processes: 3}

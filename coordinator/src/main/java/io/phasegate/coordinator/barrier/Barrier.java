@@ -169,7 +169,10 @@ public final class Barrier {
       failedLinks = round.findFailedLinks();
       lastRoundDuration = round.getDuration();
     }
-    Duration maxAnswerAge = failedLinks.isEmpty() ? MAX_ANSWER_AGE : timing.getHeartbeatInterval();
+    Duration maxAnswerAge =
+        failedLinks.isEmpty()
+            ? MAX_ANSWER_AGE
+            : timing.getHeartbeatInterval(connections.getConnections().size());
     if (round != null && round.isExpired(timing.sessionTimeout(), maxAnswerAge)) {
       discardRound();
     }

@@ -9,6 +9,7 @@ import io.phasegate.coordinator.term.SessionTiming;
 import io.phasegate.membership.SessionMethods;
 import io.phasegate.protocol.ConfirmRound;
 import io.phasegate.protocol.Directive;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Tells members the barrier's current state, in responses and in pushes. */
@@ -17,8 +18,7 @@ public final class Directives {
   private final Steps steps;
   private final ConnectionTable connections;
   private final FailureDetector detector;
-  private final Directive applicationTemplate;
-  private final Directive nodeTemplate;
+  private final SessionTiming timing;
   private @Nullable ConfirmRound round;
   private Directive lastPush = Directive.getDefaultInstance();
 
@@ -31,14 +31,7 @@ public final class Directives {
     this.steps = state.getSteps();
     this.connections = connections;
     this.detector = detector;
-    this.applicationTemplate =
-        Directive.newBuilder()
-            .setHeartbeatIntervalMillis((int) timing.getHeartbeatInterval().toMillis())
-            .build();
-    this.nodeTemplate =
-        applicationTemplate.toBuilder()
-            .setHeartbeatIntervalMillis((int) timing.getNodeHeartbeatInterval().toMillis())
-            .build();
+    this.timing = timing;
   }
 
   public Directive createRegistrationResponse(Connection connection) {
@@ -78,9 +71,14 @@ public final class Directives {
   }
 
   private Directive.Builder createDirective(boolean isNode, boolean includesState) {
+    Duration heartbeatInterval =
+        isNode
+            ? timing.getNodeHeartbeatInterval()
+            : timing.getHeartbeatInterval(connections.getConnections().size());
     Directive.Builder directive =
-        (isNode ? nodeTemplate : applicationTemplate)
-            .toBuilder().setCompletedEpoch(steps.getCompletedState().getEpoch());
+        Directive.newBuilder()
+            .setHeartbeatIntervalMillis((int) heartbeatInterval.toMillis())
+            .setCompletedEpoch(steps.getCompletedState().getEpoch());
     if (isNode) {
       directive.setFence(steps.getFence()).setStartNumber(state.getStartNumber());
     }

@@ -41,7 +41,9 @@ public final class ConnectionTable {
 
   /** Adds a member that has not contacted this leader. It blocks advances until it does. */
   public void addUnconnectedMember(Member member) {
-    detector.suspectMember(addMember(member), timing.getHeartbeatInterval().multipliedBy(2));
+    int memberCount = term.getState().getMembers().getMembers().size();
+    detector.suspectMember(
+        addMember(member), timing.getHeartbeatInterval(memberCount).multipliedBy(2));
   }
 
   public void removeMember(Member member) {

@@ -36,6 +36,7 @@ public final class FailureDetector {
   private final SessionTiming timing;
   private final VerdictRules rules;
   private final Prober prober;
+  private final ProbeQueue probeQueue = new ProbeQueue();
   private final OrchestratorHook hook;
   private final Map<Long, Suspicion> suspicions = new LinkedHashMap<>();
   private final Map<String, Set<Connection>> connectionsByHost = new HashMap<>();
@@ -130,11 +131,12 @@ public final class FailureDetector {
   }
 
   private void probeMember(Suspicion suspicion) {
-    if (isCurrent(suspicion)) {
-      prober
-          .probeDirectly(suspicion.getIdentity())
-          .thenAccept(probe -> verifyProbe(suspicion, probe));
-    }
+    probeQueue.addProbe(
+        () -> isCurrent(suspicion),
+        () ->
+            prober
+                .probeDirectly(suspicion.getIdentity())
+                .thenAccept(probe -> verifyProbe(suspicion, probe)));
   }
 
   /** A firewall can send a refusal, so one is repeated from the member's own host. */

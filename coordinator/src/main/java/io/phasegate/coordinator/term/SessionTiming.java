@@ -1,16 +1,16 @@
 package io.phasegate.coordinator.term;
 
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 
 /** The intervals that derive from the session timeout. */
 public record SessionTiming(Duration sessionTimeout) {
+  private static final int MAX_HEARTBEATS_PER_MILLISECOND = 5;
   private static final int SHARDS_PER_PROBE_TIMEOUT = 100;
 
-  /** Returns the heartbeat interval of an application session. */
-  public Duration getHeartbeatInterval() {
-    return divideTimeout(5, Duration.ofSeconds(1));
+  /** Returns the heartbeat interval of an application session, which is longer in a large fleet. */
+  public Duration getHeartbeatInterval(int memberCount) {
+    return divideTimeout(
+        5, Duration.ofMillis(Math.max(1000, memberCount / MAX_HEARTBEATS_PER_MILLISECOND)));
   }
 
   /** A node needs two heartbeats to learn of a silent session and report on it. */
@@ -39,6 +39,6 @@ public record SessionTiming(Duration sessionTimeout) {
   }
 
   private Duration divideTimeout(int divisor, Duration maximum) {
-    return Collections.min(List.of(sessionTimeout.dividedBy(divisor), maximum));
+    return Duration.ofNanos(Math.min(sessionTimeout.toNanos() / divisor, maximum.toNanos()));
   }
 }

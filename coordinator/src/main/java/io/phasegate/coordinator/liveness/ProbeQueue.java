@@ -1,0 +1,46 @@
+package io.phasegate.coordinator.liveness;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Limits the probes in progress, each of which takes a socket. A new leader suspects every member,
+ * and needs its file descriptors for their connections. Confined to the coordinator's loop.
+ */
+final class ProbeQueue {
+  static final int MAX_RUNNING_COUNT = 128;
+
+  private record Probe(BooleanSupplier needed, Supplier<CompletableFuture<?>> task) {}
+
+  private final Deque<Probe> waitingProbes = new ArrayDeque<>();
+  private int runningCount;
+
+  /**
+   * Runs {@code task} in arrival order, unless it is no longer {@code needed} by then. Its future
+   * must complete in a later task of the loop.
+   */
+  void addProbe(BooleanSupplier needed, Supplier<CompletableFuture<?>> task) {
+    waitingProbes.add(new Probe(needed, task));
+    startProbes();
+  }
+
+  private void startProbes() {
+    while (runningCount < MAX_RUNNING_COUNT && !waitingProbes.isEmpty()) {
+      Probe probe = waitingProbes.remove();
+      if (probe.needed.getAsBoolean()) {
+        runningCount++;
+        probe
+            .task
+            .get()
+            .whenComplete(
+                (result, error) -> {
+                  runningCount--;
+                  startProbes();
+                });
+      }
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.phasegate.coordinator.liveness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ProbeQueueTest {
+  @Test
+  void limitsRunningProbesAndSkipsMembersThatReconnectedWhileQueued() {
+    ProbeQueue queue = new ProbeQueue();
+    Map<Integer, CompletableFuture<Void>> probesByMember = new HashMap<>();
+    BitSet reconnectedMembers = new BitSet();
+    IntStream.range(0, 20_000)
+        .forEach(
+            member ->
+                queue.addProbe(
+                    () -> !reconnectedMembers.get(member),
+                    () ->
+                        probesByMember.computeIfAbsent(member, key -> new CompletableFuture<>())));
+    assertThat(probesByMember).hasSize(ProbeQueue.MAX_RUNNING_COUNT);
+
+    reconnectedMembers.set(0, 19_000);
+    probesByMember.get(0).complete(null);
+
+    assertThat(probesByMember).hasSize(ProbeQueue.MAX_RUNNING_COUNT + 1).containsKey(19_000);
+  }
+}
