@@ -20,9 +20,6 @@ final class CommandQueue<R> {
   private static final int MAX_STARVED_ENTRY_COUNT = 8;
   private static final int TARGET_BACKGROUND_BYTES = 32 << 10;
 
-  /** With this many foreground commands, an entry gains little by waiting for more. */
-  private static final int FULL_BATCH_COUNT = 16;
-
   /** The heap that a command takes besides its bytes, which also bounds the number of commands. */
   private static final int COMMAND_OVERHEAD_BYTES = 256;
 
@@ -40,22 +37,31 @@ final class CommandQueue<R> {
     }
   }
 
+  private final HostResources host;
   private final PendingBytes pendingBytes;
   private final Map<Priority, Queue<Proposal<R>>> queues = new EnumMap<>(Priority.class);
   private int starvedEntryCount;
+  private volatile boolean due;
 
-  CommandQueue(int groupId, PendingBytes hostPendingBytes) {
-    this.pendingBytes = new PendingBytes("group=" + groupId, MAX_PENDING_BYTES, hostPendingBytes);
+  CommandQueue(int groupId, HostResources host) {
+    this.host = host;
+    this.pendingBytes =
+        new PendingBytes("group=" + groupId, MAX_PENDING_BYTES, host.pendingBytes());
   }
 
   /** Queues {@code command}, or throws LIMIT_EXCEEDED or OVERLOADED. */
   CompletableFuture<R> addCommand(ByteString command, Priority priority) {
     Limits.checkSize("commandBytes", command.size(), MAX_COMMAND_BYTES);
+    boolean deferrable = host.commandOverlap().recordArrival(!host.pendingBytes().isEmpty());
     pendingBytes.reserveBytes(priority, getHeapBytes(command));
     CompletableFuture<R> result = new CompletableFuture<>();
     Proposal<R> proposal = new Proposal<>(command, priority, result, pendingBytes);
     synchronized (this) {
-      queues.computeIfAbsent(priority, key -> new ArrayDeque<>()).add(proposal);
+      Queue<Proposal<R>> queue = queues.computeIfAbsent(priority, key -> new ArrayDeque<>());
+      queue.add(proposal);
+      if (!deferrable || queue.size() > getMaxDeferredCount(priority)) {
+        due = true;
+      }
     }
     return result;
   }
@@ -65,18 +71,15 @@ final class CommandQueue<R> {
     return !pendingBytes.isEmpty();
   }
 
-  synchronized EntryPacer.Urgency getUrgency() {
-    EntryPacer.Urgency urgency = EntryPacer.Urgency.NONE;
-    for (Map.Entry<Priority, Queue<Proposal<R>>> queue : queues.entrySet()) {
-      int count = queue.getValue().size();
-      if (count >= (queue.getKey() == Priority.FOREGROUND ? FULL_BATCH_COUNT : 1)) {
-        return EntryPacer.Urgency.IMMEDIATE;
-      }
-      if (count > 0) {
-        urgency = EntryPacer.Urgency.DEFERRABLE;
-      }
-    }
-    return urgency;
+  /** Returns whether the queued commands need an entry now, and are not deferred. */
+  boolean isDue() {
+    return due;
+  }
+
+  /** Ends the deferral of the queued commands, and returns whether there are any. */
+  synchronized boolean markDue() {
+    due = queues.values().stream().anyMatch(queue -> !queue.isEmpty());
+    return due;
   }
 
   /** Removes the commands for one entry, in priority order. */
@@ -91,6 +94,7 @@ final class CommandQueue<R> {
       }
     }
     addStarvedCommand(batch);
+    markDue();
     return batch;
   }
 
@@ -122,6 +126,14 @@ final class CommandQueue<R> {
   /** Foreground commands wait for the entry in flight, so few background commands share one. */
   private int getTargetBytes(List<Proposal<R>> batch) {
     return endsWithBackgroundCommand(batch) ? TARGET_BACKGROUND_BYTES : TARGET_ENTRY_BYTES;
+  }
+
+  private static int getMaxDeferredCount(Priority priority) {
+    return switch (priority) {
+      case CONTROL -> 0;
+      case FOREGROUND -> 32;
+      case BACKGROUND -> 2;
+    };
   }
 
   private static int getHeapBytes(ByteString command) {

@@ -26,7 +26,8 @@ record HostResources(
     WorkerPool backgroundPool,
     ChannelPool snapshotChannels,
     Semaphore downloadPermits,
-    PendingBytes pendingBytes) {
+    PendingBytes pendingBytes,
+    CommandOverlap commandOverlap) {
   private static final String DIRECTORY_NAME = "raft";
 
   static Path getLogDirectory(Path dataDirectory) {

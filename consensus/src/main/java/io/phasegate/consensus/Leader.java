@@ -29,7 +29,7 @@ final class Leader<R> {
   private final Engine engine;
   private final int term;
   private final RequestQueues<R> requests;
-  private final EntryPacer pacer;
+
   private final Map<String, FollowerFeed> feeds = new LinkedHashMap<>();
   private @Nullable List<CommandQueue.Proposal<R>> proposalsInFlight = List.of();
   private List<ReadQueue.Read<?>> readsInFlight = List.of();
@@ -48,7 +48,7 @@ final class Leader<R> {
     this.engine = engine;
     this.term = engine.getTerm();
     this.requests = requests;
-    this.pacer = new EntryPacer(group, requests::notifyListener);
+
     for (String peerId : group.getPeerIds()) {
       feeds.put(peerId, new FollowerFeed(group, peerId, term, group.log().getLastIndex() - 1));
     }
@@ -79,7 +79,7 @@ final class Leader<R> {
     requests.runConfirmedReads();
     if (proposalsInFlight == null
         && !appendScheduled
-        && (nextBarrier != null || pacer.admitEntry(requests.getUrgency()))) {
+        && (nextBarrier != null || requests.hasDueCommands())) {
       // Waiting for the local disk keeps two fast followers from outrunning it without bound.
       appendScheduled = true;
       engine.runWhenSynced(this::appendEntry);

@@ -22,7 +22,7 @@ public interface RaftGroup<R> {
 
   /**
    * Runs {@code query} on the group's loop, on a state that includes every command acknowledged
-   * before this call. Uses no clock and no disk; concurrent reads share one quorum round. An
+   * before this call. Uses no clock and no disk; a majority confirms the leader's term. An
    * exception from {@code query} fails only its future.
    */
   <T> CompletableFuture<T> readLinearizable(Supplier<T> query);

@@ -219,7 +219,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
     recovery.checkCompletion();
     applier.flushIfDue();
     exporter.handleTick();
-    evictEntries();
+    applyCommittedEntries();
     publishReadiness();
   }
 
@@ -286,13 +286,15 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
     runOrStop(
         () -> {
           log.setCommitIndex(index);
-          List<R> results = applier.applyEntry(index);
-          if (leader != null && log.getTerm(index) == leader.getTerm()) {
-            caughtUp = true;
-            leader.completeEntry(results);
-            setServing(true);
+          if (leader == null || log.getTerm(index) != leader.getTerm()) {
+            // The other groups' appends reach the log first, so that one fsync covers them all.
+            executeTask(this::applyCommittedEntries);
+            return;
           }
-          evictEntries();
+          List<R> results = applyCommittedEntries();
+          caughtUp = true;
+          leader.completeEntry(results);
+          setServing(true);
         });
   }
 
@@ -318,6 +320,17 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
       // MicroRaft would log the error and continue with the next entry.
       onFailure(e);
     }
+  }
+
+  /** Returns the results of the last entry. */
+  private List<R> applyCommittedEntries() {
+    List<R> results = List.of();
+    // Before the engine starts, replayLog applies them.
+    while (engine != null && applier.getAppliedIndex() < log.getCommitIndex()) {
+      results = applier.applyEntry(applier.getAppliedIndex() + 1);
+    }
+    log.evictEntries(leader == null ? log.getCommitIndex() : leader.getReplicatedIndex());
+    return results;
   }
 
   private void serveRequests() {
@@ -362,6 +375,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
   public void stopEngine() {
     if (engine != null) {
       engine.stop();
+      runOrStop(this::applyCommittedEntries);
       engine = null;
     }
     updateRole();
@@ -441,10 +455,6 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
       }
     }
     return result;
-  }
-
-  private void evictEntries() {
-    log.evictEntries(leader == null ? log.getCommitIndex() : leader.getReplicatedIndex());
   }
 
   private void publishReadiness() {

@@ -14,6 +14,7 @@ import io.phasegate.rpc.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,19 +28,23 @@ final class ReplicaHost implements RaftHost {
 
   private static final int MIN_THREAD_COUNT = 2;
 
-  /** A group with its own loop waits for no other group's conversion batch or disk read. */
-  private static final int MAX_LOOP_COUNT = 16;
+  /** The groups that this node leads also serve reads, so they get more than one loop. */
+  private static final int LOCAL_LEADER_LOOP_COUNT = 2;
 
   private static final int MAX_BACKGROUND_THREAD_COUNT = 4;
 
   private static final int MAX_CONCURRENT_DOWNLOADS = 2;
   private static final long MAX_PENDING_BYTES = 96 << 20;
 
+  /** Groups that have the same preferred leader and share a loop. */
+  private record Lane(String leaderId, long index) {}
+
   private final ChannelPool channels;
   private final HostResources host;
   private final int loopCount;
   private final List<EventLoop> loops = new ArrayList<>();
   private final Map<Integer, Replica<?>> replicas = new ConcurrentSkipListMap<>();
+  private final Map<Lane, EventLoop> loopsByLane = new HashMap<>();
   private final LogCompactor compactor;
   private volatile boolean closed;
 
@@ -49,8 +54,7 @@ final class ReplicaHost implements RaftHost {
     Path logDirectory = HostResources.getLogDirectory(context.getDataDirectory());
     Transport transport = context.transport();
     channels = new ChannelPool(transport);
-    loopCount =
-        Math.max(MIN_THREAD_COUNT, Math.min(environment.getProcessorCount(), MAX_LOOP_COUNT));
+    loopCount = Math.max(MIN_THREAD_COUNT, environment.getProcessorCount());
     host =
         new HostResources(
             environment,
@@ -64,7 +68,8 @@ final class ReplicaHost implements RaftHost {
                 "raft-background", Math.min(loopCount, MAX_BACKGROUND_THREAD_COUNT)),
             new ChannelPool(transport),
             new Semaphore(MAX_CONCURRENT_DOWNLOADS),
-            new PendingBytes("node=" + nodeId, MAX_PENDING_BYTES, null));
+            new PendingBytes("node=" + nodeId, MAX_PENDING_BYTES, null),
+            new CommandOverlap());
     compactor = new LogCompactor(host, replicas.values());
     disk.deleteRecursively(host.getTransferDirectory());
     disk.createDirectories(host.getTransferDirectory());
@@ -87,17 +92,10 @@ final class ReplicaHost implements RaftHost {
           "groupId=%d must be new, and replicas=%s must be distinct and include node=%s"
               .formatted(groupId, nodes, host.nodeId()));
     }
-    if (loops.size() < loopCount) {
-      loops.add(host.environment().createEventLoop("raft-" + loops.size()));
-    }
+    EventLoop loop = assignLoop(nodes.get(0).id());
     GroupContext group =
         new GroupContext(
-            host,
-            groupId,
-            addresses,
-            loops.get(replicas.size() % loopCount),
-            channels,
-            host.sharedLog().openGroup(groupId));
+            host, groupId, addresses, loop, channels, host.sharedLog().openGroup(groupId, loop));
     group.getPeerIds().forEach(id -> host.peerMonitor().addPeer(id, group.getAddress(id)));
     Replica<R> replica = new Replica<>(group, stateMachine, listener);
     replicas.put(groupId, replica);
@@ -130,6 +128,21 @@ final class ReplicaHost implements RaftHost {
     channels.close();
     host.snapshotChannels().close();
     replicas.values().forEach(Replica::close);
+  }
+
+  /** One leader's groups append together, so on one loop their messages share a wakeup. */
+  private EventLoop assignLoop(String leaderId) {
+    long groupCount =
+        replicas.values().stream()
+            .filter(replica -> replica.getContext().getPreferredLeaderId().equals(leaderId))
+            .count();
+    Lane lane =
+        new Lane(
+            leaderId, leaderId.equals(host.nodeId()) ? groupCount % LOCAL_LEADER_LOOP_COUNT : 0);
+    if (loops.size() < loopCount && !loopsByLane.containsKey(lane)) {
+      loops.add(host.environment().createEventLoop("raft-" + loops.size()));
+    }
+    return loopsByLane.computeIfAbsent(lane, unused -> loops.get(loopsByLane.size() % loopCount));
   }
 
   /** Each tick schedules the next one, so ticks do not accumulate while a loop is stalled. */

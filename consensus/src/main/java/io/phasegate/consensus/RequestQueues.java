@@ -15,6 +15,7 @@ final class RequestQueues<R> {
   private final CommandQueue<R> commands;
   private final ReadQueue reads = new ReadQueue();
   private final ReadQueue confirmedReads = new ReadQueue();
+  private final EntryPacer pacer;
   private final Executor loop;
   private final Runnable requestListener;
   private final AtomicBoolean listenerScheduled = new AtomicBoolean();
@@ -22,27 +23,40 @@ final class RequestQueues<R> {
 
   /** Creates refusing queues. {@code requestListener} runs on the loop after requests arrive. */
   RequestQueues(GroupContext group, Runnable requestListener) {
-    this.commands = new CommandQueue<>(group.groupId(), group.host().pendingBytes());
+    this.commands = new CommandQueue<>(group.groupId(), group.host());
+    this.pacer = new EntryPacer(group, this::releaseCommands);
     this.loop = group.loop();
     this.requestListener = requestListener;
     this.refusal = group.createNotLeaderException(null);
   }
 
   CompletableFuture<R> addCommand(ByteString command, Priority priority) {
-    return addRequest(() -> commands.addCommand(command, priority));
+    return addRequest(
+        () -> commands.addCommand(command, priority),
+        () -> {
+          if (commands.isDue()) {
+            scheduleListener();
+          } else {
+            pacer.scheduleRelease();
+          }
+        });
   }
 
   <T> CompletableFuture<T> addRead(Supplier<T> query) {
-    return addRequest(() -> reads.addRead(query));
+    return addRequest(() -> reads.addRead(query), this::scheduleListener);
   }
 
   /** Adds a read that needs no quorum round, because its leader's term is confirmed. */
   <T> CompletableFuture<T> addConfirmedRead(Supplier<T> query) {
-    return addRequest(() -> confirmedReads.addRead(query));
+    return addRequest(() -> confirmedReads.addRead(query), this::scheduleListener);
   }
 
   void runConfirmedReads() {
     confirmedReads.takeReads().forEach(ReadQueue.Read::runQuery);
+  }
+
+  boolean hasDueCommands() {
+    return commands.isDue();
   }
 
   List<CommandQueue.Proposal<R>> takeBatch() {
@@ -67,7 +81,8 @@ final class RequestQueues<R> {
     failQueuedRequests(newRefusal);
   }
 
-  private <T> CompletableFuture<T> addRequest(Supplier<CompletableFuture<T>> enqueuer) {
+  private <T> CompletableFuture<T> addRequest(
+      Supplier<CompletableFuture<T>> enqueuer, Runnable scheduler) {
     PhasegateException currentRefusal = refusal;
     if (currentRefusal != null) {
       return CompletableFuture.failedFuture(currentRefusal);
@@ -82,28 +97,31 @@ final class RequestQueues<R> {
     currentRefusal = refusal;
     if (currentRefusal != null) {
       failQueuedRequests(currentRefusal);
-    } else if (!listenerScheduled.get() && !listenerScheduled.getAndSet(true)) {
+    } else {
+      scheduler.run();
+    }
+    return result;
+  }
+
+  private void scheduleListener() {
+    if (!listenerScheduled.get() && !listenerScheduled.getAndSet(true)) {
       loop.execute(
           () -> {
             listenerScheduled.set(false);
             requestListener.run();
           });
     }
-    return result;
+  }
+
+  private boolean releaseCommands() {
+    boolean due = commands.markDue();
+    requestListener.run();
+    return due;
   }
 
   private void failQueuedRequests(PhasegateException error) {
     commands.refuseCommands(error);
     ReadQueue.refuseReads(reads.takeReads(), error);
     ReadQueue.refuseReads(confirmedReads.takeReads(), error);
-  }
-
-  EntryPacer.Urgency getUrgency() {
-    return commands.getUrgency();
-  }
-
-  /** Call on the loop. */
-  void notifyListener() {
-    requestListener.run();
   }
 }

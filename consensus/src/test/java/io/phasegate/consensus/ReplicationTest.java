@@ -11,7 +11,9 @@ import io.phasegate.simulator.Simulation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -97,6 +99,32 @@ final class ReplicationTest {
     assertThat(simulation.awaitResult(control)).isEqualTo(1);
     assertThat(simulation.awaitResult(results.get(15))).isEqualTo(17);
     assertThat(simulation.awaitResult(proposeCommand(1 << 20, Priority.BACKGROUND))).isEqualTo(18);
+  }
+
+  @Test
+  void defersOverlappingCommandsIntoSharedEntries() {
+    cluster.maxSyncDelay = Duration.ofNanos(1000);
+    Set<Long> completionTimes = new HashSet<>();
+    for (int index = 0; index < 2000; index++) {
+      proposeCommand(8, Priority.FOREGROUND)
+          .thenRun(() -> completionTimes.add(simulation.getNowNanos()));
+      simulation.runFor(Duration.ofNanos(200_000));
+    }
+
+    cluster.runForSeconds(1);
+    assertThat(cluster.nodes.get(0).states.get(0).values).hasSize(2000);
+    assertThat(completionTimes).hasSizeBetween(100, 150);
+  }
+
+  @Test
+  void doesNotDeferSequentialWriter() {
+    cluster.maxSyncDelay = Duration.ofNanos(1000);
+    long startNanos = simulation.getNowNanos();
+
+    cluster.commitValues(500);
+
+    assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(1));
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * One group's part of the shared log. Writes are asynchronous: see {@link #whenSynced()}. Only the
@@ -21,16 +22,18 @@ public final class GroupLog {
   private final LogIndex index;
   private final LogWriter writer;
   private final SegmentFiles files;
+  private final Executor loop;
   private final NavigableMap<Long, LogWriter.Append> cache = new TreeMap<>();
   private long cachedBytes;
   private long commitIndex;
   private CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
 
-  GroupLog(int groupId, LogIndex index, LogWriter writer, SegmentFiles files) {
+  GroupLog(int groupId, LogIndex index, LogWriter writer, SegmentFiles files, Executor loop) {
     this.groupId = groupId;
     this.index = index;
     this.writer = writer;
     this.files = files;
+    this.loop = loop;
     this.commitIndex = index.getRecordedCommitIndex();
   }
 
@@ -144,6 +147,8 @@ public final class GroupLog {
     LogWriter.Append append = writer.appendRecord(record);
     index.addRecord(record, append.location());
     synced = append.synced();
+    // The tasks that are already queued on the loop add their records to the same batch.
+    loop.execute(writer::startWriting);
     return append;
   }
 }

@@ -65,6 +65,7 @@ final class LogWriter implements AutoCloseable {
     this.segmentLength = extent.lastSegmentLength();
   }
 
+  /** Adds {@code record} to the next batch. The caller must then call {@link #startWriting}. */
   synchronized Append appendRecord(LogRecord record) {
     if (segmentLength >= segmentBytes || segmentRecordCount >= MAX_RECORDS_PER_SEGMENT) {
       segment++;
@@ -79,10 +80,13 @@ final class LogWriter implements AutoCloseable {
     segmentLength += length;
     segmentRecordCount++;
     batch.add(append);
+    return append;
+  }
+
+  synchronized void startWriting() {
     if (!writing) {
       scheduleNextBatch();
     }
-    return append;
   }
 
   int getLastSegment() {

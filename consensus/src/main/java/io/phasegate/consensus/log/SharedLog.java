@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 
 /** A sequence of segment files that holds the logs of all groups of a node. */
 public final class SharedLog implements AutoCloseable {
@@ -41,9 +42,9 @@ public final class SharedLog implements AutoCloseable {
   }
 
   /** Returns the log of {@code groupId}. Call once for each group, from the opening thread. */
-  public GroupLog openGroup(int groupId) {
+  public GroupLog openGroup(int groupId, Executor loop) {
     LogIndex index = getIndex(groupId);
-    GroupLog log = new GroupLog(groupId, index, writer, files);
+    GroupLog log = new GroupLog(groupId, index, writer, files, loop);
     if (index.hasGap()) {
       log.resetLog(log.getState().toBuilder().setDataLost(true));
     }

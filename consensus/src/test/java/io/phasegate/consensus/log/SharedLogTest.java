@@ -34,12 +34,12 @@ final class SharedLogTest {
       disk = intactDisk.createImage();
       damageSegment(new SplittableRandom(seed));
 
-      GroupLog log = openLog().openGroup(1);
+      GroupLog log = openLog().openGroup(1, Runnable::run);
       List<Entry> recovered = new ArrayList<>(readEntries(log));
       assertThat(recovered).as("seed=%d", seed).isEqualTo(entries.subList(0, recovered.size()));
 
       recovered.add(appendEntry(log, recovered.size() + 1, 2));
-      GroupLog reopened = openLog().openGroup(1);
+      GroupLog reopened = openLog().openGroup(1, Runnable::run);
       assertThat(readEntries(reopened)).as("seed=%d", seed).isEqualTo(recovered);
       assertThat(reopened.getState()).as("seed=%d", seed).isEqualTo(log.getState());
     }
@@ -51,7 +51,7 @@ final class SharedLogTest {
     DiskFile file = openLastSegment();
     file.truncate(file.getSize() - 1);
 
-    GroupLog log = openLog().openGroup(1);
+    GroupLog log = openLog().openGroup(1, Runnable::run);
 
     assertThat(log.getLastIndex()).isEqualTo(ENTRY_COUNT - 1);
     assertThat(log.getState().getDataLost()).isFalse();
@@ -62,7 +62,7 @@ final class SharedLogTest {
     writeEntries();
     openLastSegment().write(20, ByteBuffer.wrap(new byte[] {-1, -1}));
 
-    assertThat(openLog().openGroup(1).getState().getDataLost()).isTrue();
+    assertThat(openLog().openGroup(1, Runnable::run).getState().getDataLost()).isTrue();
   }
 
   @Test
@@ -78,34 +78,35 @@ final class SharedLogTest {
   void conflictingEntryReplacesSuffix() {
     List<Entry> entries = writeEntries();
 
-    Entry replacement = appendEntry(openLog().openGroup(1), 2, 2);
+    Entry replacement = appendEntry(openLog().openGroup(1, Runnable::run), 2, 2);
 
-    assertThat(readEntries(openLog().openGroup(1))).containsExactly(entries.get(0), replacement);
+    assertThat(readEntries(openLog().openGroup(1, Runnable::run)))
+        .containsExactly(entries.get(0), replacement);
   }
 
   @Test
   void relocatedEntriesSurviveDeletionOfTheirSegment() {
     List<Entry> entries = writeEntries();
     SharedLog sharedLog = openLog();
-    GroupLog log = sharedLog.openGroup(1);
+    GroupLog log = sharedLog.openGroup(1, Runnable::run);
 
     log.relocateEntries(sharedLog.getFirstSegment());
     simulation.awaitResult(log.whenSynced());
     sharedLog.deleteFirstSegment();
 
-    assertThat(readEntries(openLog().openGroup(1))).isEqualTo(entries);
+    assertThat(readEntries(openLog().openGroup(1, Runnable::run))).isEqualTo(entries);
   }
 
   @Test
   void ignoresStaleRecordsInRecycledFile() {
     writeEntries();
-    Entry replacement = appendEntry(openLog().openGroup(1), 1, 2);
+    Entry replacement = appendEntry(openLog().openGroup(1, Runnable::run), 1, 2);
     ByteString staleContents = disk.readFile(DIRECTORY.resolve("000000001.log"));
 
     disk.replaceFile(
         new SegmentFiles(disk, DIRECTORY).getPath(openLog().getLastSegment() + 1), staleContents);
 
-    assertThat(readEntries(openLog().openGroup(1))).containsExactly(replacement);
+    assertThat(readEntries(openLog().openGroup(1, Runnable::run))).containsExactly(replacement);
   }
 
   @Test
@@ -114,7 +115,7 @@ final class SharedLogTest {
 
     SharedLog.bootstrapLog(disk, DIRECTORY);
 
-    assertThat(readEntries(openLog().openGroup(1))).isEqualTo(entries);
+    assertThat(readEntries(openLog().openGroup(1, Runnable::run))).isEqualTo(entries);
   }
 
   private void damageSegment(SplittableRandom random) {
@@ -145,7 +146,7 @@ final class SharedLogTest {
 
   private List<Entry> writeEntries() {
     SharedLog.bootstrapLog(disk, DIRECTORY);
-    GroupLog log = openLog().openGroup(1);
+    GroupLog log = openLog().openGroup(1, Runnable::run);
     List<Entry> entries =
         IntStream.rangeClosed(1, ENTRY_COUNT)
             .mapToObj(index -> appendEntry(log, index, 1))
