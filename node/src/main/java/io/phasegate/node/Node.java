@@ -1,6 +1,7 @@
 package io.phasegate.node;
 
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.node.http.NodeHttpServer;
@@ -59,17 +60,19 @@ public final class Node implements AutoCloseable {
     NodeService service = null;
     Listener listener = null;
     try {
-      // Its meters do nothing unless the HTTP server adds a registry.
-      CompositeMeterRegistry meters = new CompositeMeterRegistry();
+      PrometheusMeterRegistry meters =
+          node.config().httpPort() == 0
+              ? null
+              : new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
       NodeContext context =
-          new NodeContext(
-              cluster, node.config(), environment, transport, new RpcHandlers(), meters);
+          meters == null
+              ? new NodeContext(cluster, node.config(), environment, transport)
+              : new NodeContext(
+                  cluster, node.config(), environment, transport, new RpcHandlers(), meters);
       service = node.kind().startService(context);
       listener = transport.listen(node.config().address(), context.handlers());
       NodeHttpServer httpServer =
-          node.config().httpPort() == 0
-              ? null
-              : NodeHttpServer.start(context, role, service, meters);
+          meters == null ? null : NodeHttpServer.start(context, role, service, meters);
       return new Node(transport, service, listener, httpServer);
     } catch (RuntimeException e) {
       if (listener != null) {

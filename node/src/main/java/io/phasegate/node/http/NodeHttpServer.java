@@ -13,8 +13,6 @@ import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.NodeConfig;
@@ -35,15 +33,16 @@ public final class NodeHttpServer implements AutoCloseable {
   private static final int MAX_THREAD_COUNT = 8;
   private static final String METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
-  private final PrometheusMeterRegistry registry =
-      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final PrometheusMeterRegistry registry;
   private final NodeConfig node;
   private final NodeService service;
   private final HttpSecurity security;
   private final @Nullable CoordinatorRoutes coordinatorRoutes;
   private final Javalin server;
 
-  private NodeHttpServer(NodeContext context, Role role, NodeService service) {
+  private NodeHttpServer(
+      NodeContext context, Role role, NodeService service, PrometheusMeterRegistry registry) {
+    this.registry = registry;
     this.node = context.node();
     this.service = service;
     security = new HttpSecurity(context.cluster().tlsDirectory(), role);
@@ -52,11 +51,10 @@ public final class NodeHttpServer implements AutoCloseable {
     server = Javalin.create(this::configureServer);
   }
 
-  /** Starts listening, and exports the meters of {@code nodeMeters} from now on. */
+  /** Starts listening, and exports the meters of {@code registry}. */
   public static NodeHttpServer start(
-      NodeContext context, Role role, NodeService service, CompositeMeterRegistry nodeMeters) {
-    NodeHttpServer http = new NodeHttpServer(context, role, service);
-    nodeMeters.add(http.registry);
+      NodeContext context, Role role, NodeService service, PrometheusMeterRegistry registry) {
+    NodeHttpServer http = new NodeHttpServer(context, role, service, registry);
     http.registerProcessMeters(context.getDataDirectory());
     try {
       http.server.start();
