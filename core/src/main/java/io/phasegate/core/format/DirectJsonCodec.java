@@ -11,6 +11,7 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -26,8 +27,6 @@ import java.util.stream.Stream;
  * failure to {@code fallback}, so the results are Jackson's (journal/direct-json.md).
  */
 record DirectJsonCodec(DirectJson type, Codec<Object> fallback) implements Codec<Object> {
-  private static final int SCALAR_BUFFER_BYTES = 24;
-  private static final int STRUCTURE_BUFFER_BYTES = 384;
   private static final Map<Type, DirectJson> SCALARS =
       Map.of(
           String.class, DirectJson.Scalar.STRING,
@@ -51,11 +50,7 @@ record DirectJsonCodec(DirectJson type, Codec<Object> fallback) implements Codec
 
   @Override
   public ByteString encode(Object value) throws IOException {
-    JsonBuffer output =
-        new JsonBuffer(
-            new byte
-                [type instanceof DirectJson.Scalar ? SCALAR_BUFFER_BYTES : STRUCTURE_BUFFER_BYTES]);
-    try {
+    try (JsonBuffer output = JsonBuffer.openBuffer(ByteString.EMPTY)) {
       type.writeValue(value, output);
       return output.toByteString();
     } catch (IOException | ReflectiveOperationException | RuntimeException e) {
@@ -65,8 +60,7 @@ record DirectJsonCodec(DirectJson type, Codec<Object> fallback) implements Codec
 
   @Override
   public Object decode(ByteString payload) throws IOException {
-    JsonBuffer input = new JsonBuffer(payload.toByteArray());
-    try {
+    try (JsonBuffer input = JsonBuffer.openBuffer(payload)) {
       Object value = type.readValue(input);
       JsonBuffer.checkMatch(input.isExhausted());
       return value;
@@ -115,13 +109,11 @@ record DirectJsonCodec(DirectJson type, Codec<Object> fallback) implements Codec
           || !accessor.trySetAccessible()) {
         throw new JsonBuffer.MismatchException();
       }
-      JsonBuffer prefix = new JsonBuffer(new byte[0]);
-      prefix.writeByte(components.isEmpty() ? '{' : ',');
-      prefix.writeString(component.getName());
-      prefix.writeByte(':');
+      String prefix =
+          (components.isEmpty() ? "{" : ",") + mapper.writeValueAsString(component.getName()) + ":";
       components.add(
           new DirectJson.Component(
-              prefix.toByteString().toByteArray(),
+              prefix.getBytes(StandardCharsets.UTF_8),
               accessor,
               describeType(mapper, property.getType(), enclosingRecords)));
     }

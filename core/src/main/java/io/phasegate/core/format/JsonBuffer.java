@@ -14,7 +14,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** A byte array and the position at which {@link DirectJson} reads or writes it. */
-final class JsonBuffer {
+final class JsonBuffer implements AutoCloseable {
+  private static final int REUSED_BYTES = 4 << 10;
+
+  /** A reused array stays in the processor's cache, which a new one for each record does not. */
+  private static final ThreadLocal<JsonBuffer> REUSED_BUFFERS =
+      ThreadLocal.withInitial(JsonBuffer::new);
+
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long LOW_BITS = 0x0101010101010101L;
@@ -33,11 +39,33 @@ final class JsonBuffer {
     }
   }
 
-  private byte[] bytes;
+  private final byte[] reusedBytes = new byte[REUSED_BYTES];
+  private byte[] bytes = reusedBytes;
   private int position;
+  private int limit;
+  private boolean open;
 
-  JsonBuffer(byte[] bytes) {
-    this.bytes = bytes;
+  private JsonBuffer() {}
+
+  /** Opens a buffer that reads {@code content}, or that writes if it is empty. */
+  static JsonBuffer openBuffer(ByteString content) {
+    JsonBuffer buffer = REUSED_BUFFERS.get();
+    if (buffer.open) {
+      // A constructor or accessor of the application is itself using a codec.
+      buffer = new JsonBuffer();
+    }
+    buffer.limit = content.size();
+    buffer.reserveBytes(buffer.limit);
+    content.copyTo(buffer.bytes, 0);
+    buffer.open = true;
+    return buffer;
+  }
+
+  @Override
+  public void close() {
+    bytes = reusedBytes;
+    position = 0;
+    open = false;
   }
 
   static void checkMatch(boolean matches) throws MismatchException {
@@ -47,19 +75,19 @@ final class JsonBuffer {
   }
 
   boolean isExhausted() {
-    return position == bytes.length;
+    return position == limit;
   }
 
   /** Consumes the next byte if it is {@code expected}. */
   boolean skipByte(char expected) {
-    boolean matches = position < bytes.length && bytes[position] == expected;
+    boolean matches = position < limit && bytes[position] == expected;
     position += matches ? 1 : 0;
     return matches;
   }
 
   /** Consumes the next bytes if they are {@code expected}. */
   boolean skipBytes(byte[] expected) {
-    if (expected.length > bytes.length - position) {
+    if (expected.length > limit - position) {
       return false;
     }
     for (int index = 0; index < expected.length; index++) {
@@ -75,7 +103,7 @@ final class JsonBuffer {
     boolean negative = skipByte('-');
     int end = position;
     long magnitude = 0;
-    while (end < bytes.length && bytes[end] >= '0' && bytes[end] <= '9') {
+    while (end < limit && bytes[end] >= '0' && bytes[end] <= '9') {
       magnitude = magnitude * 10 + (bytes[end++] - '0');
     }
     int digitCount = end - position;
@@ -92,8 +120,8 @@ final class JsonBuffer {
 
   String readString() throws IOException {
     checkMatch(skipByte('"'));
-    int end = findSpecialByte(bytes, position);
-    if (end < bytes.length && bytes[end] == '"') {
+    int end = findSpecialByte(bytes, position, limit);
+    if (end < limit && bytes[end] == '"') {
       String text = new String(bytes, position, end - position, StandardCharsets.UTF_8);
       if (text.indexOf(REPLACEMENT_CHARACTER) < 0) {
         position = end + 1;
@@ -115,12 +143,23 @@ final class JsonBuffer {
   }
 
   void writeLong(long value) {
-    writeBytes(Long.toString(value).getBytes(StandardCharsets.ISO_8859_1));
+    reserveBytes(MAX_LONG_BYTES);
+    int end = position + MAX_LONG_BYTES;
+    int start = end;
+    for (long remaining = value; remaining != 0 || start == end; remaining /= 10) {
+      bytes[--start] = (byte) ('0' + Math.abs(remaining % 10));
+    }
+    if (value < 0) {
+      bytes[--start] = '-';
+    }
+    while (start < end) {
+      bytes[position++] = bytes[start++];
+    }
   }
 
   void writeString(String text) throws IOException {
     byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
-    if (findSpecialByte(encoded, 0) < encoded.length || containsSurrogate(text)) {
+    if (findSpecialByte(encoded, 0, encoded.length) < encoded.length || containsSurrogate(text)) {
       writeEscapedString(text);
     } else {
       writeByte('"');
@@ -129,15 +168,17 @@ final class JsonBuffer {
     }
   }
 
-  /** Returns the written bytes without a copy. */
+  /** Returns the written bytes. */
   ByteString toByteString() {
-    return UnsafeByteOperations.unsafeWrap(bytes, 0, position);
+    return bytes == reusedBytes
+        ? ByteString.copyFrom(bytes, 0, position)
+        : UnsafeByteOperations.unsafeWrap(bytes, 0, position);
   }
 
   private String readEscapedString(int start) throws IOException {
-    int end = findSpecialByte(bytes, position);
-    while (end + 1 < bytes.length && bytes[end] == '\\') {
-      end = findSpecialByte(bytes, end + 2);
+    int end = findSpecialByte(bytes, position, limit);
+    while (end + 1 < limit && bytes[end] == '\\') {
+      end = findSpecialByte(bytes, end + 2, limit);
     }
     position = end;
     checkMatch(skipByte('"'));
@@ -161,10 +202,10 @@ final class JsonBuffer {
     }
   }
 
-  /** Returns the index of the next quote, backslash or control character, or the array's length. */
-  private static int findSpecialByte(byte[] text, int start) {
+  /** Returns the index of the next quote, backslash or control character, or {@code end}. */
+  private static int findSpecialByte(byte[] text, int start, int end) {
     int index = start;
-    for (; index <= text.length - Long.BYTES; index += Long.BYTES) {
+    for (; index <= end - Long.BYTES; index += Long.BYTES) {
       long word = (long) LONGS.get(text, index);
       // Each subtraction sets the high bit of the first byte that is below its subtrahend.
       long borrows =
@@ -176,7 +217,7 @@ final class JsonBuffer {
         return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
       }
     }
-    while (index < text.length
+    while (index < end
         && (text[index] & 0xff) >= ' '
         && text[index] != '"'
         && text[index] != '\\') {

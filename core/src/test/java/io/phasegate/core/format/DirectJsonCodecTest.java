@@ -1,6 +1,7 @@
 package io.phasegate.core.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -63,6 +64,15 @@ class DirectJsonCodecTest {
 
   record Fraction(double value) {}
 
+  record Document(String json) {
+    Document {
+      assertThatCode(() -> JsonCodec.of(Long.class).decode(ByteString.copyFromUtf8(json)))
+          .doesNotThrowAnyException();
+    }
+  }
+
+  record Documents(Document first, Document second) {}
+
   private final Random random = new Random(1);
   private final Codec<Object> codec = createCodec(Sample.class);
 
@@ -103,6 +113,27 @@ class DirectJsonCodecTest {
       assertThat(decoded).isEqualTo(MAPPER.readValue(corrupted.toByteArray(), Sample.class));
     }
     assertThat(acceptedCount).isBetween(25_000, 75_000);
+  }
+
+  @Test
+  void handlesPayloadsAroundTheSizeOfTheReusedBuffer() throws IOException {
+    Codec<Object> parts = createCodec(Part.class);
+    for (int length = 4_000; length < 4_200; length++) {
+      Part part = new Part("n".repeat(length), Integer.MIN_VALUE, true);
+      ByteString encoded = parts.encode(part);
+      codec.encode(generateSample());
+
+      assertThat(encoded.toByteArray()).isEqualTo(MAPPER.writeValueAsBytes(part));
+      assertThat(parts.decode(encoded)).isEqualTo(part);
+    }
+  }
+
+  @Test
+  void permitsConstructorThatUsesAnotherCodec() throws IOException {
+    Codec<Object> documents = createCodec(Documents.class);
+    Documents value = new Documents(new Document("123456789"), new Document("7"));
+
+    assertThat(documents.decode(documents.encode(value))).isEqualTo(value);
   }
 
   @Test
