@@ -8,6 +8,8 @@ variables:
   messagesPerSecond: 700
   deletesPerSecond: 0
   windowDuration: 5s
+  # The first refusals make the nodes recompile their request paths. `setup` leaves that window out.
+  firstFloodStage: change
 
 topology:
   sessionTimeout: 3s
@@ -30,6 +32,12 @@ timeline:
   - waitForPhase: {formats: $formats, phase: stable}
   - sleep: 15s
   - startStaleWrites: stale
+  - stage: $firstFloodStage
+  - resume: stale
+  - sleep: $windowDuration
+  - pause: stale
+  - stage: setup
+  - sleep: $windowDuration
   - repeat:
       count: 4
       actions:

@@ -124,6 +124,9 @@ class Connection extends ByteToMessageDecoder implements Peer {
     readThrottle.paceRequest();
     try {
       RpcHandlers.Binding<?, ?> binding = handlers.getAuthorizedBinding(header.methodId(), this);
+      if (binding.method().priority() == Priority.FOREGROUND) {
+        LoadShedder.getForCurrentThread().admitRequest(channel.eventLoop(), header.bodyBytes());
+      }
       Runnable releaseMemory =
           admissionControl.admitRequest(binding.method().priority(), header.bodyBytes());
       if (binding.method().priority() == Priority.BACKGROUND) {

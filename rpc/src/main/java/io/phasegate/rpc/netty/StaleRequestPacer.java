@@ -6,7 +6,7 @@ package io.phasegate.rpc.netty;
  * spares a relay's connection that one stale process shares with others. Not thread-safe.
  */
 final class StaleRequestPacer {
-  private static final double MAX_TOKEN_COUNT = 10_000;
+  private static final double MAX_TOKEN_COUNT = 256;
   private static final double TOKENS_PER_NANO = 500 / 1e9;
   private static final double TOKENS_PER_ACCEPTED_REQUEST = 0.5;
   private static final long PACING_NANOS = 100_000_000;

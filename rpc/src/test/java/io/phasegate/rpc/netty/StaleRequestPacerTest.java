@@ -10,7 +10,7 @@ class StaleRequestPacerTest {
 
   @Test
   void passesBurstOfStaleRequests() {
-    assertThat(measureDelayMillis(5000, 0)).isZero();
+    assertThat(measureDelayMillis(200, 0)).isZero();
   }
 
   @Test
@@ -23,7 +23,7 @@ class StaleRequestPacerTest {
   @Test
   void sparesConnectionWithMostlyAcceptedRequests() {
     for (int round = 0; round < 100; round++) {
-      assertThat(measureDelayMillis(1000, 3000)).isZero();
+      assertThat(measureDelayMillis(100, 300)).isZero();
     }
   }
 

@@ -7,9 +7,11 @@ import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.SettleRequest;
 import io.phasegate.simulator.DeliveredCall;
+import io.phasegate.simulator.SimulatedProcess;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -22,6 +24,11 @@ final class StaleWriteChecker implements Checker {
 
   /** By request, because a shard answers a repeated commit with the result of the first. */
   private final Map<MessageLite, Long> completedEpochsAtArrival = new HashMap<>();
+
+  private final Map<SimulatedProcess, Long> acknowledgedFenceEpochs = new HashMap<>();
+
+  /** For each stale conversion, without its shard, the first cache host that accepted it. */
+  private final Map<ConvertRequest, String> acceptingCacheHosts = new HashMap<>();
 
   StaleWriteChecker(RunContext run, FleetObserver fleet) {
     this.run = run;
@@ -45,6 +52,13 @@ final class StaleWriteChecker implements Checker {
 
   @Override
   public void onCall(DeliveredCall call) {
+    if (call.request() instanceof RaiseFenceRequest request) {
+      call.response()
+          .thenRun(
+              () ->
+                  acknowledgedFenceEpochs.merge(
+                      call.receiver(), request.getState().getEpoch(), Math::max));
+    }
     RequestHeader header = findWriteHeader(StoreCalls.getRequest(call));
     if (header == null) {
       return;
@@ -57,15 +71,32 @@ final class StaleWriteChecker implements Checker {
           .whenComplete(
               (response, error) -> {
                 if (error == null) {
-                  run.reportViolation(
+                  run.checkProperty(
                       Property.P4,
-                      "method=%s accepted epoch=%d at completedEpoch=%d"
-                          .formatted(call.method().name(), header.getEpoch(), completedEpoch));
+                      isLaggingCacheMinority(call),
+                      () ->
+                          "method=%s accepted epoch=%d at completedEpoch=%d"
+                              .formatted(call.method().name(), header.getEpoch(), completedEpoch));
                 } else if (PhasegateException.from(error).getCode() == ErrorCode.STALE_EPOCH) {
                   run.incrementCount("staleWritesRefused");
                 }
               });
     }
+  }
+
+  /**
+   * A step completes without one of the three cache replicas, which then still has the old fence.
+   * It must be the only one to accept the conversion, and must not have acknowledged a later fence.
+   */
+  private boolean isLaggingCacheMinority(DeliveredCall call) {
+    String host = call.receiver().getHost();
+    return NodeGroups.isCacheHost(host)
+        && call.request() instanceof ConvertRequest request
+        && request.getHeader().getEpoch()
+            >= acknowledgedFenceEpochs.getOrDefault(call.receiver(), 0L)
+        && host.equals(
+            acceptingCacheHosts.computeIfAbsent(
+                request.toBuilder().clearShard().build(), unused -> host));
   }
 
   private static @Nullable RequestHeader findWriteHeader(MessageLite request) {

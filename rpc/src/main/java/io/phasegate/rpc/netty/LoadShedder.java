@@ -1,0 +1,71 @@
+package io.phasegate.rpc.netty;
+
+import io.netty.util.concurrent.FastThreadLocal;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/**
+ * Bounds the foreground work in one pass of an event loop over its sockets, and so the time that
+ * heartbeats and fences wait. {@link AdmissionControl} cannot, if the handlers finish on the I/O
+ * thread, as the cache's do. It measures CPU time, so a pause refuses nothing. Confined to one
+ * event loop.
+ */
+final class LoadShedder {
+  /** Reading the CPU time is a system call, so a pass is measured only beyond this size. */
+  private static final long UNMEASURED_BYTES = 256 << 10;
+
+  private static final long MAX_CPU_MILLIS = 200;
+
+  private static final FastThreadLocal<LoadShedder> INSTANCES =
+      new FastThreadLocal<>() {
+        @Override
+        protected LoadShedder initialValue() {
+          return new LoadShedder(
+              () -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+        }
+      };
+
+  private final LongSupplier cpuClock;
+  private final Runnable endPass;
+  private boolean passOpen;
+  private long passBytes;
+  private long startCpuNanos;
+
+  LoadShedder(LongSupplier cpuClock) {
+    this.cpuClock = cpuClock;
+    this.endPass = () -> passOpen = false;
+  }
+
+  static LoadShedder getForCurrentThread() {
+    return INSTANCES.get();
+  }
+
+  /** Counts a foreground request, or throws OVERLOADED. */
+  void admitRequest(Executor eventLoop, int bodyBytes) {
+    if (!passOpen) {
+      passOpen = true;
+      passBytes = 0;
+      startCpuNanos = 0;
+      // An event loop runs its tasks after it has read every ready socket.
+      NettyTransport.submitTask(eventLoop, endPass);
+    }
+    if (passBytes >= UNMEASURED_BYTES) {
+      checkCpuTime();
+    }
+    passBytes += bodyBytes;
+  }
+
+  private void checkCpuTime() {
+    long cpuNanos = cpuClock.getAsLong();
+    if (startCpuNanos == 0) {
+      startCpuNanos = cpuNanos;
+    } else if (cpuNanos - startCpuNanos > MAX_CPU_MILLIS * 1_000_000) {
+      throw new PhasegateException(
+          ErrorCode.OVERLOADED,
+          "the requests that wait for an I/O thread exceed maxCpuMillis=" + MAX_CPU_MILLIS);
+    }
+  }
+}
