@@ -123,9 +123,11 @@ final class CommandQueue<R> {
     proposals.forEach(proposal -> proposal.fail(refusal));
   }
 
-  /** Foreground commands wait for the entry in flight, so few background commands share one. */
+  /** Keeps an entry with foreground commands short. */
   private int getTargetBytes(List<Proposal<R>> batch) {
-    return endsWithBackgroundCommand(batch) ? TARGET_BACKGROUND_BYTES : TARGET_ENTRY_BYTES;
+    return endsWithBackgroundCommand(batch) && batch.get(0).priority() != Priority.BACKGROUND
+        ? TARGET_BACKGROUND_BYTES
+        : TARGET_ENTRY_BYTES;
   }
 
   private static int getMaxDeferredCount(Priority priority) {
