@@ -48,7 +48,9 @@ the third token: it repairs that replica afterwards, 32 writes at a time.
   one of the other two is silent, their timestamps decide. This cannot be told from an acknowledged write unless every write takes two
   rounds. To keep it rare, a reader whose two replies differ waits 10 to 20 ms for the third and takes the median.
 - After a restart of B, or two deletes in one slot, B's bound is above A's entry, and the reader needs C. On Redis every write raises
-  its slot's bound, because the server evicts without notice.
+  its slot's bound, because the server evicts without notice. The guess that this would be rare was wrong: `postgres-redis`, overloaded on
+  5 cores, had 451 misses of bulk-loaded entries. A full command queue also counted as a lost server, not a slow one. A 4 MiB Bloom filter now
+  exempts the keys that a server has never written.
 
 ## Results
 
@@ -60,4 +62,5 @@ the third token: it repairs that replica afterwards, 32 writes at a time.
 | Baseline p99, read and set | 2,703 and 2,900 ms (overloaded) | 7.4 and 8.9 ms |
 
 `CacheRegisterTest -DcacheSeedCount=400` runs 1.2 million operations on one key, with lost links, duplicates, clock jumps, deletes and
-restarts. No read returned a replaced value, and without restarts and deletes none missed or failed.
+restarts. No read returned a replaced value, and without restarts and deletes none missed or failed. With the start number left out of the
+bound, each of the first four seeds returns a replaced value.

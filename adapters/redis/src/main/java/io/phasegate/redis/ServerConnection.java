@@ -3,6 +3,7 @@ package io.phasegate.redis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lettuce.core.RedisClient;
+import io.lettuce.core.RedisCommandTimeoutException;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.ScriptOutputType;
 import io.lettuce.core.api.StatefulRedisConnection;
@@ -83,11 +84,15 @@ final class ServerConnection {
       return error;
     }
     String message = String.valueOf(cause.getMessage());
-    return message.startsWith("OOM")
-        ? new PhasegateException(
-            ErrorCode.OVERLOADED, "cache server=" + getAddress() + ": " + message)
-        : PhasegateException.createUnknownOutcome(
-            ErrorCode.UNAVAILABLE, "cache server=" + getAddress() + ": " + message);
+    String description = "cache server=" + getAddress() + ": " + message;
+    if (message.startsWith("OOM")) {
+      return new PhasegateException(ErrorCode.OVERLOADED, description);
+    }
+    // Lettuce has no exception type for a full command queue.
+    boolean isSlow =
+        cause instanceof RedisCommandTimeoutException || message.contains("size exceeded");
+    return PhasegateException.createUnknownOutcome(
+        isSlow ? ErrorCode.TIMEOUT : ErrorCode.UNAVAILABLE, description);
   }
 
   synchronized CompletableFuture<Session> getSession() {

@@ -11,28 +11,35 @@
 -- Revisions and start numbers are 16 hexadecimal digits, because a Lua number has only 53 bits. An
 -- order is three such numbers.
 local CONTROL = 'phasegate:v1:control'
+
+-- A Bloom filter of the keys that this incarnation has set or deleted. Its last bit is set at its
+-- creation, so it is clear after an eviction.
+local WRITTEN_KEYS = 'phasegate:v1:written'
+local FILTER_BIT_COUNT = 2 ^ 25
+
 local ZERO = '0000000000000000'
 local NO_ORDER = ZERO .. ZERO .. ZERO
 
 -- Release 0.1.0 wrote no start numbers and no write_order.
 local function get_control(run_id)
   local fields = redis.call('HMGET', CONTROL, 'run_id', 'incarnation', 'epoch', 'start_number',
-    'highest_start_number')
+    'highest_start_number', 'counter')
   if fields[1] == run_id then
     return {
       incarnation = fields[2], epoch = tonumber(fields[3]), start_number = fields[4] or ZERO,
-      highest_start_number = fields[5] or ZERO,
+      highest_start_number = fields[5] or ZERO, counter = fields[6] or 0,
     }
   end
 end
 
-local function get_entry(control, key)
+-- The optional argument 'envelope' also fetches that field.
+local function get_entry(control, key, ...)
   local fields = redis.call('HMGET', key, 'incarnation', 'revision', 'version', 'residuals',
-    'table_backed', 'write_order')
+    'table_backed', 'write_order', ...)
   if fields[1] == control.incarnation then
     return {
       revision = fields[2], version = tonumber(fields[3]), residuals = fields[4],
-      table_backed = fields[5], order = fields[6] or NO_ORDER,
+      table_backed = fields[5], order = fields[6] or NO_ORDER, envelope = fields[7],
     }
   elseif fields[1] then
     redis.call('DEL', key)
@@ -66,21 +73,48 @@ local function get_min_counter(slot)
   return tonumber(redis.call('HGET', CONTROL, slot) or 0)
 end
 
+local function get_filter_bits(key)
+  local digest = redis.sha1hex(key)
+  return tonumber(string.sub(digest, 1, 8), 16) % FILTER_BIT_COUNT,
+    tonumber(string.sub(digest, 9, 16), 16) % FILTER_BIT_COUNT
+end
+
+local function mark_written(key)
+  local first_bit, second_bit = get_filter_bits(key)
+  redis.call('BITFIELD', WRITTEN_KEYS, 'SET', 'u1', first_bit, 1, 'SET', 'u1', second_bit, 1)
+end
+
+local function is_unwritten(key)
+  local first_bit, second_bit = get_filter_bits(key)
+  local bits = redis.call('BITFIELD_RO', WRITTEN_KEYS, 'GET', 'u1', FILTER_BIT_COUNT,
+    'GET', 'u1', first_bit, 'GET', 'u1', second_bit)
+  return bits[1] == 1 and bits[2] + bits[3] < 2
+end
+
+local function get_start_order(control)
+  return ZERO .. control.start_number .. ZERO
+end
+
 local function get_slot_order(control, slot)
-  return redis.call('HGET', CONTROL, 'order:' .. slot) or ZERO .. control.start_number .. ZERO
+  return redis.call('HGET', CONTROL, 'order:' .. slot) or get_start_order(control)
 end
 
-local function get_key_order(control, slot, entry)
-  return entry and entry.table_backed == '0' and entry.order or get_slot_order(control, slot)
+local function get_key_order(control, key, slot, entry)
+  if entry and entry.table_backed == '0' then
+    return entry.order
+  end
+  local start_order, slot_order = get_start_order(control), get_slot_order(control, slot)
+  return (slot_order == start_order or is_unwritten(key)) and start_order or slot_order
 end
 
+-- The current counter serves as the token, because each revocation raises the counter first.
 local function read_entry(control, key, slot)
-  local entry = get_entry(control, key)
-  local reply = {control.incarnation, issue_counter(), control.highest_start_number,
-    get_key_order(control, slot, entry)}
+  local entry = get_entry(control, key, 'envelope')
+  local reply = {control.incarnation, control.counter, control.highest_start_number,
+    get_key_order(control, key, slot, entry)}
   if entry then
     reply[5], reply[6], reply[7], reply[8] =
-      entry.version, entry.revision, entry.table_backed, get_envelope(key)
+      entry.version, entry.revision, entry.table_backed, entry.envelope
   end
   return reply
 end
@@ -104,7 +138,7 @@ local function write_entry(control, key, slot, incarnation, counter, revision, o
     redis.call('HSET', CONTROL, 'highest_start_number', start_number)
   end
   local entry = get_entry(control, key)
-  local key_order = get_key_order(control, slot, entry)
+  local key_order = get_key_order(control, key, slot, entry)
   local new_counter = issue_counter()
   local reply = {control.incarnation, new_counter, control.highest_start_number, key_order, 0}
   local own_token = incarnation == control.incarnation
@@ -128,6 +162,9 @@ local function write_entry(control, key, slot, incarnation, counter, revision, o
     else
       return reply
     end
+  end
+  if not entry or entry.order == NO_ORDER then
+    mark_written(key)
   end
   local slot_order = get_slot_order(control, slot)
   redis.call('HSET', CONTROL, slot, math.max(min_counter, new_min_counter),
@@ -189,7 +226,8 @@ local function raise_fence(_, arguments)
   if not control and not incarnation then
     return {'UNFENCED'}
   elseif not control then
-    redis.call('DEL', CONTROL)
+    redis.call('DEL', CONTROL, WRITTEN_KEYS)
+    redis.call('SETBIT', WRITTEN_KEYS, FILTER_BIT_COUNT, 1)
     redis.call('HSET', CONTROL, 'run_id', run_id, 'incarnation', incarnation,
       'start_number', start_number, 'highest_start_number', start_number)
   end

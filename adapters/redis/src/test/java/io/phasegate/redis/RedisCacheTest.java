@@ -21,6 +21,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.StoreKind;
+import io.phasegate.protocol.WriteOrder;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.store.conformance.CacheConformance;
 import io.phasegate.store.conformance.StoreFixtures;
@@ -157,6 +158,20 @@ class RedisCacheTest extends CacheConformance {
     assertThat(awaitResult(sendRead(1, 1)).getEnvelope()).isEqualTo(envelope.toByteString());
     awaitResult(writeRecord(1, "key", envelope));
     assertThat(awaitResult(sendRead(1, 1)).getRevision()).isEqualTo(1);
+  }
+
+  @Test
+  void raisesOrderOfUnwrittenKeyInWrittenSlotOnlyAfterFilterIsEvicted() throws Exception {
+    raiseFence(1, 1, 1);
+    WriteOrder startOrder = awaitResult(sendRead(1, 1)).getOrder();
+    // "kfZ" and "key" have the same hash code.
+    awaitResult(writeRecord(1, "kfZ", createEnvelope(1, "1")));
+    assertThat(awaitResult(sendRead(1, 1)).getOrder()).isEqualTo(startOrder);
+
+    assertThat(server.sendCommand("DEL phasegate:v1:written")).isEqualTo(":1");
+    awaitResult(writeRecord(1, "other", createEnvelope(1, "1")));
+
+    assertThat(awaitResult(sendRead(1, 1)).getOrder().getTimestampMicros()).isPositive();
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
+import io.phasegate.core.runtime.Futures;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.ErrorCode;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cache<T> {
   private static final int MAX_READ_COUNT = 3;
+  private static final Duration SLOW_REPLICA_BACKOFF = Duration.ofMillis(200);
   private static final Duration MAX_TTL = Duration.ofDays(3650);
 
   private final OperationRunner runner;
@@ -115,7 +117,8 @@ public final class Cache<T> {
               return current == null
                       && ReadRules.hasSlowReplica(replies)
                       && readCount < MAX_READ_COUNT
-                  ? readEntry(attempt, key, readCount + 1)
+                  ? Futures.createDelay(runner.getEnvironment(), SLOW_REPLICA_BACKOFF)
+                      .thenCompose(unused -> readEntry(attempt, key, readCount + 1))
                   : createResult(attempt, key, replies, current);
             })
         .thenCompose(Function.identity());
