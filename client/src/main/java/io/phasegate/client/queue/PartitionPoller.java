@@ -100,7 +100,7 @@ final class PartitionPoller {
 
   private void receiveMessages() {
     permits
-        .acquire(partitions.get(index))
+        .acquire()
         .thenCompose(permitCount -> receiver.receiveMessages(partitions.get(index), permitCount))
         .whenComplete(
             (response, error) -> {
