@@ -47,6 +47,12 @@ handlers use the connection's identity, and a process that is cut from it must b
 
 A healthy call costs one entry in a linked set. One timer serves a group's calls.
 
+## The cache had the same defect
+
+In a `partitions` run with 3 cores for 16 JVMs, one process's table reads succeeded in 2 to 5 s while nearly all its cache
+reads failed for 50 s after the network had healed. The cache's calls had a fixed timeout of 1 s, so no slower response counted.
+A quorum needs no probe, so there the timeout now follows the latency: three times the latest call's duration, from 1 to 8 s.
+
 ## Failure on the way
 
 The simulator first reported a forwarded request to its checkers at both hops. They took the follower for the sender of an

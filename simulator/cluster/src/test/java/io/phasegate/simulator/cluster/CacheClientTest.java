@@ -96,6 +96,18 @@ class CacheClientTest extends AccountFixture {
   }
 
   @Test
+  void readsWhileRoundTripsTakeSeveralSeconds() {
+    Cache<AccountV2> cache = startCache("dual", DUAL_BUILD);
+    setEntry(cache, new AccountV2(1, ""));
+    simulation.getNetwork().setFaultRates(0, 0, /* reorderRate= */ 1);
+    simulation.getNetwork().setMaxReorderDelay(Duration.ofSeconds(3));
+
+    for (int index = 0; index < 5; index++) {
+      assertThat(getEntry(cache)).contains(new AccountV2(1, ""));
+    }
+  }
+
+  @Test
   void convertsEachEntryOnceForAllReplicas() {
     startApplication("old", OLD_BUILD).stop();
     Cache<AccountV2> cache = startCache("dual", DUAL_BUILD);

@@ -47,8 +47,9 @@ class CacheNodeTest extends CacheConformance {
           Stream.of("a", "b", "c").map(CacheNodeTest::createNode).toList(),
           JsonNodeFactory.instance.objectNode().put("maxMebibytes", 4));
   private final SimulatedProcess[] processes = new SimulatedProcess[3];
+  private final SimulatedProcess clientProcess = simulation.startProcess("client");
   private final CacheStore store =
-      new CacheDriver(new ChannelPool(simulation.startProcess("client").createTransport()), config);
+      new CacheDriver(clientProcess, new ChannelPool(clientProcess.createTransport()), config);
 
   @BeforeEach
   void startNodes() {

@@ -5,6 +5,7 @@ import com.google.protobuf.UInt64Value;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.protocol.CacheReplicaMap;
@@ -15,7 +16,6 @@ import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.rpc.ChannelPool;
-import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.RpcMethod;
 import java.time.Duration;
@@ -28,17 +28,20 @@ import java.util.function.Supplier;
 
 /** The client side of the built-in cache. Shard {@code i} is node {@code i} of the cluster file. */
 public final class CacheDriver extends StoreDriver implements CacheStore {
-  private static final Duration FOREGROUND_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_PENDING_OFFER_COUNT = 16;
 
   private final Map<Integer, Semaphore> offerPermits = new ConcurrentHashMap<>();
+  private final List<AdaptiveTimeout> foregroundTimeouts;
   private final ChannelPool channelPool;
   private final StoreConfig config;
   private volatile Routes routes;
 
   /** Creates a driver that uses, but does not close, {@code channelPool}. */
-  public CacheDriver(ChannelPool channelPool, StoreConfig config) {
+  public CacheDriver(Environment environment, ChannelPool channelPool, StoreConfig config) {
+    this.foregroundTimeouts =
+        config.nodes().stream().map(node -> new AdaptiveTimeout(environment)).toList();
     this.channelPool = channelPool;
     this.config = config;
     this.routes = createRoutes(CacheReplicaMap.getDefaultInstance());
@@ -77,13 +80,13 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
     if (shard < 0 || shard >= getShardCount()) {
       return refuseShard(shard);
     }
-    return routes
-        .channels()
-        .get(shard)
-        .call(
-            method,
-            request,
-            method.priority() == Priority.BACKGROUND ? BACKGROUND_TIMEOUT : FOREGROUND_TIMEOUT);
+    RpcChannel channel = routes.channels().get(shard);
+    return switch (method.priority()) {
+      case CONTROL -> channel.call(method, request, CONTROL_TIMEOUT);
+      case FOREGROUND ->
+          foregroundTimeouts.get(shard).runCall(timeout -> channel.call(method, request, timeout));
+      case BACKGROUND -> channel.call(method, request, BACKGROUND_TIMEOUT);
+    };
   }
 
   @Override

@@ -51,7 +51,7 @@ public final class StoreConnector {
     return switch (kind) {
       case TABLE -> new TableDriver(environment, channelPool, config);
       case QUEUE -> new QueueDriver(environment, channelPool, config);
-      case CACHE -> new CacheDriver(channelPool, config);
+      case CACHE -> new CacheDriver(environment, channelPool, config);
       default -> throw new IllegalArgumentException("kind=" + kind + " is not a store");
     };
   }
