@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-store-driver</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.phasegate</groupId>
       <artifactId>phasegate-simulator-runtime</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

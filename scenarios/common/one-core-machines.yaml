@@ -58,12 +58,14 @@ timeline:
   - stage: baseline
   - sleep: 20s
 
-  # The speed change: all data, under the adaptive budget.
+  # The speed change: all data, first under the adaptive budget and then without it.
   - stage: change
   - start: {formats: $formats, version: 2}
   - sleep: 2s
   - stop: last
   - waitForPhase: {formats: $formats, phase: migrating}
+  - sleep: 40s
+  - throttle: {formats: $formats, unthrottled: true}
   - waitForPhase: {formats: $formats, phase: migrated, timeout: 20m}
   - contract: {formats: $formats}
   - waitForPhase: {formats: $formats, phase: stable}

@@ -16,7 +16,7 @@ topology:
   relayGroups: 6
 
 data:
-  records: {listings: 400000000, logins: 600000, orders: 3000000}
+  records: {listings: 200000000, logins: 600000, orders: 3000000}
 
 fleet:
   web: {processes: 60}

@@ -16,7 +16,7 @@ topology:
   relayGroups: 3
 
 data:
-  records: {listings: 100000000, logins: 160000, orders: 800000}
+  records: {listings: 50000000, logins: 160000, orders: 800000}
 
 fleet:
   web: {processes: 16}

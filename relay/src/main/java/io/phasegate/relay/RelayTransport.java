@@ -1,18 +1,17 @@
 package io.phasegate.relay;
 
 import com.google.protobuf.MessageLite;
-import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.runtime.Environment;
-import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.ForwardRequest;
 import io.phasegate.rpc.ForwardingTransport;
 import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.rpc.Transport;
+import io.phasegate.store.driver.StoreMethods;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +22,9 @@ import java.util.concurrent.CompletableFuture;
 /**
  * An application's transport that reaches the store nodes of the cluster file through relays, if
  * the cluster has any. Every other address, such as a coordinator's, is called directly.
+ *
+ * <p>The backfill's batches also go directly. A worker uses only as many links as it has leases,
+ * and its bytes would saturate the relays (journal/relay-tier.md).
  */
 public final class RelayTransport extends ForwardingTransport {
   private static final Duration ONE_WAY_TIMEOUT = Duration.ofSeconds(1);
@@ -48,13 +50,13 @@ public final class RelayTransport extends ForwardingTransport {
     }
   }
 
-  /** A store node pushes nothing, so a relayed channel does not use {@code pushHandlers}. */
   @Override
   public RpcChannel openChannel(Address address, RpcHandlers pushHandlers) {
     RelayGroup group = groupsByAddress.get(address);
+    RpcChannel directChannel = delegate.openChannel(address, pushHandlers);
     return group == null
-        ? delegate.openChannel(address, pushHandlers)
-        : new RelayedChannel(group, address.toString());
+        ? directChannel
+        : new RelayedChannel(group, address.toString(), directChannel);
   }
 
   /** Closes the connections to the relays. */
@@ -66,9 +68,11 @@ public final class RelayTransport extends ForwardingTransport {
   private static final class RelayedChannel implements RpcChannel {
     private final RelayGroup group;
     private final String address;
+    private final RpcChannel directChannel;
     private volatile boolean closed;
 
-    RelayedChannel(RelayGroup group, String address) {
+    RelayedChannel(RelayGroup group, String address, RpcChannel directChannel) {
+      this.directChannel = directChannel;
       this.group = group;
       this.address = address;
     }
@@ -76,10 +80,11 @@ public final class RelayTransport extends ForwardingTransport {
     @Override
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
         RpcMethod<Q, R> method, Q request, Duration timeout) {
-      if (closed) {
-        return CompletableFuture.failedFuture(
-            new PhasegateException(
-                ErrorCode.UNAVAILABLE, "the channel to address=" + address + " is closed"));
+      // A closed direct channel refuses the call.
+      if (closed
+          || method.id() == StoreMethods.SCAN_RECORDS.id()
+          || method.id() == StoreMethods.CONVERT_RECORDS.id()) {
+        return directChannel.call(method, request, timeout);
       }
       return group.call(
           RelayMethods.wrapMethod(method),
@@ -105,6 +110,7 @@ public final class RelayTransport extends ForwardingTransport {
     @Override
     public void close() {
       closed = true;
+      directChannel.close();
     }
   }
 }

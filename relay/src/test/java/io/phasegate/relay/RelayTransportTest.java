@@ -18,14 +18,18 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.ForwardRequest;
+import io.phasegate.protocol.ScanRequest;
+import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.Peer;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.Role;
+import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
+import io.phasegate.store.driver.StoreMethods;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -103,6 +107,9 @@ class RelayTransportTest {
     RpcHandlers handlers = new RpcHandlers();
     handlers.registerOneWay(SessionMethods.CHECK_PEER, (peer, request) -> {});
     handlers.register(
+        StoreMethods.SCAN_RECORDS,
+        (peer, request) -> CompletableFuture.completedFuture(ScanResponse.getDefaultInstance()));
+    handlers.register(
         ECHO,
         (peer, request) -> {
           callers.add(peer);
@@ -134,6 +141,20 @@ class RelayTransportTest {
         .forEach(node -> simulation.getNetwork().dropTraffic("web", node.id()));
 
     nodes.forEach(this::assertEchoed);
+  }
+
+  @Test
+  void sendsBackfillBatchesDirectly() {
+    relays.forEach(relay -> processes.get(relay.id()).kill());
+    RpcChannel channel = transport.openChannel(nodes.get(0).address());
+
+    assertThat(
+            simulation.awaitResult(
+                channel.call(
+                    StoreMethods.SCAN_RECORDS,
+                    ScanRequest.getDefaultInstance(),
+                    Duration.ofSeconds(1))))
+        .isEqualTo(ScanResponse.getDefaultInstance());
   }
 
   @Test
