@@ -61,13 +61,54 @@ The load average fell from 95 to 60 between the third and fourth rows, which exp
 
 Wrong guess: alignment would halve the CPU time. At 1,500 writes a second, a node took 1.02 cores without it, 1.11 at
 1 ms and 0.94 at 4 ms, with median writes of 7.2, 4.5 and 6.7 ms. A starved node batches by itself, and spends any saved
-time on smaller rounds. **The gain of the 1 ms interval is within this noise.** 4 ms was rejected because it would
-limit a sequential writer to 250 writes a second.
+time on smaller rounds. **The gain of the 1 ms interval is within this noise.**
 
 A leader lease would remove the read's round trip, but reads would then depend on clocks.
 
-Each group now has its own loop, up to 16, so a batch blocks one shard and not three. Two loops in place of four had
-saved only 10% of the loops' CPU time. An entry holds one background batch, not five. Neither was measured alone.
+An entry with foreground commands holds one background batch, not five. That was not measured alone.
+
+## Second attempt: fewer rounds
+
+Wrong guess: latency needed more loops. `b13ba17` gave each group its own, so that a batch would block one shard and not three.
+But a full run on an idle machine, just before that commit, showed that CPU was the limit: the table still took 7 cores, and the queue
+2.2 for about 2,000 commands a second. That is about 1 ms of CPU for each round, and nearly every command had its own.
+
+`0f1e8e9` changed five things together:
+
+- The interval is 4 ms. It applies only while most of a node's commands overlap, so a sequential writer does not wait.
+- A deferred command does not wake its loop.
+- The groups of one leader share a loop, so their entries travel in one packet and wake one thread.
+- The log writer starts after the loop's queued appends, so one fsync covers them.
+- A follower applies committed entries after those appends, during the fsync.
+
+Samples of one node without JIT compilation, at 2,500 writes and 300 reads a second:
+
+| Variant | Samples | Median write, ms |
+|---|---|---|
+| 1 ms, a loop for each group (6 on these cores) | 3,970 | 12.0 |
+| The five changes, one loop for each leader | 3,310 | 7.0 |
+| The same with two loops for each leader | 4,000 | 8.8 |
+
+The groups that a node leads have two loops, because they also serve reads; the others have one for each leader.
+The wait adds 2 ms to the mean write of a busy node, before a change as well as during it, so it also widens the limit
+of 1.2 times the baseline by up to 0.8 ms.
+
+Sending to the second follower only every few intervals would save about a third of the fsyncs. It was not built,
+because each write would then wait for two particular disks in place of any two.
+
+## Reads
+
+`marketplace` makes about 10,000 reads of cold rows a second. Samples of one node without JIT compilation, at 6,000 uniform reads a second:
+
+| Variant | Samples | Median read, ms |
+|---|---|---|
+| Two I/O threads, which coalesce wakeups for 150 us | 2,700 | 1.18 |
+| One I/O thread | 2,250 | 1.15 |
+| One, with no coalescing | 2,570 | 0.79 |
+| One, with 500 us | 1,600 | 1.98 |
+
+So a read costs about 0.27 ms of CPU over the cluster, half of it on I/O threads, and **is not well under 1 ms** on this machine.
+Reusing page iterators, with a one-level index for page keys, lowered the page lookup from 43% to 37% of the loops' time.
 
 ## The disk
 
@@ -91,5 +132,5 @@ flushes about 350 MB/s, and 16 million rows at 530,000 a second on one node caus
 - The shards fill their memtables together, so their flushes come in one burst every few seconds. RocksDB's self-tuning
   rate limiter was not tried: it rises only while it is drained in 90% of its intervals, which a thread that also
   waits for the disk may never reach.
-- A row in a page costs an iterator, a blob read and a decompression on each replica, about 0.1 ms with cold caches and
-  8 to 10% of a node's CPU time. It is the largest single cost. About a fifth of the time is in the kernel's scheduler.
+- A row in a page costs a seek, a blob read and a decompression on each replica, about 0.1 ms with cold caches and
+  8 to 15% of a node's CPU time. It is the largest single cost. About a fifth of the time is in the kernel's scheduler.

@@ -8,6 +8,7 @@ import io.phasegate.store.replicated.Keys;
 import io.phasegate.store.replicated.ShardTransaction;
 import io.phasegate.store.replicated.storage.Cursor;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -21,6 +22,9 @@ import java.util.TreeMap;
  */
 final class SequencedEntries {
   private static final int MAX_LISTED_COUNT = 4096;
+
+  /** Stepping over this many tombstones costs less than a cursor for each removal. */
+  private static final int MAX_LOWER_BOUND_LAG = 512;
 
   private final ShardTransaction transaction;
   private final byte[] prefix;
@@ -65,8 +69,11 @@ final class SequencedEntries {
       return;
     }
     sequences.forEach(sequence -> transaction.delete(createKey(sequence)));
-    Set<Long> removedSequences = new HashSet<>(sequences);
     long lowerBound = transaction.getLong(prefix);
+    if (Collections.max(sequences) - lowerBound < MAX_LOWER_BOUND_LAG) {
+      return;
+    }
+    Set<Long> removedSequences = new HashSet<>(sequences);
     try (Cursor cursor = openCursor(0, Long.MAX_VALUE)) {
       while (cursor.advance()) {
         lowerBound = getSequence(cursor);

@@ -2,6 +2,7 @@ package io.phasegate.store.replicated.storage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.rocksdb.ColumnFamilyHandle;
@@ -13,12 +14,13 @@ import org.rocksdb.Slice;
 
 /** A RocksDB iterator. Synchronized so that the storage can close it during a background scan. */
 final class RocksCursor implements Cursor {
-  private final byte[] start;
+  private final byte[] end;
   private final Slice upperBound;
   private final ReadOptions readOptions;
   private final RocksIterator iterator;
   private final Function<RocksDBException, UncheckedIOException> failureConverter;
   private final Consumer<RocksCursor> closeListener;
+  private byte[] start;
   private boolean started;
   private boolean valid;
   private boolean closed;
@@ -31,11 +33,23 @@ final class RocksCursor implements Cursor {
       Function<RocksDBException, UncheckedIOException> failureConverter,
       Consumer<RocksCursor> closeListener) {
     this.start = start;
+    this.end = end;
     this.upperBound = new Slice(end);
     this.readOptions = new ReadOptions().setIterateUpperBound(upperBound);
     this.iterator = database.newIterator(family, readOptions);
     this.failureConverter = failureConverter;
     this.closeListener = closeListener;
+  }
+
+  /** Starts again at {@code newStart}, on the same data, if the cursor ends at {@code newEnd}. */
+  synchronized boolean tryRestart(byte[] newStart, byte[] newEnd) {
+    if (closed || !Arrays.equals(end, newEnd)) {
+      return false;
+    }
+    start = newStart;
+    started = false;
+    valid = false;
+    return true;
   }
 
   @Override

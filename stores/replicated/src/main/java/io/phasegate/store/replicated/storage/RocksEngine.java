@@ -98,7 +98,7 @@ public final class RocksEngine implements StorageEngine {
     // Blob garbage collection stays off, because it would rewrite live pages in every compaction. A
     // blob file is deleted with its last page, at the latest by the next conversion.
     bulkFamily =
-        createFamilyOptions(createTableConfig(1 << 10))
+        createFamilyOptions(createTableConfig(1 << 10).setIndexType(IndexType.kBinarySearch))
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setEnableBlobFiles(true)
             .setMinBlobSize(1)

@@ -46,6 +46,7 @@ final class RocksStorage implements KeyValueStorage {
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final Set<RocksCursor> openCursors = ConcurrentHashMap.newKeySet();
+  private final BulkCursorPool bulkCursors = new BulkCursorPool(this::createCursor);
 
   /**
    * Held exclusively to close {@code database}: a native call on a closed handle crashes the JVM.
@@ -77,6 +78,12 @@ final class RocksStorage implements KeyValueStorage {
 
   @Override
   public Cursor openCursor(byte[] start, byte[] end) {
+    return KeyValueStorage.isBulkKey(start)
+        ? bulkCursors.openCursor(start, end)
+        : createCursor(start, end);
+  }
+
+  private RocksCursor createCursor(byte[] start, byte[] end) {
     return callDatabase(
         handle -> {
           RocksCursor cursor =
@@ -96,6 +103,9 @@ final class RocksStorage implements KeyValueStorage {
             handle.write(writeOptions, batch);
           }
         });
+    if (mutations.stream().anyMatch(mutation -> KeyValueStorage.isBulkKey(mutation.key()))) {
+      bulkCursors.discardCursors();
+    }
   }
 
   @Override
@@ -186,6 +196,7 @@ final class RocksStorage implements KeyValueStorage {
   private void closeDatabase() {
     long stamp = handleLock.writeLock();
     try {
+      bulkCursors.discardCursors();
       openCursors.forEach(RocksCursor::close);
       if (database != null) {
         database.close();

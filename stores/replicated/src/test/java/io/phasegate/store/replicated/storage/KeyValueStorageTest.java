@@ -71,6 +71,27 @@ class KeyValueStorageTest {
     }
 
     @Test
+    void showsCurrentBulkKeysToEachNewCursor() {
+      byte[] first = {KeyValueStorage.BULK_KIND, 1};
+      byte[] second = {KeyValueStorage.BULK_KIND, 2};
+      byte[] end = {KeyValueStorage.BULK_KIND, 9};
+      storage.createSnapshot(directory.resolve("snapshot"));
+      storage.write(List.of(new Mutation.Put(first, first)));
+
+      try (Cursor earlier = storage.openCursor(first, end)) {
+        assertThat(countEntries(first, end)).isEqualTo(1);
+        storage.write(List.of(new Mutation.Put(second, second)));
+        assertThat(countEntries(first, end)).isEqualTo(2);
+        assertThat(countEntries(earlier)).isEqualTo(1);
+      }
+
+      assertThat(countEntries(second, end)).isEqualTo(1);
+      assertThat(countEntries(first, end)).isEqualTo(2);
+      storage.restoreSnapshot(directory.resolve("snapshot"));
+      assertThat(countEntries(first, end)).isZero();
+    }
+
+    @Test
     void restoresSnapshotDurably() {
       writeEntries(10);
       storage.createSnapshot(directory.resolve("snapshot"));
