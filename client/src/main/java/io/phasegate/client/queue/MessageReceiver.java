@@ -146,7 +146,7 @@ final class MessageReceiver<T> {
                     reportFailure(error);
                   }
                 });
-    permits.releaseWithSettlement(batch.size(), settlement);
+    permits.releaseWithSettlement(batch.size(), partition, settlement);
     return settlement;
   }
 }

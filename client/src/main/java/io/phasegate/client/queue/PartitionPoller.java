@@ -100,7 +100,7 @@ final class PartitionPoller {
 
   private void receiveMessages() {
     permits
-        .acquire()
+        .acquire(partitions.get(index))
         .thenCompose(permitCount -> receiver.receiveMessages(partitions.get(index), permitCount))
         .whenComplete(
             (response, error) -> {

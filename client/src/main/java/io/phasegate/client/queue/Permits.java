@@ -1,21 +1,29 @@
 package io.phasegate.client.queue;
 
+import io.phasegate.protocol.QueuePartition;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** An asynchronous semaphore that serves its waiters in order. Thread-safe. */
+/** An asynchronous semaphore for the receives of one consumer. Thread-safe. */
 final class Permits {
+  /** Bounds the grants that overtake the oldest waiter, so that no partition starves. */
+  private static final int MAX_OVERTAKE_COUNT = 7;
+
+  private record Waiter(QueuePartition partition, CompletableFuture<Integer> grant) {}
+
   private final int totalCount;
   private final int maxGrantCount;
 
   /** Without a minimum, a busy consumer would spend one log entry on each freed permit. */
   private final int minGrantCount;
 
-  private final Deque<CompletableFuture<Integer>> waiters = new ArrayDeque<>();
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private int freeCount;
+  private int overtakeCount;
   private int openSettlementCount;
   private boolean closed;
 
@@ -27,10 +35,10 @@ final class Permits {
   }
 
   /** Takes between 1 and {@code maxGrantCount} permits. Never completes after {@link #close}. */
-  CompletableFuture<Integer> acquire() {
+  CompletableFuture<Integer> acquire(QueuePartition partition) {
     CompletableFuture<Integer> grant = new CompletableFuture<>();
     synchronized (this) {
-      waiters.add(grant);
+      waiters.add(new Waiter(partition, grant));
     }
     serveWaiters();
     return grant;
@@ -44,14 +52,16 @@ final class Permits {
   }
 
   /**
-   * Releases the permits of the messages that {@code settlement} has just been sent for, so that
-   * the next receive overlaps with it.
+   * Releases the permits of the messages that {@code settlement} has just been sent for. A waiter
+   * for the same {@code partition} gets them first, because its receive can then share a log entry
+   * with the settlement.
    */
-  void releaseWithSettlement(int count, CompletableFuture<?> settlement) {
+  void releaseWithSettlement(int count, QueuePartition partition, CompletableFuture<?> settlement) {
     synchronized (this) {
+      freeCount += count;
       openSettlementCount++;
     }
-    release(count);
+    serveWaiters(partition);
     settlement.whenComplete((response, error) -> finishSettlement());
   }
 
@@ -78,15 +88,19 @@ final class Permits {
   }
 
   private void serveWaiters() {
-    for (Runnable completion = takeCompletion();
+    serveWaiters(null);
+  }
+
+  private void serveWaiters(@Nullable QueuePartition preferred) {
+    for (Runnable completion = takeCompletion(preferred);
         completion != null;
-        completion = takeCompletion()) {
+        completion = takeCompletion(preferred)) {
       completion.run();
     }
   }
 
   /** Returns the next future to complete as a task, so that its callbacks run outside the lock. */
-  private synchronized @Nullable Runnable takeCompletion() {
+  private synchronized @Nullable Runnable takeCompletion(@Nullable QueuePartition preferred) {
     if (closed) {
       return freeCount == totalCount && openSettlementCount == 0 && !drained.isDone()
           ? () -> drained.complete(null)
@@ -97,7 +111,19 @@ final class Permits {
     }
     int grantCount = Math.min(freeCount, maxGrantCount);
     freeCount -= grantCount;
-    CompletableFuture<Integer> waiter = waiters.remove();
-    return () -> waiter.complete(grantCount);
+    Waiter waiter = removeWaiter(preferred);
+    return () -> waiter.grant().complete(grantCount);
+  }
+
+  private Waiter removeWaiter(@Nullable QueuePartition preferred) {
+    for (Waiter waiter : waiters) {
+      if (overtakeCount < MAX_OVERTAKE_COUNT && Objects.equals(waiter.partition(), preferred)) {
+        overtakeCount++;
+        waiters.remove(waiter);
+        return waiter;
+      }
+    }
+    overtakeCount = 0;
+    return waiters.remove();
   }
 }
