@@ -80,8 +80,6 @@ public abstract class QueueConformance extends FencedStoreConformance {
 
   @Test
   void redeliversExactlyTheUnsettledMessagesOfLargeBatch() {
-    enqueuePayloads(Collections.nCopies(1_000, "in flight").toArray(String[]::new));
-    receiveMessages(createReceive(1));
     enqueuePayloads(
         IntStream.range(0, 500).mapToObj(index -> index + "-".repeat(100)).toArray(String[]::new));
     List<ReceivedMessage> received =
@@ -99,8 +97,8 @@ public abstract class QueueConformance extends FencedStoreConformance {
     assertThat(getPayloads(redelivered))
         .containsExactlyInAnyOrderElementsOf(getPayloads(received.subList(400, 500)));
     assertThat(redelivered).allMatch(message -> message.getMessage().getAttemptCount() == 2);
-    assertThat(getStatus().getPendingCount()).isEqualTo(1_100);
-    assertThat(countRecords()).isEqualTo(Map.of(1, 1_100L));
+    assertThat(getStatus().getPendingCount()).isEqualTo(100);
+    assertThat(countRecords()).isEqualTo(Map.of(1, 100L));
   }
 
   @Test

@@ -21,7 +21,6 @@ import io.phasegate.store.replicated.RecordCursor;
 import io.phasegate.store.replicated.ShardTransaction;
 import io.phasegate.store.replicated.VersionedRecords;
 import io.phasegate.store.replicated.storage.Cursor;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -39,12 +38,6 @@ final class Partition {
   static final int MIN_SCAN_COUNT = 32;
 
   private static final int MAX_QUEUE_COUNT = 1_024;
-
-  /** A smaller batch would not fill a page. */
-  private static final int MIN_PACKED_MESSAGE_COUNT = 64;
-
-  /** With a smaller backlog, the messages are probably settled before pages save any work. */
-  private static final int MIN_PACKED_BACKLOG_COUNT = 1_000;
 
   private final ShardTransaction transaction;
   private final String format;
@@ -102,22 +95,12 @@ final class Partition {
     }
     int firstEnvelopeIndex = (int) (range.start() - request.getFirstProducerSequence());
     VersionedRecords records = transaction.getRecords();
-    long revision = transaction.getCommandSequence();
-    boolean packed =
-        messageCount >= MIN_PACKED_MESSAGE_COUNT
-            && state.getPendingCount() >= MIN_PACKED_BACKLOG_COUNT;
-    List<ScannedRecord> packedPayloads = new ArrayList<>();
     for (int index = 0; index < messageCount; index++) {
       Envelope envelope = request.getEnvelopes(firstEnvelopeIndex + index);
-      ByteString locator = createLocator(firstSequence + index);
       records.checkWrite(request.getHeader(), format, envelope);
-      if (packed) {
-        packedPayloads.add(VersionedRecords.createRecord(locator, revision, envelope));
-      } else {
-        records.insert(format, locator, revision, envelope);
-      }
+      records.insert(
+          format, createLocator(firstSequence + index), transaction.getCommandSequence(), envelope);
     }
-    records.insertAll(format, packedPayloads);
     QueuedMessage firstMessage =
         QueuedMessage.newBuilder()
             .setSequence(firstSequence)

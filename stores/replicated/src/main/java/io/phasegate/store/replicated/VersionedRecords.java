@@ -76,10 +76,6 @@ public final class VersionedRecords {
    * Stores many new records, whose locators ascend, at a fraction of the cost of {@link #insert}.
    * The transaction must not access them afterwards.
    */
-  public void insertAll(String format, List<ScannedRecord> records) {
-    PageCodec.packRecords(records).forEach(packed -> insertAll(format, packed));
-  }
-
   void insertAll(String format, PackedRecords packed) {
     openGroup(format, packed).insertAll(packed);
     changedSpans.add(LocatorSpan.fromRecords(format, packed));

@@ -95,11 +95,14 @@ class VersionedRecordsTest {
                 .getRecords()
                 .insertAll(
                     FORMAT,
-                    IntStream.range(0, 100)
-                        .mapToObj(
-                            index ->
-                                VersionedRecords.createRecord(createLocator(index), 1, oldEnvelope))
-                        .toList()));
+                    PageCodec.packRecords(
+                            IntStream.range(0, 100)
+                                .mapToObj(
+                                    index ->
+                                        VersionedRecords.createRecord(
+                                            createLocator(index), 1, oldEnvelope))
+                                .toList())
+                        .get(0)));
     ScanRequest scan =
         ScanRequest.newBuilder()
             .setFormat(FORMAT)
