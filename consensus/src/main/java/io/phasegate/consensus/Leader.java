@@ -29,7 +29,6 @@ final class Leader<R> {
   private final Engine engine;
   private final int term;
   private final RequestQueues<R> requests;
-
   private final Map<String, FollowerFeed> feeds = new LinkedHashMap<>();
   private @Nullable List<CommandQueue.Proposal<R>> proposalsInFlight = List.of();
   private List<ReadQueue.Read<?>> readsInFlight = List.of();
@@ -48,7 +47,6 @@ final class Leader<R> {
     this.engine = engine;
     this.term = engine.getTerm();
     this.requests = requests;
-
     for (String peerId : group.getPeerIds()) {
       feeds.put(peerId, new FollowerFeed(group, peerId, term, group.log().getLastIndex() - 1));
     }

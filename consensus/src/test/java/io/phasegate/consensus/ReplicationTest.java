@@ -49,12 +49,13 @@ final class ReplicationTest {
   }
 
   @Test
-  void deposedLeaderServesNoReadAfterPause() {
-    cluster.processes.get(0).pause();
-    cluster.commitValues(1);
+  void deposedLeaderServesNoReadAfterPartitionHeals() {
+    cluster.isolateNode(0);
+    cluster.waitUntil(() -> cluster.getGroup(1).isLeader() || cluster.getGroup(2).isLeader());
+    simulation.getNetwork().healPartitions();
+    assertThat(cluster.getGroup(0).isLeader()).isTrue();
 
     CompletableFuture<Integer> read = cluster.getGroup(0).readLinearizable(() -> 1);
-    cluster.processes.get(0).resume();
 
     assertThat(awaitFailure(read).getCode()).isEqualTo(ErrorCode.NOT_LEADER);
   }

@@ -4,16 +4,12 @@ import static io.phasegate.store.conformance.TableFixtures.createGet;
 import static io.phasegate.store.conformance.TableFixtures.createKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.phasegate.core.store.TableStore;
-import io.phasegate.store.conformance.FencedStoreFixture;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,23 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Opens the three data directories in {@code layout-1.zip}, which version 0.1.0 wrote. It loaded
  * 400 rows, deleted key-7, updated key-300 to version 2 and converted one batch.
  */
-class LayoutUpgradeTest extends FencedStoreFixture {
-  private SimulatedTable table;
-
-  @AfterEach
-  void tearDown() {
-    table.close();
-  }
-
-  @Override
-  protected TableStore getStore() {
-    return table.driver;
-  }
-
-  @Override
-  protected <T> T awaitResult(CompletableFuture<T> future) {
-    return table.simulation.awaitResult(future);
-  }
+class LayoutUpgradeTest extends SimulatedTableFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -6,7 +6,6 @@ import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.core.config.NodeConfig;
-import io.phasegate.core.store.TableStore;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.LeaderForwardRequest;
@@ -14,7 +13,6 @@ import io.phasegate.rpc.LeaderMethods;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.simulator.DeliveredCall;
 import io.phasegate.simulator.SimulatedNetwork;
-import io.phasegate.store.conformance.FencedStoreFixture;
 import io.phasegate.store.driver.StoreMethods;
 import io.phasegate.store.driver.TableMethods;
 import java.time.Duration;
@@ -27,17 +25,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a driver reaches a leader that is slow, paused, killed or cut off. Time is simulated. */
-class LeaderRoutingTest extends FencedStoreFixture {
+class LeaderRoutingTest extends SimulatedTableFixture {
   private static final String KEY = "a";
 
-  private final SimulatedTable table = SimulatedTable.startInMemory(1);
-  private final SimulatedNetwork network = table.simulation.getNetwork();
-  private final List<NodeConfig> replicas = table.getReplicas(KEY);
-  private final NodeConfig leader = replicas.get(0);
+  private SimulatedNetwork network;
+  private List<NodeConfig> replicas;
+  private NodeConfig leader;
   private final List<DeliveredCall> clientCalls = new ArrayList<>();
 
   @BeforeEach
   void connectToLeader() {
+    table = SimulatedTable.startInMemory(1);
+    network = table.simulation.getNetwork();
+    replicas = table.getReplicas(KEY);
+    leader = replicas.get(0);
     network.addCallObserver(
         call -> {
           if (call.sender().getHost().equals(SimulatedTable.CLIENT_HOST)) {
@@ -48,16 +49,6 @@ class LeaderRoutingTest extends FencedStoreFixture {
     measureCommit();
     assertThat(clientCalls.get(clientCalls.size() - 1).receiver().getHost()).isEqualTo(leader.id());
     clientCalls.clear();
-  }
-
-  @Override
-  protected TableStore getStore() {
-    return table.driver;
-  }
-
-  @Override
-  protected <T> T awaitResult(CompletableFuture<T> future) {
-    return table.simulation.awaitResult(future);
   }
 
   @Test

@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.core.config.NodeConfig;
-import io.phasegate.core.store.TableStore;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.CommitResponse.Outcome;
@@ -24,39 +23,20 @@ import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RowWrite;
 import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.simulator.SimulatedNetwork;
-import io.phasegate.store.conformance.FencedStoreFixture;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class TableFaultTest extends FencedStoreFixture {
+class TableFaultTest extends SimulatedTableFixture {
   private static final Envelope OLD_ROW = createEnvelope(1, "1".repeat(200));
-
-  private SimulatedTable table;
-
-  @AfterEach
-  void tearDown() {
-    table.close();
-  }
-
-  @Override
-  protected TableStore getStore() {
-    return table.driver;
-  }
-
-  @Override
-  protected <T> T awaitResult(CompletableFuture<T> future) {
-    return table.simulation.awaitResult(future);
-  }
 
   @Test
   @Tag("R15")
