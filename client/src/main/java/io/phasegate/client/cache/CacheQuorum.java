@@ -30,6 +30,10 @@ import java.util.stream.IntStream;
 /** Reads, writes and invalidates envelopes on a majority of cache replicas. Thread-safe. */
 public final class CacheQuorum {
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(15);
+
+  /** A replica also sheds the backlog of a short stall, which must not become an error. */
+  private static final Duration OVERLOAD_TIMEOUT = Duration.ofSeconds(3);
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
 
   /** Limits the extra load right after a switch, when every entry has the old version. */
@@ -187,9 +191,9 @@ public final class CacheQuorum {
               }
               PhasegateException failure = PhasegateException.from(error);
               long elapsedNanos = environment.getMonotonicNanos() - startNanos;
-              if (failure.isRetryable()
-                  && failure.getCode() != ErrorCode.OVERLOADED
-                  && elapsedNanos < OPERATION_TIMEOUT.toNanos()) {
+              Duration timeout =
+                  failure.getCode() == ErrorCode.OVERLOADED ? OVERLOAD_TIMEOUT : OPERATION_TIMEOUT;
+              if (failure.isRetryable() && elapsedNanos < timeout.toNanos()) {
                 environment.schedule(
                     RETRY_DELAY.plusNanos(elapsedNanos / 8),
                     () -> runAttempt(operation, startNanos, result));

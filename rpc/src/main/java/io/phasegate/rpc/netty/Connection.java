@@ -125,7 +125,7 @@ class Connection extends ByteToMessageDecoder implements Peer {
     try {
       RpcHandlers.Binding<?, ?> binding = handlers.getAuthorizedBinding(header.methodId(), this);
       if (binding.method().priority() == Priority.FOREGROUND) {
-        LoadShedder.getForCurrentThread().admitRequest(channel.eventLoop(), header.bodyBytes());
+        LoadShedder.getForCurrentThread().admitRequest();
       }
       Runnable releaseMemory =
           admissionControl.admitRequest(binding.method().priority(), header.bodyBytes());
@@ -145,23 +145,28 @@ class Connection extends ByteToMessageDecoder implements Peer {
       Frame.Header header,
       CodedInputStream body,
       Runnable releaseMemory) {
-    binding
-        .invokeHandler(this, body)
-        .whenComplete(
-            (response, error) -> {
-              Frame reply =
-                  error == null ? new Frame(Frame.RESPONSE, header.methodId(), response) : null;
-              runInEventLoop(
-                  () -> {
-                    releaseMemory.run();
-                    if (reply == null) {
-                      sendFailure(header, PhasegateException.from(error));
-                    } else {
-                      readThrottle.recordAcceptedRequest();
-                      sendReply(header, reply);
-                    }
-                  });
-            });
+    CompletableFuture<? extends MessageLite> result = binding.invokeHandler(this, body);
+    if (binding.method().priority() == Priority.FOREGROUND
+        && result.isDone()
+        && !result.isCompletedExceptionally()) {
+      LoadShedder.getForCurrentThread()
+          .recordServedRequest(channel.eventLoop(), header.bodyBytes());
+    }
+    result.whenComplete(
+        (response, error) -> {
+          Frame reply =
+              error == null ? new Frame(Frame.RESPONSE, header.methodId(), response) : null;
+          runInEventLoop(
+              () -> {
+                releaseMemory.run();
+                if (reply == null) {
+                  sendFailure(header, PhasegateException.from(error));
+                } else {
+                  readThrottle.recordAcceptedRequest();
+                  sendReply(header, reply);
+                }
+              });
+        });
   }
 
   private void sendFailure(Frame.Header header, PhasegateException failure) {

@@ -15,9 +15,9 @@ import java.util.function.LongSupplier;
  */
 final class LoadShedder {
   /** Reading the CPU time is a system call, so a pass is measured only beyond this size. */
-  private static final long UNMEASURED_BYTES = 256 << 10;
+  private static final long UNMEASURED_BYTES = 32 << 10;
 
-  private static final long MAX_CPU_MILLIS = 200;
+  private static final long MAX_CPU_MILLIS = 100;
 
   private static final FastThreadLocal<LoadShedder> INSTANCES =
       new FastThreadLocal<>() {
@@ -43,17 +43,21 @@ final class LoadShedder {
     return INSTANCES.get();
   }
 
-  /** Counts a foreground request, or throws OVERLOADED. */
-  void admitRequest(Executor eventLoop, int bodyBytes) {
+  /** Throws OVERLOADED if this pass has served enough. */
+  void admitRequest() {
+    if (passOpen && passBytes >= UNMEASURED_BYTES) {
+      checkCpuTime();
+    }
+  }
+
+  /** Counts a request whose handler finished on this thread. */
+  void recordServedRequest(Executor eventLoop, int bodyBytes) {
     if (!passOpen) {
       passOpen = true;
       passBytes = 0;
       startCpuNanos = 0;
       // An event loop runs its tasks after it has read every ready socket.
       NettyTransport.submitTask(eventLoop, endPass);
-    }
-    if (passBytes >= UNMEASURED_BYTES) {
-      checkCpuTime();
     }
     passBytes += bodyBytes;
   }

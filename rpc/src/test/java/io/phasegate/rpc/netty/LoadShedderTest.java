@@ -15,8 +15,8 @@ class LoadShedderTest {
 
   @Test
   void refusesRestOfLongPassAndAdmitsAgainInNextPass() {
-    assertThat(countAdmittedRequests(10_000_000)).isEqualTo(22);
-    assertThat(countAdmittedRequests(10_000_000)).isEqualTo(22);
+    assertThat(countAdmittedRequests(10_000_000)).isEqualTo(12);
+    assertThat(countAdmittedRequests(10_000_000)).isEqualTo(12);
   }
 
   @Test
@@ -28,7 +28,8 @@ class LoadShedderTest {
     int admittedCount = 0;
     for (int index = 0; index < 100; index++) {
       try {
-        shedder.admitRequest(tasks::add, 256 << 10);
+        shedder.admitRequest();
+        shedder.recordServedRequest(tasks::add, 256 << 10);
         cpuNanos += requestCpuNanos;
         admittedCount++;
       } catch (PhasegateException e) {
