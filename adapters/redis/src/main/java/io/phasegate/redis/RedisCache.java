@@ -1,5 +1,8 @@
 package io.phasegate.redis;
 
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.channel.Channel;
+import io.lettuce.core.resource.NettyCustomizer;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
@@ -72,7 +75,7 @@ final class RedisCache implements CacheStore {
   static RedisCache open(List<RedisURI> servers, Environment environment) {
     RedisClient client =
         RedisClient.create(
-            ClientResources.builder().ioThreadPoolSize(2).computationThreadPoolSize(2).build());
+            ClientResources.builder().ioThreadPoolSize(2).computationThreadPoolSize(2).nettyCustomizer(new FlushBatching()).build());
     // Lettuce's own reconnection would send buffered calls to a restarted server with the old run
     // ID.
     client.setOptions(
@@ -97,6 +100,14 @@ final class RedisCache implements CacheStore {
       throw e;
     }
     return cache;
+  }
+
+  /** Sends the commands of one event loop iteration with one system call. */
+  private static final class FlushBatching implements NettyCustomizer {
+    @Override
+    public void afterChannelInitialized(Channel channel) {
+      channel.pipeline().addFirst(new FlushConsolidationHandler(FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, /* consolidateWhenNoReadInProgress= */ true));
+    }
   }
 
   private static void checkServers(List<ServerConnection> connections) {
