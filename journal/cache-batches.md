@@ -26,6 +26,10 @@ In the reduced `cache-peak` of [cache-write-order.md](cache-write-order.md), one
 7.4 and 8.9 ms to 2.8 and 3.2 ms, and the application from 36 to 27 us an operation. Of those, 44% are now system calls: sleeping and
 waking 22%, sending 16%. They depend on the number of I/O threads and the coalescing interval, not on the rate.
 
+An operation then still passed through eight stages of futures, and completing them was 13% of the I/O threads' time in `marketplace`: the
+calling thread had written each one. Now the deadline, latency and error mapping are one object, and a command has handlers instead of stages.
+With 30% sets at saturation, that alone took the client from 8.9-9.2 to 5.4-7.9 us an operation, on a machine whose other load varied.
+
 Wrong guess: a profile charged 16% of a replica's time to a map lookup in the fence check. With that method not inlined, the same samples
 moved to an unrelated lookup, so they were misattributed. `CheckCostBenchmark` measures the checks directly.
 

@@ -6,7 +6,7 @@ variables:
 
 topology:
   minBackfillConcurrency: 2
-  cache: {jvmOptions: [-Xmx6g], options: {maxMebibytes: 4096}}
+  cache: {jvmOptions: [-Xmx2g, -XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
 
 data:
   records: {logins: 5000000}

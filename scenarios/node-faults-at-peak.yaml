@@ -18,10 +18,10 @@ timeline:
   - pause: $pausedNodes
   - sleep: 5s
   - resume: previous
-  - sleep: 6s
+  - sleep: 12s
   - stage: change
   - sleep: 1s
   - kill: $killedNodes
-  - sleep: 4s
+  - sleep: 10s
   - stage: verification
   - stop: applications

@@ -1,14 +1,14 @@
 package io.phasegate.redis;
 
-import io.netty.handler.flush.FlushConsolidationHandler;
-import io.netty.channel.Channel;
-import io.lettuce.core.resource.NettyCustomizer;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.SocketOptions;
 import io.lettuce.core.TimeoutOptions;
 import io.lettuce.core.resource.ClientResources;
+import io.lettuce.core.resource.NettyCustomizer;
+import io.netty.channel.Channel;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.Futures;
@@ -75,7 +75,11 @@ final class RedisCache implements CacheStore {
   static RedisCache open(List<RedisURI> servers, Environment environment) {
     RedisClient client =
         RedisClient.create(
-            ClientResources.builder().ioThreadPoolSize(2).computationThreadPoolSize(2).nettyCustomizer(new FlushBatching()).build());
+            ClientResources.builder()
+                .ioThreadPoolSize(2)
+                .computationThreadPoolSize(2)
+                .nettyCustomizer(new FlushBatching())
+                .build());
     // Lettuce's own reconnection would send buffered calls to a restarted server with the old run
     // ID.
     client.setOptions(
@@ -106,7 +110,12 @@ final class RedisCache implements CacheStore {
   private static final class FlushBatching implements NettyCustomizer {
     @Override
     public void afterChannelInitialized(Channel channel) {
-      channel.pipeline().addFirst(new FlushConsolidationHandler(FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, /* consolidateWhenNoReadInProgress= */ true));
+      channel
+          .pipeline()
+          .addFirst(
+              new FlushConsolidationHandler(
+                  FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES,
+                  /* consolidateWhenNoReadInProgress= */ true));
     }
   }
 

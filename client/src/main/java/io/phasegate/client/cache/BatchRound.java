@@ -8,6 +8,7 @@ import io.phasegate.protocol.Failure;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,12 +33,15 @@ final class BatchRound {
 
   private final int callCount;
 
+  /** A bit for each call whose handler has been invoked. */
+  private final AtomicLong completedCalls = new AtomicLong();
+
   /** Emptied once all are complete, so that a paused replica does not keep them in memory. */
-  private volatile List<QuorumCall> calls;
+  private volatile List<QuorumCall<?>> calls;
 
   private volatile Progress progress;
 
-  BatchRound(ReplicaGroup group, List<QuorumCall> calls) {
+  BatchRound(ReplicaGroup group, List<QuorumCall<?>> calls) {
     this.group = group;
     this.calls = calls;
     this.callCount = calls.size();
@@ -87,12 +91,12 @@ final class BatchRound {
 
   /** Returns whether every call is complete. If {@code isFinal}, any majority decides a call. */
   private boolean completeCalls(Progress current, boolean isFinal) {
-    List<QuorumCall> pendingCalls = calls;
+    List<QuorumCall<?>> pendingCalls = calls;
     boolean allComplete = true;
     for (int index = 0; index < pendingCalls.size(); index++) {
-      QuorumCall call = pendingCalls.get(index);
       allComplete &=
-          call.result().isDone() || completeCall(call, new Replies(this, current, index), isFinal);
+          (completedCalls.get() & (1L << index)) != 0
+              || completeCall(pendingCalls.get(index), index, current, isFinal);
     }
     if (allComplete) {
       calls = List.of();
@@ -100,13 +104,21 @@ final class BatchRound {
     return allComplete;
   }
 
-  private static boolean completeCall(QuorumCall call, Replies replies, boolean isFinal) {
+  private boolean completeCall(QuorumCall<?> call, int index, Progress current, boolean isFinal) {
+    Replies replies = new Replies(this, current, index);
     Failure failure = replies.findDecisiveFailure();
-    if (failure != null) {
-      call.result().completeExceptionally(new PhasegateException(failure));
-    } else if (replies.hasMajority(reply -> true) && (isFinal || call.isDecided().test(replies))) {
-      call.result().complete(replies);
+    if (failure == null
+        && !(replies.hasMajority(reply -> true) && (isFinal || call.isDecided.test(replies)))) {
+      return false;
     }
-    return call.result().isDone();
+    long bit = 1L << index;
+    if ((completedCalls.getAndUpdate(bits -> bits | bit) & bit) == 0) {
+      if (failure == null) {
+        call.handleReplies(replies);
+      } else {
+        call.handleFailure(new PhasegateException(failure));
+      }
+    }
+    return true;
   }
 }

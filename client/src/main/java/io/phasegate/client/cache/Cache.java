@@ -48,11 +48,10 @@ public final class Cache<T> {
   }
 
   public CompletableFuture<ReadResult<T>> getAsync(String key) {
-    return runner
-        .run(
-            OperationType.CACHE_READ,
-            attempt -> quorum.retryOperation(() -> readEntry(attempt, key, 1)))
-        .exceptionally(ReadResult::fromError);
+    return runner.run(
+        OperationType.CACHE_READ,
+        attempt -> readEntry(attempt, key, quorum.createRetryPolicy(), 1),
+        ReadResult::fromError);
   }
 
   /** Stores {@code value} with no expiry. */
@@ -84,42 +83,43 @@ public final class Cache<T> {
   }
 
   public CompletableFuture<WriteResult> deleteAsync(String key) {
-    return runner
-        .<WriteResult>run(
-            OperationType.CACHE_WRITE,
-            attempt ->
-                quorum
-                    .deleteEntry(attempt, format, key)
-                    .thenApply(
-                        unused -> new WriteResult.Acknowledged(0, attempt.state().getEpoch(), 0)))
-        .exceptionally(WriteResult::fromError);
+    return runner.run(
+        OperationType.CACHE_WRITE,
+        attempt -> quorum.deleteEntry(attempt, format, key),
+        WriteResult::fromError);
   }
 
-  private CompletableFuture<ReadResult<T>> readEntry(Attempt attempt, String key, int readCount) {
-    return quorum
-        .readEntry(attempt, format, key, replies -> ReadRules.findAgreedReply(replies) != null)
-        .thenCompose(
-            replies -> {
-              EntryReply current = ReadRules.findCurrentReply(replies);
-              return current != null
-                  ? createResult(attempt, key, replies, current)
-                  : awaitSlowReplica(attempt, key, replies, readCount);
-            });
+  private CompletableFuture<ReadResult<T>> readEntry(
+      Attempt attempt, String key, RetryPolicy retryPolicy, int readCount) {
+    return quorum.readEntry(
+        attempt,
+        format,
+        key,
+        replies -> ReadRules.findAgreedReply(replies) != null,
+        replies -> {
+          EntryReply current = ReadRules.findCurrentReply(replies);
+          return current != null
+              ? createResult(attempt, key, replies, current)
+              : awaitSlowReplica(attempt, key, replies, retryPolicy, readCount);
+        },
+        failure ->
+            retryPolicy.retryOrThrow(failure, () -> readEntry(attempt, key, retryPolicy, 1)));
   }
 
   /** One of the replicas that answered has lost its record of the key, so the slowest decides. */
   private CompletableFuture<ReadResult<T>> awaitSlowReplica(
-      Attempt attempt, String key, Replies majority, int readCount) {
+      Attempt attempt, String key, Replies majority, RetryPolicy retryPolicy, int readCount) {
     return majority
         .handleAllReplies(
             replies -> {
               EntryReply current = ReadRules.findCurrentReply(replies);
-              return current == null
-                      && ReadRules.hasSlowReplica(replies)
-                      && readCount < MAX_READ_COUNT
-                  ? Futures.createDelay(runner.getEnvironment(), SLOW_REPLICA_BACKOFF)
-                      .thenCompose(unused -> readEntry(attempt, key, readCount + 1))
-                  : createResult(attempt, key, replies, current);
+              if (current != null
+                  || !ReadRules.hasSlowReplica(replies)
+                  || readCount == MAX_READ_COUNT) {
+                return createResult(attempt, key, replies, current);
+              }
+              return Futures.createDelay(runner.getEnvironment(), SLOW_REPLICA_BACKOFF)
+                  .thenCompose(unused -> readEntry(attempt, key, retryPolicy, readCount + 1));
             })
         .thenCompose(Function.identity());
   }
@@ -133,20 +133,13 @@ public final class Cache<T> {
   }
 
   private CompletableFuture<WriteResult> writeEntry(String key, T value, long ttlMillis) {
-    return runner
-        .<WriteResult>run(
-            OperationType.CACHE_WRITE,
-            attempt -> {
-              checkCacheOnly(attempt.state(), key);
-              int version = attempt.getFormatState(format.getName()).getWriteVersion();
-              return quorum
-                  .writeEntry(attempt, format, key, value, ttlMillis)
-                  .thenApply(
-                      revision ->
-                          new WriteResult.Acknowledged(
-                              revision, attempt.state().getEpoch(), version));
-            })
-        .exceptionally(WriteResult::fromError);
+    return runner.run(
+        OperationType.CACHE_WRITE,
+        attempt -> {
+          checkCacheOnly(attempt.state(), key);
+          return quorum.writeEntry(attempt, format, key, value, ttlMillis);
+        },
+        WriteResult::fromError);
   }
 
   private void checkCacheOnly(FleetState state, String key) {

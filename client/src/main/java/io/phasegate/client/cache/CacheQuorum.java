@@ -2,6 +2,7 @@ package io.phasegate.client.cache;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.client.operation.Attempt;
+import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
@@ -23,19 +24,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Reads, writes and invalidates envelopes on a majority of cache replicas. Thread-safe. */
 public final class CacheQuorum {
-  private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(15);
-
-  /** A replica also sheds the backlog of a short stall, which must not become an error. */
-  private static final Duration OVERLOAD_TIMEOUT = Duration.ofSeconds(3);
-
-  private static final Duration RETRY_DELAY = Duration.ofMillis(10);
-
   /** Limits the extra load right after a switch, when every entry has the old version. */
   private static final Duration CONVERSION_INTERVAL = Duration.ofMillis(50);
 
@@ -81,31 +75,36 @@ public final class CacheQuorum {
     for (CacheKey key : keys) {
       EntryCommand.Builder command = rows.createInvalidation(state, key);
       invalidations.add(
-          retryOperation(() -> invalidateKey(state.getCacheReplicaMap(), key.getKey(), command)));
+          invalidateKey(state.getCacheReplicaMap(), key.getKey(), command, createRetryPolicy()));
     }
     return Futures.whenAllComplete(invalidations).thenApply(unused -> Empty.getDefaultInstance());
   }
 
   private CompletableFuture<Replies> invalidateKey(
-      CacheReplicaMap replicaMap, String key, EntryCommand.Builder command) {
+      CacheReplicaMap replicaMap,
+      String key,
+      EntryCommand.Builder command,
+      RetryPolicy retryPolicy) {
     return getGroup(replicaMap, key)
-        .sendCommand(command.setGeneration(replicaMap.getGeneration()).build(), replies -> true)
+        .startCall(QuorumCall.of(command.setGeneration(replicaMap.getGeneration()).build()))
         .exceptionallyCompose(
             error -> {
               PhasegateException failure = PhasegateException.from(error);
-              if (failure.getCode() != ErrorCode.STALE_REPLICA_MAP) {
-                throw failure;
+              if (failure.getCode() == ErrorCode.STALE_REPLICA_MAP) {
+                CacheReplicaMap currentMap = failure.getFailure().getFence().getCacheReplicaMap();
+                if (!currentMap.getSealed()) {
+                  return invalidateKey(currentMap, key, command, retryPolicy);
+                }
+                failure =
+                    new PhasegateException(
+                        ErrorCode.UNAVAILABLE, failure.getFailure().getMessage());
               }
-              CacheReplicaMap currentMap = failure.getFailure().getFence().getCacheReplicaMap();
-              if (currentMap.getSealed()) {
-                throw new PhasegateException(
-                    ErrorCode.UNAVAILABLE, failure.getFailure().getMessage());
-              }
-              return invalidateKey(currentMap, key, command);
+              return retryPolicy.retryOrThrow(
+                  failure, () -> invalidateKey(replicaMap, key, command, retryPolicy));
             });
   }
 
-  CompletableFuture<?> deleteEntry(Attempt attempt, Format<?> format, String key) {
+  CompletableFuture<WriteResult> deleteEntry(Attempt attempt, Format<?> format, String key) {
     return runWrite(
         attempt,
         key,
@@ -113,15 +112,20 @@ public final class CacheQuorum {
         previous -> {});
   }
 
-  /** Makes one attempt to read a key from a majority. */
-  CompletableFuture<Replies> readEntry(
-      Attempt attempt, Format<?> format, String key, Predicate<Replies> isDecided) {
+  /** Makes one attempt to read a key from a majority, with the handlers of a {@link QuorumCall}. */
+  <R> CompletableFuture<R> readEntry(
+      Attempt attempt,
+      Format<?> format,
+      String key,
+      Predicate<Replies> isDecided,
+      Function<Replies, CompletableFuture<R>> replyHandler,
+      Function<PhasegateException, CompletableFuture<R>> failureHandler) {
     EntryCommand command = createCommand(EntryCommand.Kind.READ, attempt, format, key).build();
-    return getGroup(attempt.state().getCacheReplicaMap(), key).sendCommand(command, isDecided);
+    return getGroup(attempt.state().getCacheReplicaMap(), key)
+        .startCall(new QuorumCall<>(command, isDecided, replyHandler, failureHandler));
   }
 
-  /** Writes a cache-only entry and completes with its revision. */
-  <T> CompletableFuture<Long> writeEntry(
+  <T> CompletableFuture<WriteResult> writeEntry(
       Attempt attempt, Format<T> format, String key, T value, long ttlMillis) {
     FormatState state = attempt.getFormatState(format.getName());
     EntryCommand.Builder command =
@@ -156,50 +160,18 @@ public final class CacheQuorum {
     command.setRevision(lastRevision.incrementAndGet()).setEnvelope(envelope);
   }
 
-  /** Replicas apply a write independently, so a refusal by some does not exclude an effect. */
-  private CompletableFuture<Long> runWrite(
+  private CompletableFuture<WriteResult> runWrite(
       Attempt attempt, String key, EntryCommand.Builder command, Consumer<Envelope> merger) {
     ReplicaGroup group = getGroup(attempt.state().getCacheReplicaMap(), key);
-    return retryOperation(new QuorumWrite(group, clock, command, merger)::runRounds)
-        .exceptionally(
-            error -> {
-              throw PhasegateException.from(error).withUnknownOutcome();
-            });
+    return new QuorumWrite(group, clock, createRetryPolicy(), command, merger).runRounds();
   }
 
   private ReplicaGroup getGroup(CacheReplicaMap replicaMap, String key) {
     store.adoptReplicaMap(replicaMap);
-    return groups.get(Sharding.getShard(key, groups.size()));
+    return groups.get(groups.size() == 1 ? 0 : Sharding.getShard(key, groups.size()));
   }
 
-  /** Repeats {@code operation} while no majority is available, until the operation timeout. */
-  <R> CompletableFuture<R> retryOperation(Supplier<CompletableFuture<R>> operation) {
-    CompletableFuture<R> result = new CompletableFuture<>();
-    runAttempt(operation, environment.getMonotonicNanos(), result);
-    return result;
-  }
-
-  private <R> void runAttempt(
-      Supplier<CompletableFuture<R>> operation, long startNanos, CompletableFuture<R> result) {
-    operation
-        .get()
-        .whenComplete(
-            (value, error) -> {
-              if (error == null) {
-                result.complete(value);
-                return;
-              }
-              PhasegateException failure = PhasegateException.from(error);
-              long elapsedNanos = environment.getMonotonicNanos() - startNanos;
-              Duration timeout =
-                  failure.getCode() == ErrorCode.OVERLOADED ? OVERLOAD_TIMEOUT : OPERATION_TIMEOUT;
-              if (failure.isRetryable() && elapsedNanos < timeout.toNanos()) {
-                environment.schedule(
-                    RETRY_DELAY.plusNanos(elapsedNanos / 8),
-                    () -> runAttempt(operation, startNanos, result));
-              } else {
-                result.completeExceptionally(failure);
-              }
-            });
+  RetryPolicy createRetryPolicy() {
+    return new RetryPolicy(environment);
   }
 }

@@ -1,5 +1,6 @@
 package io.phasegate.client.cache;
 
+import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.WriteOrders;
 import io.phasegate.protocol.EntryCommand;
@@ -25,6 +26,7 @@ final class QuorumWrite {
 
   private final ReplicaGroup group;
   private final HybridClock clock;
+  private final RetryPolicy retryPolicy;
   private final EntryCommand.Builder command;
   private final Consumer<Envelope> merger;
 
@@ -39,29 +41,36 @@ final class QuorumWrite {
   QuorumWrite(
       ReplicaGroup group,
       HybridClock clock,
+      RetryPolicy retryPolicy,
       EntryCommand.Builder command,
       Consumer<Envelope> merger) {
     this.group = group;
     this.clock = clock;
+    this.retryPolicy = retryPolicy;
     this.command = command;
     this.merger = merger;
     raiseOrder(WriteOrder.getDefaultInstance());
   }
 
-  /**
-   * Runs the rounds and completes with the entry's revision. Safe to call again after a failure.
-   */
-  CompletableFuture<Long> runRounds() {
+  CompletableFuture<WriteResult> runRounds() {
     return runRound(1);
   }
 
-  private CompletableFuture<Long> runRound(int roundNumber) {
+  private CompletableFuture<WriteResult> runRound(int roundNumber) {
     if (group.getStartNumber() > command.getOrder().getStartNumber()) {
       raiseOrder(command.getOrder());
     }
-    return group
-        .sendCommand(command.build(), QuorumWrite::isDecided)
-        .thenCompose(replies -> handleReplies(roundNumber, replies));
+    return group.startCall(
+        new QuorumCall<>(
+            command.build(),
+            QuorumWrite::isDecided,
+            replies -> handleReplies(roundNumber, replies),
+            this::handleFailure));
+  }
+
+  /** Replicas apply a write independently, so a refusal by some does not exclude an effect. */
+  private CompletableFuture<WriteResult> handleFailure(PhasegateException failure) {
+    return retryPolicy.retryOrThrow(failure.withUnknownOutcome(), this::runRounds);
   }
 
   /**
@@ -71,15 +80,19 @@ final class QuorumWrite {
     return replies.countReplies(Replies::hasEnvelope) == 0 || findEntryToMerge(replies) != null;
   }
 
-  private CompletableFuture<Long> handleReplies(int roundNumber, Replies replies) {
+  private CompletableFuture<WriteResult> handleReplies(int roundNumber, Replies replies) {
     command.setOrderConfirmed(true);
     WriteOrder highestRefusal = recordReplies(replies);
     if (Integer.bitCount(appliedReplicas) >= group.quorumSize) {
-      long revision = command.getRevision();
+      WriteResult result =
+          new WriteResult.Acknowledged(
+              command.getRevision(),
+              command.getHeader().getEpoch(),
+              command.getEnvelope().getVersion());
       if (Integer.bitCount(appliedReplicas) < group.replicaCount) {
         replies.handleAllReplies(this::repairReplicas);
       }
-      return CompletableFuture.completedFuture(revision);
+      return CompletableFuture.completedFuture(result);
     }
     EntryReply previous = findEntryToMerge(replies);
     if (previous != null) {

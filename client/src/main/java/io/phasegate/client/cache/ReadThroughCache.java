@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,14 +66,13 @@ public final class ReadThroughCache<T> {
 
   /** Like {@link #getAsync}, and also reports whether the read was a cache hit. */
   public CompletableFuture<Lookup<T>> lookUpAsync(String rowKey) {
-    return runner
-        .run(
-            OperationType.CACHE_READ,
-            attempt ->
-                isBindingComplete(attempt.state())
-                    ? readEntry(attempt, rowKey, 1)
-                    : readRow(attempt, rowKey, null))
-        .exceptionally(error -> new Lookup<>(ReadResult.fromError(error), false));
+    return runner.run(
+        OperationType.CACHE_READ,
+        attempt ->
+            isBindingComplete(attempt.state())
+                ? readEntry(attempt, rowKey, 1)
+                : readRow(attempt, rowKey, null),
+        error -> new Lookup<>(ReadResult.fromError(error), false));
   }
 
   /** Until the binding's step is complete, a writer of an older epoch may skip the invalidation. */
@@ -90,14 +88,13 @@ public final class ReadThroughCache<T> {
   }
 
   private CompletableFuture<Lookup<T>> readEntry(Attempt attempt, String rowKey, int readCount) {
-    return quorum
-        .readEntry(attempt, source.cacheFormat, keyPrefix + rowKey, ReadRules::isRowReadDecided)
-        .handle(
-            (replies, error) ->
-                error == null
-                    ? handleReplies(attempt, rowKey, replies, readCount)
-                    : readRow(attempt, rowKey, null))
-        .thenCompose(Function.identity());
+    return quorum.readEntry(
+        attempt,
+        source.cacheFormat,
+        keyPrefix + rowKey,
+        ReadRules::isRowReadDecided,
+        replies -> handleReplies(attempt, rowKey, replies, readCount),
+        failure -> readRow(attempt, rowKey, null));
   }
 
   private CompletableFuture<Lookup<T>> handleReplies(
@@ -171,14 +168,14 @@ public final class ReadThroughCache<T> {
       GetRowResponse row,
       T value) {
     try {
-      group.sendCommand(
-          CacheQuorum.createCommand(
-                  EntryCommand.Kind.FILL, attempt, source.cacheFormat, keyPrefix + rowKey)
-              .setRevision(row.getRevision())
-              .setEnvelope(source.encodeEntry(attempt, row.getEnvelope(), value))
-              .addAllTokens(tokens)
-              .build(),
-          replies -> true);
+      group.startCall(
+          QuorumCall.of(
+              CacheQuorum.createCommand(
+                      EntryCommand.Kind.FILL, attempt, source.cacheFormat, keyPrefix + rowKey)
+                  .setRevision(row.getRevision())
+                  .setEnvelope(source.encodeEntry(attempt, row.getEnvelope(), value))
+                  .addAllTokens(tokens)
+                  .build()));
     } catch (PhasegateException e) {
       LOGGER.debug(
           "Not caching a value that cannot be encoded in format={}",

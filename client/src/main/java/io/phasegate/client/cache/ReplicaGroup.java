@@ -4,7 +4,6 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.EntryBatch;
-import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.FillToken;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,7 +14,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Predicate;
 
 /**
  * Sends commands to all replicas of one group. The commands that are issued before the connection
@@ -32,12 +30,12 @@ final class ReplicaGroup {
   final int replicaCount;
   final int quorumSize;
   final MinorityTimer minorityTimer;
-  final RepairQueue repairs = new RepairQueue(command -> sendCommand(command, replies -> true));
+  final RepairQueue repairs = new RepairQueue(command -> startCall(QuorumCall.of(command)));
   private final CacheStore store;
   private final int firstShard;
   private final AtomicReferenceArray<FillToken> latestTokens;
   private final AtomicLong startNumber = new AtomicLong();
-  private final Deque<QuorumCall> unsentCalls = new ArrayDeque<>();
+  private final Deque<QuorumCall<?>> unsentCalls = new ArrayDeque<>();
   private int unansweredBatchCount;
   private boolean sendScheduled;
 
@@ -50,15 +48,13 @@ final class ReplicaGroup {
     this.latestTokens = new AtomicReferenceArray<>(replicaCount);
   }
 
-  /** Completes with the replies of a majority or more, or fails if no majority can reply. */
-  CompletableFuture<Replies> sendCommand(EntryCommand command, Predicate<Replies> isDecided) {
-    QuorumCall call =
-        new QuorumCall(command, command.getSerializedSize(), isDecided, new CompletableFuture<>());
+  /** Returns the call's result. */
+  <R> CompletableFuture<R> startCall(QuorumCall<R> call) {
     synchronized (this) {
       unsentCalls.add(call);
     }
     scheduleNextBatch();
-    return call.result();
+    return call.result;
   }
 
   /** Returns the latest token of each replica. */
@@ -100,23 +96,23 @@ final class ReplicaGroup {
     store.scheduleSend(firstShard, this::sendNextBatch);
   }
 
-  private synchronized List<QuorumCall> takeBatch() {
+  private synchronized List<QuorumCall<?>> takeBatch() {
     sendScheduled = false;
     unansweredBatchCount++;
     int maxCallCount = Math.min(unsentCalls.size(), CacheStore.MAX_COMMAND_COUNT);
-    List<QuorumCall> calls = new ArrayList<>(maxCallCount);
+    List<QuorumCall<?>> calls = new ArrayList<>(maxCallCount);
     for (int batchBytes = 0; calls.size() < maxCallCount && batchBytes < MAX_BATCH_BYTES; ) {
-      QuorumCall call = unsentCalls.remove();
+      QuorumCall<?> call = unsentCalls.remove();
       calls.add(call);
-      batchBytes += call.commandBytes();
+      batchBytes += call.commandBytes;
     }
     return calls;
   }
 
   private void sendNextBatch() {
-    List<QuorumCall> calls = takeBatch();
+    List<QuorumCall<?>> calls = takeBatch();
     EntryBatch.Builder batch = EntryBatch.newBuilder();
-    calls.forEach(call -> batch.addCommands(call.command()));
+    calls.forEach(call -> batch.addCommands(call.command));
     BatchRound round = new BatchRound(this, calls);
     for (int index = 0; index < replicaCount; index++) {
       sendBatch(round, index, batch.setShard(firstShard + index).setToken(getToken(index)).build());

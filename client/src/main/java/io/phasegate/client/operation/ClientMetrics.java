@@ -99,7 +99,7 @@ public final class ClientMetrics {
     return report.build();
   }
 
-  private void recordLatency(OperationType type, long latencyNanos) {
+  void recordLatency(OperationType type, long latencyNanos) {
     LatencyMeter meter = latencies.computeIfAbsent(type, LatencyMeter::new);
     meter.recorder.recordValue(Math.min(latencyNanos / 1000, MAX_LATENCY_MICROS));
     meter.timer.record(latencyNanos, TimeUnit.NANOSECONDS);

@@ -3,7 +3,8 @@ package io.phasegate.client.operation;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The time limit of one application operation, waiting and retries included. Thread-safe. */
 public final class Deadline {
@@ -11,13 +12,16 @@ public final class Deadline {
   static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(60);
 
   final long expiryNanos;
-  private final CompletableFuture<?> result;
+
+  /** Null once the operation has finished or expired. */
+  private volatile @Nullable Consumer<PhasegateException> failureHandler;
+
   private boolean sent;
   private boolean expired;
 
-  Deadline(long startNanos, CompletableFuture<?> result) {
+  Deadline(long startNanos, Consumer<PhasegateException> failureHandler) {
     this.expiryNanos = startNanos + OPERATION_TIMEOUT.toNanos();
-    this.result = result;
+    this.failureHandler = failureHandler;
   }
 
   /**
@@ -31,12 +35,21 @@ public final class Deadline {
     sent = true;
   }
 
-  /** Fails the operation with TIMEOUT, whose outcome is unknown if a request was sent. */
-  void expireOperation() {
-    synchronized (this) {
-      expired = true;
-    }
-    result.completeExceptionally(createTimeout());
+  boolean isPending() {
+    return failureHandler != null;
+  }
+
+  /** Ends the deadline, and returns its failure handler unless it had already ended. */
+  synchronized @Nullable Consumer<PhasegateException> takeFailureHandler() {
+    Consumer<PhasegateException> handler = failureHandler;
+    failureHandler = null;
+    return handler;
+  }
+
+  /** Refuses later sends, and returns a TIMEOUT whose outcome is unknown if a request was sent. */
+  synchronized PhasegateException markExpired() {
+    expired = true;
+    return createTimeout();
   }
 
   private synchronized PhasegateException createTimeout() {

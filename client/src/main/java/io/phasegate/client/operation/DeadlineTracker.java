@@ -4,10 +4,13 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.ErrorCode;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +26,11 @@ final class DeadlineTracker {
   static final int MAX_OPERATION_COUNT = 16_384;
 
   private final Environment environment;
-  private final Set<Deadline> pendingDeadlines = new LinkedHashSet<>();
+
+  /** Later operations remove the finished ones, so that an I/O thread does not take the lock. */
+  private final Deque<Deadline> deadlines = new ArrayDeque<>();
+
+  private final AtomicInteger pendingCount = new AtomicInteger();
   private boolean timerScheduled;
 
   DeadlineTracker(Environment environment) {
@@ -32,20 +39,15 @@ final class DeadlineTracker {
 
   <R> CompletableFuture<R> enforceDeadline(Function<Deadline, CompletableFuture<R>> operation) {
     CompletableFuture<R> result = new CompletableFuture<>();
-    Deadline deadline = addDeadline(result);
+    Deadline deadline = addDeadline(environment.getMonotonicNanos(), result::completeExceptionally);
     if (deadline == null) {
-      return CompletableFuture.failedFuture(
-          new PhasegateException(
-              ErrorCode.OVERLOADED,
-              "the session has maxOperationCount="
-                  + MAX_OPERATION_COUNT
-                  + " operations in progress"));
+      return result;
     }
     operation
         .apply(deadline)
         .whenComplete(
             (value, error) -> {
-              removeDeadline(deadline);
+              finishDeadline(deadline);
               if (error == null) {
                 result.complete(value);
               } else {
@@ -55,13 +57,30 @@ final class DeadlineTracker {
     return result;
   }
 
-  /** Returns null if the session has reached its limit of operations. */
-  private synchronized @Nullable Deadline addDeadline(CompletableFuture<?> result) {
-    if (pendingDeadlines.size() >= MAX_OPERATION_COUNT) {
+  /**
+   * Returns null, and calls {@code failureHandler}, if the session has reached its limit of
+   * operations.
+   */
+  synchronized @Nullable Deadline addDeadline(
+      long startNanos, Consumer<PhasegateException> failureHandler) {
+    if (pendingCount.get() >= MAX_OPERATION_COUNT) {
+      failureHandler.accept(
+          new PhasegateException(
+              ErrorCode.OVERLOADED,
+              "the session has maxOperationCount="
+                  + MAX_OPERATION_COUNT
+                  + " operations in progress"));
       return null;
     }
-    Deadline deadline = new Deadline(environment.getMonotonicNanos(), result);
-    pendingDeadlines.add(deadline);
+    pendingCount.incrementAndGet();
+    while (!deadlines.isEmpty() && !deadlines.element().isPending()) {
+      deadlines.remove();
+    }
+    if (deadlines.size() >= 2 * MAX_OPERATION_COUNT) {
+      deadlines.removeIf(deadline -> !deadline.isPending());
+    }
+    Deadline deadline = new Deadline(startNanos, failureHandler);
+    deadlines.add(deadline);
     if (!timerScheduled) {
       timerScheduled = true;
       environment.schedule(Deadline.OPERATION_TIMEOUT, this::expireOperations);
@@ -69,25 +88,39 @@ final class DeadlineTracker {
     return deadline;
   }
 
-  private synchronized void removeDeadline(Deadline deadline) {
-    pendingDeadlines.remove(deadline);
+  /** Returns false if the operation has already expired. */
+  boolean finishDeadline(Deadline deadline) {
+    return takeFailureHandler(deadline) != null;
+  }
+
+  private @Nullable Consumer<PhasegateException> takeFailureHandler(Deadline deadline) {
+    Consumer<PhasegateException> handler = deadline.takeFailureHandler();
+    if (handler != null) {
+      pendingCount.decrementAndGet();
+    }
+    return handler;
   }
 
   private void expireOperations() {
     // The application's callbacks run outside the lock.
-    removeExpiredDeadlines().forEach(Deadline::expireOperation);
+    for (Deadline deadline : removeExpiredDeadlines()) {
+      Consumer<PhasegateException> handler = takeFailureHandler(deadline);
+      if (handler != null) {
+        handler.accept(deadline.markExpired());
+      }
+    }
   }
 
   private synchronized List<Deadline> removeExpiredDeadlines() {
     long nowNanos = environment.getMonotonicNanos();
-    List<Deadline> expired =
-        pendingDeadlines.stream()
-            .takeWhile(deadline -> deadline.expiryNanos - nowNanos <= 0)
-            .toList();
-    expired.forEach(pendingDeadlines::remove);
-    timerScheduled = !pendingDeadlines.isEmpty();
+    deadlines.removeIf(deadline -> !deadline.isPending());
+    List<Deadline> expired = new ArrayList<>();
+    while (!deadlines.isEmpty() && deadlines.element().expiryNanos - nowNanos <= 0) {
+      expired.add(deadlines.remove());
+    }
+    timerScheduled = !deadlines.isEmpty();
     if (timerScheduled) {
-      long remainingNanos = pendingDeadlines.iterator().next().expiryNanos - nowNanos;
+      long remainingNanos = deadlines.element().expiryNanos - nowNanos;
       environment.schedule(Duration.ofNanos(remainingNanos), this::expireOperations);
     }
     return expired;

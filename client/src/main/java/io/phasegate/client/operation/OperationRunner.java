@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the store operations of one session, and repeats each one that a fence refuses, so that no
@@ -46,19 +47,13 @@ public final class OperationRunner {
    *     without a call of {@code operation}, if the build is no longer capable
    */
   public <R> CompletableFuture<R> run(Function<Attempt, CompletableFuture<R>> operation) {
-    return trackOperation(new Execution<>(operation)::start);
+    return new Execution<>(operation, null, null).start();
   }
 
   /** Like {@link #run(Function)}, with a {@link Deadline} for which each attempt counts as sent. */
   public <R> CompletableFuture<R> runWithDeadline(
       Function<Attempt, CompletableFuture<R>> operation) {
-    return enforceDeadline(
-        deadline ->
-            run(
-                attempt -> {
-                  deadline.recordSend();
-                  return operation.apply(attempt);
-                }));
+    return new Execution<>(operation, null, null).startWithDeadline();
   }
 
   /** Starts {@code operation}, and fails with TIMEOUT unless it ends before its deadline. */
@@ -72,7 +67,17 @@ public final class OperationRunner {
    */
   public <R> CompletableFuture<R> run(
       OperationType type, Function<Attempt, CompletableFuture<R>> operation) {
-    return metrics.measureLatency(type, () -> runWithDeadline(operation));
+    return new Execution<>(operation, type, null).startWithDeadline();
+  }
+
+  /**
+   * Like {@link #run(OperationType, Function)}, with {@code errorMapper}'s result for a failure.
+   */
+  public <R> CompletableFuture<R> run(
+      OperationType type,
+      Function<Attempt, CompletableFuture<R>> operation,
+      Function<Throwable, R> errorMapper) {
+    return new Execution<>(operation, type, errorMapper).startWithDeadline();
   }
 
   /** Starts {@code operation}, which must not throw, and makes {@link #closeAsync} wait for it. */
@@ -115,19 +120,38 @@ public final class OperationRunner {
     return epochs.findRefusal().isEmpty();
   }
 
+  /**
+   * One operation with its deadline and latency. A separate stage of the future for each would cost
+   * the I/O thread several cache misses, because the calling thread wrote them.
+   */
   private final class Execution<R> {
-    final CompletableFuture<R> result = new CompletableFuture<>();
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private final long startNanos = environment.getMonotonicNanos();
     private final Function<Attempt, CompletableFuture<R>> operation;
+    private final @Nullable OperationType type;
+    private final @Nullable Function<Throwable, R> errorMapper;
+    private @Nullable Deadline deadline;
     private int attemptCount;
     private boolean outcomeUnknown;
 
-    Execution(Function<Attempt, CompletableFuture<R>> operation) {
+    Execution(
+        Function<Attempt, CompletableFuture<R>> operation,
+        @Nullable OperationType type,
+        @Nullable Function<Throwable, R> errorMapper) {
       this.operation = operation;
+      this.type = type;
+      this.errorMapper = errorMapper;
     }
 
     CompletableFuture<R> start() {
+      openOperations.retain();
       startAttempt();
       return result;
+    }
+
+    CompletableFuture<R> startWithDeadline() {
+      deadline = deadlines.addDeadline(startNanos, this::reportFailure);
+      return deadline == null ? result : start();
     }
 
     private void startAttempt() {
@@ -143,7 +167,7 @@ public final class OperationRunner {
               (value, error) -> {
                 epoch.references().release();
                 if (error == null) {
-                  result.complete(value);
+                  succeed(value);
                 } else {
                   handleFailure(epoch.attempt(), PhasegateException.from(error));
                 }
@@ -152,6 +176,9 @@ public final class OperationRunner {
 
     private CompletableFuture<R> invokeOperation(Attempt attempt) {
       try {
+        if (deadline != null) {
+          deadline.recordSend();
+        }
         return operation.apply(attempt);
       } catch (RuntimeException | Error e) {
         // An epoch reference that is never released would delay every later step.
@@ -185,8 +212,38 @@ public final class OperationRunner {
       }
     }
 
+    private void succeed(R value) {
+      if (finishBeforeDeadline()) {
+        recordLatency();
+        result.complete(value);
+      }
+      openOperations.release();
+    }
+
     private void fail(PhasegateException failure) {
-      result.completeExceptionally(outcomeUnknown ? failure.withUnknownOutcome() : failure);
+      if (finishBeforeDeadline()) {
+        reportFailure(outcomeUnknown ? failure.withUnknownOutcome() : failure);
+      }
+      openOperations.release();
+    }
+
+    private boolean finishBeforeDeadline() {
+      return deadline == null || deadlines.finishDeadline(deadline);
+    }
+
+    private void reportFailure(PhasegateException failure) {
+      recordLatency();
+      if (errorMapper == null) {
+        result.completeExceptionally(failure);
+      } else {
+        result.complete(errorMapper.apply(failure));
+      }
+    }
+
+    private void recordLatency() {
+      if (type != null) {
+        metrics.recordLatency(type, environment.getMonotonicNanos() - startNanos);
+      }
     }
   }
 }

@@ -25,7 +25,10 @@ import java.util.function.Supplier;
  * <p>Each method makes one attempt on one replica.
  */
 public interface CacheStore extends FencedStore {
-  /** Bounds the time of a batch, and keeps a response of the largest entries within one frame. */
+  /**
+   * Bounds the time of a batch, and keeps a response of the largest entries within one frame. At
+   * most 64.
+   */
   int MAX_COMMAND_COUNT = 60;
 
   int getReplicaCount();
