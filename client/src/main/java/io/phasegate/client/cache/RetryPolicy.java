@@ -29,7 +29,8 @@ final class RetryPolicy {
   <R> CompletableFuture<R> retryOrThrow(
       PhasegateException failure, Supplier<CompletableFuture<R>> operation) {
     long elapsedNanos = environment.getMonotonicNanos() - startNanos;
-    Duration timeout = failure.getCode() == ErrorCode.OVERLOADED ? OVERLOAD_TIMEOUT : OPERATION_TIMEOUT;
+    Duration timeout =
+        failure.getCode() == ErrorCode.OVERLOADED ? OVERLOAD_TIMEOUT : OPERATION_TIMEOUT;
     if (!failure.isRetryable() || elapsedNanos >= timeout.toNanos()) {
       throw failure;
     }
