@@ -2,7 +2,7 @@
 extends: [common/marketplace-cluster.yaml, common/benchmark-jvms.yaml]
 
 topology:
-  table: {shards: 12, jvmOptions: [-Xmx4g]}
+  table: {shards: 12, jvmOptions: [-Xmx4g, -Xmn2g]}
 
 data:
   records: {listings: 30000000}
