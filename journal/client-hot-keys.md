@@ -39,5 +39,39 @@ an immediate first retry, for incidental conflicts, and late growth, so that tho
 retry without delay. Those two additions are reasoned, not measured separately. At 5,000 updates a second it
 had p99 880 ms in one run, against 4,681 and 5,310 ms for linear growth. No update failed in any run.
 
-Not tried: a first-in, first-out queue of readers on the shard's leader, which should bound the wait at one
-exchange per process.
+The backoff now matters only on a store without the reservations described below.
+
+## Lossy changes
+
+With a lossy `up`, every put read the row and wrote on its revision, so puts had the limit of updates. Combining does not
+help when each of 150 sessions has one put in progress.
+
+The test is a scenario with one row, 550 puts a second from 150 sessions, and the change from v2 to v3. All processes
+shared 4 cores of a machine with a load average of 60 to 110, with C1 only. In the mixed fleet, half of the sessions run
+v2 and half v2-v3, and each put changes a field that the other build lacks.
+
+| Variant | New builds: p99 in ms, before the switch | After it | Mixed fleet |
+|---|---|---|---|
+| a6a52c4 | 19,268, 19,137, 20,185 | 10,224, 10,289, 9,962 | 10,945 |
+| Digest and kept residuals (93a4d50) | 24, 27, 48 | 29, 31, 25 | 114, 50, 87 |
+| Also reservations for puts (fc09263) | 14 | 12 | 17, 18 |
+| fc09263 with a change that is declared lossless | 10 | 21 | |
+
+The last two rows, and the last two mixed runs of the second, also have the table's faster reads and commits. An earlier
+run of the lossless control had 169 ms, so single runs on this machine are weak evidence.
+
+- **Digest.** A put's result depends on the stored row only through the fields that the writer's type lacks. Each merging
+  write stores a digest of those, and a put succeeds if either the revision or the digest is the one that it read. The
+  store cannot compute this, because before the switch the hidden fields are inside the payload.
+- **Kept residuals.** An old build only copies newer residuals, so the shard does that, and its put needs no read.
+- **Reservations.** A blind put has no digest, so during a rollout it defeats every merging put in flight. Retrying at
+  once (93a4d50) needs exponentially many attempts as the exchange gets slower. The leader now runs a row's blind writes
+  together, then its merging puts together, and its updates one at a time. The queue is in the leader's memory and no
+  condition depends on it, so a failover or timeout costs only conflicts.
+
+Rejected without building: combining per process, which helps 3 processes but not 600; and ordering a losing put before
+the winner without writing it, which needs the same stored evidence as the digest.
+
+Still limited to one winner per exchange: updates, commits of several rows that change the hidden fields, puts whose
+residual's checksum changes with each value, and every merging put on PostgreSQL, whose adapter ignores all three
+mechanisms.

@@ -26,3 +26,17 @@ the product, since each shard has markers of each partition, so the interval gro
 Moving an old-version entry from an uncounted table shard to a queue shard that has counted zero would
 hide it from the contract. The relay is therefore an ordinary fenced write, and skips entries that do not
 have the write version. A held backfill delays such a follow-up, but only if its handler crashed.
+
+## Invalidations while the coordinator is down
+
+The coordinator's leader replays pending invalidations, so a writer that crashes between its commit and its invalidation
+leaves the old entry for the whole outage. That cannot break P5, which covers acknowledged writes, because no path
+acknowledges a write on the strength of the replay:
+
+- A later put, update or delete of the row invalidates it itself, even if it stores the same value or the row is absent.
+- A redelivery finds the marker and invalidates the marker's keys before its step returns.
+- A writer whose invalidation fails gets `Unknown`.
+
+The replay only bounds how long the table and the cache disagree about a write that nobody saw acknowledged. Running it on
+table nodes would give each of them a cache client and connections to every cache node, so it was left in the coordinator.
+`ExactlyOnceTest.invalidatesOnRepeatedWriteWhileCoordinatorIsDown` has the case.
