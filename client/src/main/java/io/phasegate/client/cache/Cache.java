@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * complete on an I/O thread, so their callbacks must not block.
  */
 public final class Cache<T> {
-  private static final int MAX_READ_COUNT = 3;
+  private static final Duration SLOW_REPLICA_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SLOW_REPLICA_BACKOFF = Duration.ofMillis(200);
   private static final Duration MAX_TTL = Duration.ofDays(3650);
 
@@ -50,7 +50,7 @@ public final class Cache<T> {
   public CompletableFuture<ReadResult<T>> getAsync(String key) {
     return runner.run(
         OperationType.CACHE_READ,
-        attempt -> readEntry(attempt, key, quorum.createRetryPolicy(), 1),
+        attempt -> readEntry(attempt, key, quorum.createRetryPolicy()),
         ReadResult::fromError);
   }
 
@@ -90,7 +90,7 @@ public final class Cache<T> {
   }
 
   private CompletableFuture<ReadResult<T>> readEntry(
-      Attempt attempt, String key, RetryPolicy retryPolicy, int readCount) {
+      Attempt attempt, String key, RetryPolicy retryPolicy) {
     return quorum.readEntry(
         attempt,
         format,
@@ -100,26 +100,26 @@ public final class Cache<T> {
           EntryReply current = ReadRules.findCurrentReply(replies);
           return current != null
               ? createResult(attempt, key, replies, current)
-              : awaitSlowReplica(attempt, key, replies, retryPolicy, readCount);
+              : awaitSlowReplica(attempt, key, replies, retryPolicy);
         },
         failure ->
-            retryPolicy.retryOrThrow(failure, () -> readEntry(attempt, key, retryPolicy, 1)));
+            retryPolicy.retryOrThrow(failure, () -> readEntry(attempt, key, retryPolicy)));
   }
 
   /** One of the replicas that answered has lost its record of the key, so the slowest decides. */
   private CompletableFuture<ReadResult<T>> awaitSlowReplica(
-      Attempt attempt, String key, Replies majority, RetryPolicy retryPolicy, int readCount) {
+      Attempt attempt, String key, Replies majority, RetryPolicy retryPolicy) {
     return majority
         .handleAllReplies(
             replies -> {
               EntryReply current = ReadRules.findCurrentReply(replies);
               if (current != null
                   || !ReadRules.hasSlowReplica(replies)
-                  || readCount == MAX_READ_COUNT) {
+                  || retryPolicy.getElapsedNanos() >= SLOW_REPLICA_TIMEOUT.toNanos()) {
                 return createResult(attempt, key, replies, current);
               }
               return Futures.createDelay(runner.getEnvironment(), SLOW_REPLICA_BACKOFF)
-                  .thenCompose(unused -> readEntry(attempt, key, retryPolicy, readCount + 1));
+                  .thenCompose(unused -> readEntry(attempt, key, retryPolicy));
             })
         .thenCompose(Function.identity());
   }

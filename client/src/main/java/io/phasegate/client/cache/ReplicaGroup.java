@@ -1,5 +1,6 @@
 package io.phasegate.client.cache;
 
+import java.util.stream.IntStream;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.protocol.ConvertRequest;
@@ -33,7 +34,7 @@ final class ReplicaGroup {
   final RepairQueue repairs = new RepairQueue(command -> startCall(QuorumCall.of(command)));
   private final CacheStore store;
   private final int firstShard;
-  private final AtomicReferenceArray<FillToken> latestTokens;
+  private final List<ReplicaLink> links;
   private final AtomicLong startNumber = new AtomicLong();
   private final Deque<QuorumCall<?>> unsentCalls = new ArrayDeque<>();
   private int unansweredBatchCount;
@@ -45,7 +46,7 @@ final class ReplicaGroup {
     this.replicaCount = store.getReplicaCount();
     this.quorumSize = store.getQuorumSize();
     this.firstShard = groupIndex * replicaCount;
-    this.latestTokens = new AtomicReferenceArray<>(replicaCount);
+    this.links = IntStream.range(firstShard, firstShard + replicaCount).mapToObj(shard -> new ReplicaLink(store, shard)).toList();
   }
 
   /** Returns the call's result. */
@@ -60,7 +61,7 @@ final class ReplicaGroup {
   /** Returns the latest token of each replica. */
   List<FillToken> listTokens() {
     FillToken[] tokens = new FillToken[replicaCount];
-    Arrays.setAll(tokens, this::getToken);
+    Arrays.setAll(tokens, index -> links.get(index).getLatestToken());
     return Arrays.asList(tokens);
   }
 
@@ -115,32 +116,22 @@ final class ReplicaGroup {
     calls.forEach(call -> batch.addCommands(call.command));
     BatchRound round = new BatchRound(this, calls);
     for (int index = 0; index < replicaCount; index++) {
-      sendBatch(round, index, batch.setShard(firstShard + index).setToken(getToken(index)).build());
+      sendBatch(round, index, batch);
     }
     scheduleNextBatch();
   }
 
-  private void sendBatch(BatchRound round, int replicaIndex, EntryBatch batch) {
-    store
-        .runBatch(batch)
-        .whenComplete(
-            (response, error) -> {
-              if (error != null) {
-                round.recordFailure(replicaIndex, PhasegateException.from(error));
-                return;
-              }
-              if (response.hasToken()) {
-                latestTokens.set(replicaIndex, response.getToken());
-              }
+  private void sendBatch(BatchRound round, int replicaIndex, EntryBatch.Builder batch) {
+    links
+        .get(replicaIndex)
+        .sendBatch(
+            batch,
+            response -> {
               if (response.getStartNumber() > startNumber.get()) {
                 startNumber.accumulateAndGet(response.getStartNumber(), Math::max);
               }
               round.recordResponse(replicaIndex, response);
-            });
-  }
-
-  private FillToken getToken(int replicaIndex) {
-    return Objects.requireNonNullElse(
-        latestTokens.get(replicaIndex), FillToken.getDefaultInstance());
+            },
+            failure -> round.recordFailure(replicaIndex, failure));
   }
 }

@@ -25,10 +25,14 @@ final class RetryPolicy {
     this.startNanos = environment.getMonotonicNanos();
   }
 
+  long getElapsedNanos() {
+    return environment.getMonotonicNanos() - startNanos;
+  }
+
   /** Calls {@code operation} after a backoff, or throws {@code failure} if that is final. */
   <R> CompletableFuture<R> retryOrThrow(
       PhasegateException failure, Supplier<CompletableFuture<R>> operation) {
-    long elapsedNanos = environment.getMonotonicNanos() - startNanos;
+    long elapsedNanos = getElapsedNanos();
     Duration timeout =
         failure.getCode() == ErrorCode.OVERLOADED ? OVERLOAD_TIMEOUT : OPERATION_TIMEOUT;
     if (!failure.isRetryable() || elapsedNanos >= timeout.toNanos()) {

@@ -1,5 +1,8 @@
 package io.phasegate.simulator.cluster;
 
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryCommand;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.client.cache.Cache;
@@ -128,6 +131,35 @@ class CacheReplicaLossTest extends AccountFixture {
     keys.forEach(
         key ->
             assertThat(simulation.awaitResult(cache.getAsync(key)).getOrThrow()).contains(FIRST));
+  }
+
+  @Test
+  void sendsEveryWriteButFewReadsToPausedReplica() {
+    Cache<AccountV1> cache = startCache("web", OLD_BUILD);
+    setEntry(cache, FIRST);
+    List<String> keys = IntStream.range(0, 2000).mapToObj(index -> "key-" + index).toList();
+    List<EntryCommand.Kind> receivedKinds = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              if (call.request() instanceof EntryBatch batch && batch.getShard() == 2) {
+                batch.getCommandsList().forEach(command -> receivedKinds.add(command.getKind()));
+              }
+            });
+    cluster.getNode("cache-3").getProcess().pause();
+    for (String key : keys) {
+      simulation.awaitResult(cache.setAsync(key, SECOND)).getOrThrow();
+      assertThat(getEntry(cache)).contains(FIRST);
+    }
+
+    cluster.getNode("cache-3").getProcess().resume();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(Collections.frequency(receivedKinds, EntryCommand.Kind.SET)).isEqualTo(keys.size());
+    assertThat(Collections.frequency(receivedKinds, EntryCommand.Kind.READ)).isLessThan(keys.size() / 3);
+    cluster.getNode("cache-1").getProcess().kill();
+    assertThat(getEntry(cache)).contains(FIRST);
   }
 
   @Test

@@ -1,0 +1,111 @@
+package io.phasegate.client.cache;
+
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.core.store.CacheStore;
+import io.phasegate.protocol.FillToken;
+import java.util.List;
+import io.phasegate.protocol.EntryBatchResponse;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.EntryCommand;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+/**
+ * Sends a group's batches to one replica. A replica that has been silent for many batches gets only
+ * the writes, in full batches for which no call waits. Otherwise it would answer seconds of reads at
+ * once when it resumes. Thread-safe.
+ */
+final class ReplicaLink {
+  private static final int MAX_SILENT_BATCH_COUNT = 1024;
+
+  private final CacheStore store;
+  private final int shard;
+  private final AtomicInteger silentBatchCount = new AtomicInteger();
+  private volatile FillToken latestToken = FillToken.getDefaultInstance();
+  private final EntryBatch.Builder deferredWrites = EntryBatch.newBuilder();
+  private boolean probePending;
+
+  ReplicaLink(CacheStore store, int shard) {
+    this.store = store;
+    this.shard = shard;
+  }
+
+  FillToken getLatestToken() {
+    return latestToken;
+  }
+
+  /** Sends {@code batch} with this replica's shard and token, and passes the outcome to a handler. */
+  void sendBatch(EntryBatch.Builder batch, Consumer<EntryBatchResponse> responseHandler, Consumer<PhasegateException> failureHandler) {
+    if (silentBatchCount.get() >= MAX_SILENT_BATCH_COUNT) {
+      deferWrites(batch.getCommandsList()).forEach(this::sendDeferredBatch);
+      failureHandler.accept(
+          PhasegateException.createUnknownOutcome(
+              ErrorCode.TIMEOUT, "cache shard=" + shard + " has answered none of the last batchCount=" + MAX_SILENT_BATCH_COUNT));
+      return;
+    }
+    silentBatchCount.incrementAndGet();
+    store
+        .runBatch(batch.setShard(shard).setToken(latestToken).build())
+        .whenComplete(
+            (response, error) -> {
+              recordOutcome(response, error);
+              if (error == null) {
+ responseHandler.accept(response);
+} else {
+failureHandler.accept(PhasegateException.from(error));
+}
+            });
+  }
+
+  /** Returns the batches to send: each full one, and a probe if none is pending. */
+  private synchronized List<EntryBatch> deferWrites(List<EntryCommand> commands) {
+    List<EntryBatch> batches = new ArrayList<>();
+    for (EntryCommand command : commands) {
+      if (command.getKind() != EntryCommand.Kind.READ && command.getKind() != EntryCommand.Kind.FILL) {
+        if (deferredWrites.getCommandsCount() == 0) {
+          // A later token would let a deferred set pass a later write.
+          deferredWrites.setToken(latestToken);
+        }
+        if (deferredWrites.addCommands(command).getCommandsCount() == CacheStore.MAX_COMMAND_COUNT) {
+          batches.add(takeDeferredWrites());
+        }
+      }
+    }
+    if (!probePending) {
+      probePending = true;
+      batches.add(takeDeferredWrites());
+    }
+    return batches;
+  }
+
+  private synchronized EntryBatch takeDeferredWrites() {
+    EntryBatch batch = deferredWrites.setShard(shard).build();
+    deferredWrites.clearCommands();
+    return batch;
+  }
+
+  private void sendDeferredBatch(EntryBatch batch) {
+    store
+        .runBatch(batch)
+        .whenComplete(
+            (response, error) -> {
+              synchronized (this) {
+                probePending = false;
+              }
+              recordOutcome(response, error);
+            });
+  }
+
+  private void recordOutcome(@Nullable EntryBatchResponse response, @Nullable Throwable error) {
+    if (response != null && response.hasToken()) {
+      latestToken = response.getToken();
+    }
+    boolean answered = error == null || PhasegateException.from(error).getFailure().hasFence();
+    if (answered && silentBatchCount.getAndSet(0) >= MAX_SILENT_BATCH_COUNT) {
+      sendDeferredBatch(takeDeferredWrites());
+    }
+  }
+}
