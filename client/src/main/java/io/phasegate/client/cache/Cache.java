@@ -102,8 +102,7 @@ public final class Cache<T> {
               ? createResult(attempt, key, replies, current)
               : awaitSlowReplica(attempt, key, replies, retryPolicy);
         },
-        failure ->
-            retryPolicy.retryOrThrow(failure, () -> readEntry(attempt, key, retryPolicy)));
+        failure -> retryPolicy.retryOrThrow(failure, () -> readEntry(attempt, key, retryPolicy)));
   }
 
   /** One of the replicas that answered has lost its record of the key, so the slowest decides. */

@@ -1,7 +1,5 @@
 package io.phasegate.client.cache;
 
-import java.util.stream.IntStream;
-import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.EntryBatch;
@@ -11,10 +9,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 
 /**
  * Sends commands to all replicas of one group. The commands that are issued before the connection
@@ -46,7 +43,10 @@ final class ReplicaGroup {
     this.replicaCount = store.getReplicaCount();
     this.quorumSize = store.getQuorumSize();
     this.firstShard = groupIndex * replicaCount;
-    this.links = IntStream.range(firstShard, firstShard + replicaCount).mapToObj(shard -> new ReplicaLink(store, shard)).toList();
+    this.links =
+        IntStream.range(firstShard, firstShard + replicaCount)
+            .mapToObj(shard -> new ReplicaLink(store, shard))
+            .toList();
   }
 
   /** Returns the call's result. */

@@ -1,22 +1,22 @@
 package io.phasegate.client.cache;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import io.phasegate.protocol.EntryBatch;
-import io.phasegate.core.store.CacheStore;
-import io.phasegate.protocol.FillToken;
-import java.util.List;
-import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.core.PhasegateException;
-import io.phasegate.protocol.ErrorCode;
+import io.phasegate.core.store.CacheStore;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FillToken;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Sends a group's batches to one replica. A replica that has been silent for many batches gets only
- * the writes, in full batches for which no call waits. Otherwise it would answer seconds of reads at
- * once when it resumes. Thread-safe.
+ * the writes, in full batches for which no call waits. Otherwise it would answer seconds of reads
+ * at once when it resumes. Thread-safe.
  */
 final class ReplicaLink {
   private static final int MAX_SILENT_BATCH_COUNT = 1024;
@@ -37,13 +37,22 @@ final class ReplicaLink {
     return latestToken;
   }
 
-  /** Sends {@code batch} with this replica's shard and token, and passes the outcome to a handler. */
-  void sendBatch(EntryBatch.Builder batch, Consumer<EntryBatchResponse> responseHandler, Consumer<PhasegateException> failureHandler) {
+  /**
+   * Sends {@code batch} with this replica's shard and token, and passes the outcome to a handler.
+   */
+  void sendBatch(
+      EntryBatch.Builder batch,
+      Consumer<EntryBatchResponse> responseHandler,
+      Consumer<PhasegateException> failureHandler) {
     if (silentBatchCount.get() >= MAX_SILENT_BATCH_COUNT) {
       deferWrites(batch.getCommandsList()).forEach(this::sendDeferredBatch);
       failureHandler.accept(
           PhasegateException.createUnknownOutcome(
-              ErrorCode.TIMEOUT, "cache shard=" + shard + " has answered none of the last batchCount=" + MAX_SILENT_BATCH_COUNT));
+              ErrorCode.TIMEOUT,
+              "cache shard="
+                  + shard
+                  + " has answered none of the last batchCount="
+                  + MAX_SILENT_BATCH_COUNT));
       return;
     }
     silentBatchCount.incrementAndGet();
@@ -53,10 +62,10 @@ final class ReplicaLink {
             (response, error) -> {
               recordOutcome(response, error);
               if (error == null) {
- responseHandler.accept(response);
-} else {
-failureHandler.accept(PhasegateException.from(error));
-}
+                responseHandler.accept(response);
+              } else {
+                failureHandler.accept(PhasegateException.from(error));
+              }
             });
   }
 
@@ -64,12 +73,14 @@ failureHandler.accept(PhasegateException.from(error));
   private synchronized List<EntryBatch> deferWrites(List<EntryCommand> commands) {
     List<EntryBatch> batches = new ArrayList<>();
     for (EntryCommand command : commands) {
-      if (command.getKind() != EntryCommand.Kind.READ && command.getKind() != EntryCommand.Kind.FILL) {
+      if (command.getKind() != EntryCommand.Kind.READ
+          && command.getKind() != EntryCommand.Kind.FILL) {
         if (deferredWrites.getCommandsCount() == 0) {
           // A later token would let a deferred set pass a later write.
           deferredWrites.setToken(latestToken);
         }
-        if (deferredWrites.addCommands(command).getCommandsCount() == CacheStore.MAX_COMMAND_COUNT) {
+        if (deferredWrites.addCommands(command).getCommandsCount()
+            == CacheStore.MAX_COMMAND_COUNT) {
           batches.add(takeDeferredWrites());
         }
       }

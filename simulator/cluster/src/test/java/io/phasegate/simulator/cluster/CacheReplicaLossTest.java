@@ -1,15 +1,15 @@
 package io.phasegate.simulator.cluster;
 
-import io.phasegate.protocol.EntryBatch;
-import io.phasegate.protocol.EntryCommand;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.core.runtime.Futures;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryCommand;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -157,7 +157,8 @@ class CacheReplicaLossTest extends AccountFixture {
     simulation.runFor(Duration.ofSeconds(1));
 
     assertThat(Collections.frequency(receivedKinds, EntryCommand.Kind.SET)).isEqualTo(keys.size());
-    assertThat(Collections.frequency(receivedKinds, EntryCommand.Kind.READ)).isLessThan(keys.size() / 3);
+    assertThat(Collections.frequency(receivedKinds, EntryCommand.Kind.READ))
+        .isLessThan(keys.size() / 3);
     cluster.getNode("cache-1").getProcess().kill();
     assertThat(getEntry(cache)).contains(FIRST);
   }

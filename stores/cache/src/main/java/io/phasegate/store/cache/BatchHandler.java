@@ -10,6 +10,8 @@ import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.rpc.Role;
+import java.util.function.Predicate;
 
 /** Runs the commands of a batch, and reports their sessions to the coordinator. Thread-safe. */
 final class BatchHandler {
@@ -30,6 +32,24 @@ final class BatchHandler {
     this.operations = new EntryOperations(memory, fence, startNumbers);
     this.activity = activity;
     this.staleWrites = staleWrites;
+  }
+
+  /** The coordinator replays invalidations, but may not read or write entries. */
+  static void checkPermission(Predicate<Role> hasRole, EntryBatch batch) {
+    if (hasRole.test(Role.APPLICATION) || hasRole.test(Role.OPERATOR)) {
+      return;
+    }
+    for (EntryCommand command : batch.getCommandsList()) {
+      if (command.getKind() != EntryCommand.Kind.INVALIDATE || command.hasEnvelope()) {
+        throw new PhasegateException(
+            ErrorCode.PERMISSION_DENIED,
+            "kind="
+                + command.getKind()
+                + " with hasEnvelope="
+                + command.hasEnvelope()
+                + " requires the role APPLICATION or OPERATOR");
+      }
+    }
   }
 
   EntryBatchResponse runBatch(EntryBatch batch) {

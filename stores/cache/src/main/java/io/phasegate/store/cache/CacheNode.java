@@ -66,7 +66,14 @@ public final class CacheNode implements NodeService {
             node.startNumbers,
             node.member.getSessionActivity(),
             context.meterRegistry().counter("phasegate.store.stale.writes"));
-    node.registerMethod(CacheMethods.RUN_BATCH, batchHandler::runBatch);
+    context
+        .handlers()
+        .register(
+            CacheMethods.RUN_BATCH,
+            (peer, batch) -> {
+              BatchHandler.checkPermission(peer::hasRole, batch);
+              return CompletableFuture.completedFuture(batchHandler.runBatch(batch));
+            });
     node.registerStoreMethods(
         new BackfillOperations(memory, node.fence),
         new EntryScanner(memory, node.fence, shard % config.replicaCount()));

@@ -25,16 +25,20 @@ final class EntryCounts {
     }
   }
 
-  boolean hasSelectedEntry(ScanRequest request) {
+  /** Returns the {@link EntryLog#getVersionBit} of every entry that {@code request} selects. */
+  long getSelectedVersionBits(int formatId, ScanRequest request) {
+    long versionBits = 0;
     for (Map.Entry<Integer, Counters> version : countersByVersion.entrySet()) {
       Counters counters = version.getValue();
-      if ((version.getKey() != request.getTargetVersion()
-              && counters.cacheOnlyCount + counters.tableBackedCount > 0)
-          || (version.getKey() < request.getMinResidualVersion() && counters.residualCount > 0)) {
-        return true;
+      if (version.getKey() != request.getTargetVersion()
+          && counters.cacheOnlyCount + counters.tableBackedCount > 0) {
+        versionBits |= EntryLog.getVersionBit(formatId, version.getKey());
+      }
+      if (version.getKey() < request.getMinResidualVersion() && counters.residualCount > 0) {
+        versionBits |= EntryLog.getVersionBit(formatId, request.getTargetVersion());
       }
     }
-    return false;
+    return versionBits;
   }
 
   void addTo(VersionCounts.Builder totals) {

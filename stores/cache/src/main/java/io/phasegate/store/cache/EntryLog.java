@@ -25,6 +25,10 @@ final class EntryLog {
     final long address;
 
     final ByteBuffer buffer;
+
+    /** Has the {@link #getVersionBit} of every entry that the chunk has held. */
+    long versionBits;
+
     private int liveBytes;
 
     private Chunk(long address, ByteBuffer buffer) {
@@ -139,9 +143,20 @@ final class EntryLog {
     pool.releaseChunk(chunk.buffer);
   }
 
-  /** Returns a copy of the chunk that contains {@code address}, or else of the next one, if any. */
-  @Nullable Chunk copyChunk(long address) {
-    Chunk chunk = chunks.get(Math.max(address >>> OFFSET_BITS, getFirstChunkNumber()));
+  /** Returns a bit that few other pairs of a format and a version share. */
+  static long getVersionBit(int formatId, int version) {
+    return 1L << (formatId * 5 + version);
+  }
+
+  /**
+   * Returns a copy of the first chunk from that of {@code address} with one of {@code versionBits}.
+   */
+  @Nullable Chunk copyChunk(long address, long versionBits) {
+    long chunkNumber = Math.max(address >>> OFFSET_BITS, getFirstChunkNumber());
+    Chunk chunk = chunks.get(chunkNumber);
+    while (chunk != null && (chunk.versionBits & versionBits) == 0) {
+      chunk = chunks.get(++chunkNumber);
+    }
     return chunk == null
         ? null
         : new Chunk(

@@ -68,15 +68,13 @@ final class Segment {
     return entry;
   }
 
-  /**
-   * Returns a copy of the first chunk from {@code address}, or null if none remains or the counts
-   * show no entry that {@code request} selects.
-   */
+  /** Returns a copy of the first chunk from {@code address} that may hold a selected entry. */
   EntryLog.@Nullable Chunk copyChunk(ScanRequest request, long address) {
     int formatId = findFormatId(request.getFormat());
-    return formatId >= 0 && countsByFormatId.get(formatId).hasSelectedEntry(request)
-        ? log.copyChunk(address)
-        : null;
+    return formatId < 0
+        ? null
+        : log.copyChunk(
+            address, countsByFormatId.get(formatId).getSelectedVersionBits(formatId, request));
   }
 
   long getMinTokenCounter(EntryKey key, @Nullable StoredEntry entry) {
@@ -98,7 +96,11 @@ final class Segment {
       if (changesCounts) {
         updateCounts(existing, -1);
       }
-      entry = size <= existing.getCapacity() ? existing : log.moveEntry(existing, size);
+      // Entries that changed their version share a few chunks, which are all that a rollback scans.
+      boolean fits =
+          size <= existing.getCapacity()
+              && existing.getVersion() == content.envelope().getVersion();
+      entry = fits ? existing : log.moveEntry(existing, Math.max(size, existing.getSize()));
     }
     entry.setContent(content);
     if (changesCounts) {

@@ -147,6 +147,7 @@ final class StoredEntry {
 
   void setContent(EntryContent content) {
     Envelope envelope = content.envelope();
+    chunk.versionBits |= EntryLog.getVersionBit(getFormatId(), envelope.getVersion());
     setField(Field.REVISION, content.revision());
     setFlag(Flag.TABLE_BACKED, content.tableBacked());
     setFlag(Flag.HAS_RESIDUALS, envelope.getResidualsCount() > 0);
@@ -178,6 +179,7 @@ final class StoredEntry {
 
   /** Copies everything but the capacity to {@code target}. */
   void copyTo(StoredEntry target) {
+    target.chunk.versionBits |= EntryLog.getVersionBit(getFormatId(), getVersion());
     int capacity = target.getCapacity();
     target
         .buffer

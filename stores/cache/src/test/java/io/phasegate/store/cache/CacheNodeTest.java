@@ -3,6 +3,7 @@ package io.phasegate.store.cache;
 import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static io.phasegate.store.conformance.StoreFixtures.createState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.phasegate.core.Limits;
@@ -14,6 +15,7 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
@@ -21,10 +23,12 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.ChannelPool;
+import io.phasegate.rpc.Role;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
 import io.phasegate.store.conformance.CacheConformance;
 import io.phasegate.store.driver.CacheDriver;
+import io.phasegate.store.driver.CacheMethods;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -127,6 +131,20 @@ class CacheNodeTest extends CacheConformance {
     EntryCommand.Builder invalidation = createCommand(EntryCommand.Kind.INVALIDATE);
     assertFailure(sendCommand(invalidation), ErrorCode.STALE_REPLICA_MAP);
     awaitResult(sendCommand(invalidation.setGeneration(1)));
+  }
+
+  @Test
+  void permitsCoordinatorOnlyToInvalidate() {
+    assertThat(CacheMethods.RUN_BATCH.allowedRoles()).contains(Role.COORDINATOR);
+    EntryBatch.Builder batch =
+        EntryBatch.newBuilder().addCommands(createCommand(EntryCommand.Kind.INVALIDATE));
+    BatchHandler.checkPermission(Role.COORDINATOR::equals, batch.build());
+
+    batch.addCommands(createCommand(EntryCommand.Kind.READ));
+
+    BatchHandler.checkPermission(Role.APPLICATION::equals, batch.build());
+    assertThatThrownBy(() -> BatchHandler.checkPermission(Role.COORDINATOR::equals, batch.build()))
+        .hasMessageContaining("PERMISSION_DENIED");
   }
 
   @Test

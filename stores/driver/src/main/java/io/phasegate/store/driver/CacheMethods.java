@@ -20,7 +20,7 @@ public final class CacheMethods {
           EntryBatch.parser(),
           EntryBatchResponse.parser(),
           Priority.FOREGROUND,
-          StoreMethods.DATA_ROLES);
+          Set.of(Role.APPLICATION, Role.OPERATOR, Role.COORDINATOR));
 
   /** Returns the fence to a restarted peer. */
   public static final RpcMethod<Empty, FleetState> GET_FENCE =
