@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 class ScenarioHostCommandTest {
   @TempDir private Path directory;
+  private volatile boolean hostsRunning = true;
 
   @BeforeEach
   void writeHostListAndCertificates() throws IOException {
@@ -64,6 +67,8 @@ class ScenarioHostCommandTest {
     assertThat(report.at("/counters/unverifiedKeyCount").asInt()).isZero();
     assertThat(mergeResults(ExitCode.FAILURE, 0, 1).get("failures").toString())
         .contains("firstHostIndex=2: the histories were not checked");
+    assertThat(mergeResults(ExitCode.FAILURE, 1, 2).get("failures").toString())
+        .contains("firstHostIndex=0: no result, and no waitForMachineLoss names the host");
   }
 
   @Test
@@ -82,7 +87,66 @@ class ScenarioHostCommandTest {
         .contains("expected STABLE", "hostCount=2, firstHostIndex=1: host 0 ended the timeline");
   }
 
+  @Test
+  void crashOfApplicationFailsRunAfterItsHostHasVerifiedItsKeys() throws IOException {
+    CompletableFuture<Void> kill =
+        CompletableFuture.runAsync(
+            this::killFirstProcessOnceSecondStarts, task -> new Thread(task).start());
+    try {
+      startHosts(
+              """
+        - load: {release: v1, threads: 1}
+        - deploy: {release: v1, targets: web-1}
+        - deploy: {release: v1, targets: web-2}
+        - stop: applications
+        - verify: {release: v1, threads: 1}
+        """)
+          .forEach(CompletableFuture::join);
+    } finally {
+      hostsRunning = false;
+    }
+    kill.join();
+
+    JsonNode report = mergeResults(ExitCode.FAILURE, 0, 1, 2);
+    assertThat(report.get("failures"))
+        .singleElement()
+        .asString()
+        .contains("process=web-1.1 exited unexpectedly");
+    assertThat(report.get("faultCount").asInt()).isEqualTo(1);
+    assertThat(report.at("/counters/TABLE_READ").asInt()).isGreaterThanOrEqualTo(2000);
+  }
+
+  private void killFirstProcessOnceSecondStarts() {
+    while (hostsRunning && findProcess("web-2.1").isEmpty()) {
+      LockSupport.parkNanos(20_000_000);
+    }
+    findProcess("web-1.1").orElseThrow().destroyForcibly();
+  }
+
+  /** Reads /proc, because {@link ProcessHandle.Info} truncates a long command line. */
+  private static Optional<ProcessHandle> findProcess(String name) {
+    return ProcessHandle.current()
+        .children()
+        .filter(
+            process -> {
+              try {
+                return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"))
+                    .contains(name + ".json");
+              } catch (IOException exited) {
+                return false;
+              }
+            })
+        .findAny();
+  }
+
   private void runHosts(String timeline, int expectedExitCode) throws IOException {
+    startHosts(timeline).forEach(result -> result.join().expectExitCode(expectedExitCode));
+
+    assertThat(directory.resolve("work")).isEmptyDirectory();
+    assertThat(ProcessHandle.current().descendants()).isEmpty();
+  }
+
+  private List<CompletableFuture<CommandResult>> startHosts(String timeline) throws IOException {
     Files.writeString(
         directory.resolve("scenario.yaml"),
         """
@@ -103,15 +167,12 @@ class ScenarioHostCommandTest {
         """
             .formatted(
                 Path.of("../examples/marketplace/target/releases").toAbsolutePath(), timeline));
-    IntStream.range(0, 3)
+    return IntStream.range(0, 3)
         .mapToObj(
             index ->
                 CompletableFuture.supplyAsync(
                     () -> runHost(index), task -> new Thread(task).start()))
-        .toList()
-        .forEach(result -> result.join().expectExitCode(expectedExitCode));
-    assertThat(directory.resolve("work")).isEmptyDirectory();
-    assertThat(ProcessHandle.current().descendants()).isEmpty();
+        .toList();
   }
 
   private CommandResult runHost(int index) {

@@ -4,6 +4,7 @@ import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.process.Machines;
 import io.phasegate.harness.process.Network;
+import io.phasegate.harness.process.RunFailure;
 import io.phasegate.harness.process.Supervisor;
 import io.phasegate.harness.setup.Setup;
 import io.phasegate.node.ClusterInitializer;
@@ -12,7 +13,9 @@ import io.phasegate.rpc.config.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -28,6 +31,8 @@ public final class Deployment implements AutoCloseable {
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final ResourceMonitor resources = new ResourceMonitor();
+  private final Collection<String> crashes = new ConcurrentLinkedQueue<>();
+  private final boolean multiHost;
   private final RunLog log;
   private final Machines machines;
   private final Path clusterFile;
@@ -53,6 +58,7 @@ public final class Deployment implements AutoCloseable {
       RunLog log)
       throws IOException, InterruptedException {
     this.log = log;
+    multiHost = setup.topology().isMultiHost();
     machines = network.getMachines();
     clusterFile = supervisor.getDirectory().resolve("cluster.yaml");
     ClusterFile.save(
@@ -68,7 +74,8 @@ public final class Deployment implements AutoCloseable {
     fleet =
         new Fleet(
             setup,
-            new ProcessLauncher(setup, seed, supervisor, network, log, resources, clusterFile),
+            new ProcessLauncher(
+                setup, seed, supervisor, network, log, resources, clusterFile, this::handleCrash),
             log);
     operator = new Operator(cluster, log, machines);
     faultInjector = new FaultInjector(cluster, externalStores, fleet, network, operator, log);
@@ -86,6 +93,24 @@ public final class Deployment implements AutoCloseable {
     repeatTask(PROGRESS_INTERVAL, this::printProgress);
     fleet.startInstances(nodes);
     repeatTask(machines.adjustSamplingInterval(STATUS_INTERVAL), operator::pollStatus);
+  }
+
+  /**
+   * One of several hosts outlives the crash of an application, so that its other processes keep the
+   * load and its keys are verified. The run fails all the same.
+   */
+  private void handleCrash(Instance instance, RunFailure failure) {
+    if (multiHost && !instance.isNode()) {
+      crashes.add(String.valueOf(failure.getMessage()));
+      faultInjector.recordUnplannedKill(instance);
+    } else {
+      log.reportFailure(failure);
+    }
+  }
+
+  /** Describes the crashes that did not end the timeline. */
+  public List<String> listCrashes() {
+    return List.copyOf(crashes);
   }
 
   private void printProgress() {

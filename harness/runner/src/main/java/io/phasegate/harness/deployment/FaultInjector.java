@@ -61,13 +61,19 @@ public final class FaultInjector {
 
   /** Records that the end of a failed run kills the applications, with operations in progress. */
   void recordAbort() {
-    List<Instance> instances = fleet.findInstances(instance -> !instance.isNode());
-    for (int index = 0; index < instances.size(); index++) {
-      Instance instance = instances.get(index);
-      if (network.isLocal(instance.name) && instance.state == Instance.State.RUNNING) {
-        faults.recordAbort(instance, index);
-      }
-    }
+    fleet
+        .findInstances(
+            instance ->
+                !instance.isNode()
+                    && instance.state == Instance.State.RUNNING
+                    && network.isLocal(instance.name))
+        .forEach(this::recordUnplannedKill);
+  }
+
+  /** Records the end of an application that no action of the timeline caused. */
+  void recordUnplannedKill(Instance instance) {
+    instance.state = Instance.State.KILLED;
+    faults.recordUnplannedKill(instance, fleet.findInstances(other -> true).indexOf(instance));
   }
 
   /** Waits until the machines of the nodes are lost, with every instance on them. */

@@ -41,10 +41,10 @@ final class FaultLog {
   }
 
   /**
-   * Records that this host's failure kills {@code instance}. The fault's ID is negative, because
-   * the other hosts continue to number the faults of the timeline.
+   * Records a kill that only this host knows of. The fault's ID is negative, because the other
+   * hosts continue to number the faults of the timeline.
    */
-  synchronized void recordAbort(Instance instance, int instanceIndex) {
+  synchronized void recordUnplannedKill(Instance instance, int instanceIndex) {
     appendStart(
         -1 - instanceIndex, Event.FaultKind.KILL, List.of(instance), Stream.of(instance.name));
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.phasegate.harness.history.HarnessJson;
 import io.phasegate.harness.process.ManagedProcess;
 import io.phasegate.harness.process.Network;
+import io.phasegate.harness.process.RunFailure;
 import io.phasegate.harness.process.Supervisor;
 import io.phasegate.harness.setup.FleetGroup;
 import io.phasegate.harness.setup.Setup;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 
 /** Starts the JVMs of nodes and applications. Thread-safe. */
 final class ProcessLauncher {
@@ -26,6 +28,7 @@ final class ProcessLauncher {
   private final RunLog log;
   private final ResourceMonitor resources;
   private final Path clusterFile;
+  private final BiConsumer<Instance, RunFailure> crashListener;
   private final AtomicInteger applicationCount = new AtomicInteger();
 
   ProcessLauncher(
@@ -35,7 +38,8 @@ final class ProcessLauncher {
       Network network,
       RunLog log,
       ResourceMonitor resources,
-      Path clusterFile) {
+      Path clusterFile,
+      BiConsumer<Instance, RunFailure> crashListener) {
     this.setup = setup;
     this.seed = seed;
     this.supervisor = supervisor;
@@ -43,6 +47,7 @@ final class ProcessLauncher {
     this.log = log;
     this.resources = resources;
     this.clusterFile = clusterFile;
+    this.crashListener = crashListener;
   }
 
   /** Starts the next process of {@code instance}, without waiting for it. */
@@ -78,8 +83,15 @@ final class ProcessLauncher {
             instance.processName,
             network.wrapCommand(instance.name, command),
             instance.group.memoryLimitMiB());
-    process.addCrashListener(log::reportFailure);
     instance.process = process;
+    process.addCrashListener(
+        failure -> {
+          if (process.equals(instance.process)) {
+            crashListener.accept(instance, failure);
+          } else {
+            log.reportFailure(failure);
+          }
+        });
   }
 
   /**

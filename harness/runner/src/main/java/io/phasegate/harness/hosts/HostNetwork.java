@@ -17,9 +17,11 @@ import io.phasegate.rpc.netty.NettyTransport;
 import io.phasegate.rpc.tls.TlsCredentials;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 
 /**
@@ -41,6 +43,7 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
   private final Transport transport;
   private final ProgressExchange exchange;
   private final UsageRecorder usage = new UsageRecorder();
+  private final Collection<Integer> lostHostIndexes = new ConcurrentLinkedQueue<>();
   private volatile List<PacketFilter> currentFilters = List.of();
 
   public HostNetwork(Placement placement, HostOptions options, RunLog log) {
@@ -186,7 +189,9 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
 
   @Override
   public void waitForLoss(List<String> instances) throws InterruptedException {
-    exchange.waitForLostHosts(listHosts(instances).stream().map(Host::index).toList());
+    List<Integer> hostIndexes = listHosts(instances).stream().map(Host::index).toList();
+    lostHostIndexes.addAll(hostIndexes);
+    exchange.waitForLostHosts(hostIndexes);
   }
 
   @Override
@@ -201,6 +206,11 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
   /** Returns when no host needs this one's nodes. On host 0, it ends the others' timelines. */
   public void leaveTimeline(boolean recovered) throws InterruptedException {
     exchange.leaveTimeline(recovered);
+  }
+
+  /** Returns the hosts whose loss the timeline has declared. */
+  public List<Integer> getLostHostIndexes() {
+    return List.copyOf(lostHostIndexes);
   }
 
   public List<UsageRecorder.Usage> getUsages() {

@@ -11,4 +11,5 @@ public record HostResult(
     int processorCount,
     List<String> failures,
     List<UsageRecorder.Usage> usages,
+    List<Integer> lostHostIndexes,
     HostReport report) {}

@@ -53,6 +53,7 @@ public final class HostRunner {
       throws IOException, InterruptedException {
     Path history = ScenarioRunner.createHistoryDirectory(historyDirectory);
     List<UsageRecorder.Usage> usages;
+    List<Integer> lostHostIndexes;
     if (!options.recovering()) {
       FileUtils.deleteDirectory(options.getDataDirectory().toFile());
     }
@@ -70,8 +71,10 @@ public final class HostRunner {
                 externalStores,
                 log)) {
       runTimeline(deployment);
+      failures.addAll(deployment.listCrashes());
       network.leaveTimeline(/* recovered= */ options.recovering() && failures.isEmpty());
       usages = network.getUsages();
+      lostHostIndexes = network.getLostHostIndexes();
     }
     FileUtils.deleteDirectory(options.getDataDirectory().toFile());
     output.append("Checking the history\n").flush();
@@ -83,6 +86,7 @@ public final class HostRunner {
         Runtime.getRuntime().availableProcessors(),
         failures,
         usages,
+        lostHostIndexes,
         Checker.checkHost(history, slice, scenario.getSetup().topology().sessionTimeout()));
   }
 

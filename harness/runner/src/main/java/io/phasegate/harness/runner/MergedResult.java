@@ -19,7 +19,8 @@ import java.util.function.ToLongFunction;
 /**
  * The outcome of a run on several machines.
  *
- * @param unreportedHostIndexes the hosts without a result. One that had applications is a failure.
+ * @param unreportedHostIndexes the hosts without a result. One that had applications, or whose loss
+ *     the timeline did not declare, is a failure.
  */
 public record MergedResult(
     @JsonUnwrapped RunResult result,
@@ -62,11 +63,17 @@ public record MergedResult(
         addValue(usages, new UsageKey(usage.actionIndex(), usage.action(), groups), usage);
       }
     }
-    unreported.values().stream()
-        .filter(host -> placement.findSlice(host).isPresent())
-        .forEach(
-            host -> addValue(hostIndexesByFailure, "the histories were not checked", host.index()));
-
+    for (Placement.Host host : unreported.values()) {
+      if (placement.findSlice(host).isPresent()) {
+        addValue(hostIndexesByFailure, "the histories were not checked", host.index());
+      } else if (results.stream()
+          .noneMatch(result -> result.lostHostIndexes().contains(host.index()))) {
+        addValue(
+            hostIndexesByFailure,
+            "no result, and no waitForMachineLoss names the host",
+            host.index());
+      }
+    }
     Report report = Checker.mergeReports(results.stream().map(HostResult::report).toList());
     List<String> failures = new ArrayList<>();
     hostIndexesByFailure.forEach(
