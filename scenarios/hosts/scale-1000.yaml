@@ -1,4 +1,4 @@
-# 1,000 machines: 3 coordinator, 360 table, 24 queue, 84 cache, 120 relay, 300 application and 109 converter.
+# 1,000 machines: 3 coordinator, 360 table, 30 queue, 60 cache, 144 relay, 300 application and 103 converter.
 extends: [../common/one-core-machines.yaml]
 
 variables:
@@ -10,10 +10,11 @@ variables:
 
 topology:
   table: {nodes: 360, shards: 360}
-  queue: {nodes: 24, shards: 24}
-  cache: {nodes: 84}
-  relay: {nodes: 120}
+  queue: {nodes: 30, shards: 30}
+  cache: {nodes: 60}
+  relay: {nodes: 144}
   relayGroups: 6
+  batchInterval: 30ms
 
 data:
   records: {listings: 4000000000, logins: 6000000, orders: 30000000}
@@ -21,4 +22,4 @@ data:
 fleet:
   web: {processes: 600}
   worker: {processes: 1500}
-  converter: {processes: 109}
+  converter: {processes: 103}

@@ -9,6 +9,7 @@ import io.phasegate.membership.SessionMethods;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.ForwardRequest;
+import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
 import io.phasegate.rpc.RpcChannel;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 
 /**
  * Forwards the calls of applications to the store nodes of its group. It has no state, never
@@ -30,16 +32,31 @@ import java.util.concurrent.CompletableFuture;
 public final class RelayNode implements NodeService {
   private static final int MAX_METHOD_ID = 0xFFFF;
 
-  private final Map<String, RpcChannel> channelsByAddress = new LinkedHashMap<>();
+  /**
+   * Calls to a silent node must not fill the relay's admission limit, which would refuse the calls
+   * to all other nodes as OVERLOADED.
+   */
+  static final int MAX_PENDING_CALLS_PER_NODE = 1024;
+
+  private record Target(RpcChannel channel, Semaphore callPermits) {}
+
+  private final ChannelPool channels;
+  private final Map<String, Target> targetsByAddress = new LinkedHashMap<>();
   private final LinkKeepalive keepalive;
 
   private RelayNode(NodeContext context) {
     RelayConfig relay = context.cluster().relay();
     int group = relay.nodes().indexOf(context.node()) % relay.groupCount();
+    channels = new ChannelPool(context.transport());
     for (Address address : context.cluster().listRelayedAddresses(group)) {
-      channelsByAddress.put(address.toString(), context.transport().openChannel(address));
+      targetsByAddress.put(
+          address.toString(),
+          new Target(channels.getChannel(address), new Semaphore(MAX_PENDING_CALLS_PER_NODE)));
     }
-    keepalive = LinkKeepalive.start(context.environment(), channelsByAddress.values());
+    keepalive =
+        LinkKeepalive.start(
+            context.environment(),
+            targetsByAddress.values().stream().map(Target::channel).toList());
   }
 
   public static RelayNode start(NodeContext context) {
@@ -56,8 +73,8 @@ public final class RelayNode implements NodeService {
   }
 
   private CompletableFuture<Empty> forwardCall(RpcMethod<?, ?> forward, ForwardRequest request) {
-    RpcChannel channel = channelsByAddress.get(request.getAddress());
-    if (channel == null) {
+    Target target = targetsByAddress.get(request.getAddress());
+    if (target == null) {
       // Retryable, because cluster files differ while the replacement of a node is rolled out.
       throw new PhasegateException(
           ErrorCode.UNAVAILABLE,
@@ -68,16 +85,28 @@ public final class RelayNode implements NodeService {
           ErrorCode.INVALID_ARGUMENT,
           "methodId=" + request.getMethodId() + " must be from 1 to " + MAX_METHOD_ID);
     }
-    return channel.call(
-        new RpcMethod<>(
-            request.getMethodId(),
-            forward.name(),
-            Empty.parser(),
-            Empty.parser(),
-            forward.priority(),
-            forward.allowedRoles()),
-        parseRequest(request),
-        Duration.ofMillis(request.getTimeoutMillis()));
+    Empty message = parseRequest(request);
+    if (!target.callPermits.tryAcquire()) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE,
+          "address="
+              + request.getAddress()
+              + " has not answered pendingCallCount="
+              + MAX_PENDING_CALLS_PER_NODE);
+    }
+    CompletableFuture<Empty> response =
+        target.channel.call(
+            new RpcMethod<>(
+                request.getMethodId(),
+                forward.name(),
+                Empty.parser(),
+                Empty.parser(),
+                forward.priority(),
+                forward.allowedRoles()),
+            message,
+            Duration.ofMillis(request.getTimeoutMillis()));
+    response.whenComplete((result, error) -> target.callPermits.release());
+    return response;
   }
 
   private static Empty parseRequest(ForwardRequest request) {
@@ -98,6 +127,6 @@ public final class RelayNode implements NodeService {
   @Override
   public void close() {
     keepalive.close();
-    channelsByAddress.values().forEach(RpcChannel::close);
+    channels.close();
   }
 }

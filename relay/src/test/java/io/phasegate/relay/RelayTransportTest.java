@@ -233,6 +233,22 @@ class RelayTransportTest {
   }
 
   @Test
+  void limitsCallsPendingOnSilentNodeAndStillServesOthers() {
+    processes.get("cache-0").pause();
+    IntStream.range(0, RelayNode.MAX_PENDING_CALLS_PER_NODE)
+        .forEach(index -> callNode(nodes.get(0), REQUEST));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(awaitFailure(callNode(nodes.get(0), REQUEST)).getCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertEchoed(nodes.get(3));
+
+    processes.get("cache-0").resume();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertEchoed(nodes.get(0));
+  }
+
+  @Test
   void peerCheckFindsPartitionOfEitherHop() {
     nodes.subList(0, 3).forEach(this::assertEchoed);
     simulation.getNetwork().dropTraffic("relay-0", "cache-0");
