@@ -1,0 +1,19 @@
+# Session secrets
+
+**Problem.** Session IDs are public: `members` prints them and the probe port sends one to anybody. Any application could
+deregister another member or confirm a round for it, so a step could pass a live process (P7).
+
+| Option | Verdict |
+|---|---|
+| Accept a request only on the session's connection | A member reconnects after each leader change, so the first request of a connection is unchecked |
+| A token in the replicated member record | Changes the snapshot. An evicted session and one that a shard admitted have no record, so either could be deregistered for good |
+| The ID is a hash of a secret | Chosen. No state; one SHA-256 block per heartbeat, which was not measured |
+
+Release 0.1.0 generated only odd IDs, so derived IDs are even and odd ones stay unchecked. Old members keep working, and
+are unprotected until their library is upgraded.
+
+`Environment.nextRandomLong` could not supply the secret. It is a `SplittableRandom`, and one visible output of that, such as
+a request ID, reveals the others. `nextSecureRandomLong` is separate, so backoff jitter does not pay for it.
+
+An application can still answer a delegated probe whose number it guesses, and overwrite any record. Roles do not isolate
+applications from each other.
