@@ -10,10 +10,9 @@ variables:
   messagesPerSecond: 700
 
 topology:
-  # With the default, the p99 limit keeps the backfill far below its target rate (docs/benchmarks.md).
-  minBackfillConcurrency: 3
-  table: {jvmOptions: [-Xmx4g]}
-  cache: {jvmOptions: [-Xmx6g], options: {maxMebibytes: 4096}}
+  table: {shards: 6, jvmOptions: [-Xmx4g, -Xmn2g]}
+  queue: {shards: 3}
+  cache: {jvmOptions: [-XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
 
 data:
   records: {listings: 30000000, logins: 5000000, orders: 5000000}
@@ -24,7 +23,7 @@ fleet:
     sessionsPerProcess: 200
     sendingSessionsPerProcess: 50
     warmup: 14s
-    jvmOptions: [-Xmx1500m]
+    jvmOptions: [-Xmx3g, -Xmn2400m]
     traffic:
       - {dataset: listings, operation: cached_read, ratePerSecond: $readsPerSecond}
       - {dataset: logins, operation: cache_read, ratePerSecond: $readsPerSecond}

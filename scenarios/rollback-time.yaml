@@ -1,6 +1,9 @@
 # The time of a rollback with about 1% of the marketplace's rows, scattered, in the new format.
 extends: [marketplace.yaml]
 
+topology:
+  minBackfillConcurrency: 3
+
 data:
   zipfExponent: 0
 

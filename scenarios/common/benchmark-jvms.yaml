@@ -11,3 +11,7 @@ jvmOptions:
   - -XX:ParallelGCThreads=4
   - -XX:InitialTenuringThreshold=1
   - -XX:MaxTenuringThreshold=1
+  # Conversion yields to requests. On a saturated core it would starve.
+  - -XX:ThreadPriorityPolicy=1
+  - -XX:JavaPriority1_To_OSPriority=19
+  - -XX:CompilerThreadPriority=5

@@ -19,6 +19,11 @@ public final class JavaCommand {
           "-XX:+ExitOnOutOfMemoryError",
           // A safepoint updates the mapped statistics file, and can block behind the page cache.
           "-XX:+PerfDisableSharedMem",
+          // Compiles branches that have not run yet, so that a change or a fault deoptimizes
+          // little.
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
+          "-Dio.netty.leakDetection.level=disabled",
           "--enable-native-access=ALL-UNNAMED");
 
   private JavaCommand() {}

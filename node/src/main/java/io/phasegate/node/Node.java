@@ -20,13 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** A node that serves its address from this JVM. */
 public final class Node implements AutoCloseable {
   private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(50);
-  private static final int MAX_IO_THREAD_COUNT = 4;
-
-  /**
-   * The I/O threads of a table or queue node only pass messages to and from its Raft loops, and
-   * fewer threads do that in larger batches (journal/thread-wakeups.md).
-   */
-  private static final int MAX_REPLICATED_STORE_IO_THREAD_COUNT = 2;
 
   private final Transport transport;
   private final NodeService service;
@@ -47,10 +40,12 @@ public final class Node implements AutoCloseable {
   /** Starts the service of {@code node} and listens on its address and its HTTP port. */
   public static Node start(ClusterConfig cluster, ClusterNode node, Environment environment) {
     Role role = node.kind() == NodeKind.COORDINATOR ? Role.COORDINATOR : Role.NODE;
+    // Fewer threads handle the same messages in larger batches (journal/thread-wakeups.md).
     int maxIoThreadCount =
         switch (node.kind()) {
-          case TABLE, QUEUE -> MAX_REPLICATED_STORE_IO_THREAD_COUNT;
-          default -> MAX_IO_THREAD_COUNT;
+          case TABLE, QUEUE -> 1;
+          case CACHE -> 2;
+          default -> 4;
         };
     int ioThreadCount = Math.min(maxIoThreadCount, (environment.getProcessorCount() + 1) / 2);
     Transport transport =

@@ -24,6 +24,10 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
   private static final ThreadLocal<@Nullable Pool> CURRENT_POOL = new ThreadLocal<>();
 
+  static {
+    ClassPreloader.initializeClasses();
+  }
+
   private final SecureRandom secureRandom = new SecureRandom();
   // Request IDs must differ between processes that start at the same instant.
   private final SplittableRandom random = new SplittableRandom(secureRandom.nextLong());

@@ -129,11 +129,11 @@ class Connection extends ByteToMessageDecoder implements Peer {
       }
       Runnable releaseMemory =
           admissionControl.admitRequest(binding.method().priority(), header.bodyBytes());
+      Runnable invocation = () -> invokeHandler(binding, header, body, releaseMemory);
       if (binding.method().priority() == Priority.BACKGROUND) {
-        NettyTransport.submitTask(
-            backgroundExecutor, () -> invokeHandler(binding, header, body, releaseMemory));
+        NettyTransport.submitTask(backgroundExecutor, invocation);
       } else {
-        invokeHandler(binding, header, body, releaseMemory);
+        invocation.run();
       }
     } catch (PhasegateException e) {
       sendFailure(header, e);

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 /** What the sessions and tasks of one process share. */
 final class Application implements Closeable {
   /** The load that one I/O thread carries with most of its time to spare. */
-  private static final int OPERATIONS_PER_SECOND_PER_IO_THREAD = 15_000;
+  private static final int OPERATIONS_PER_SECOND_PER_IO_THREAD = 25_000;
 
   private static final int BACKFILL_THREADS_PER_IO_THREAD = 4;
 
