@@ -33,12 +33,26 @@ With 30% sets at saturation, that alone took the client from 8.9-9.2 to 5.4-7.9 
 Wrong guess: a profile charged 16% of a replica's time to a map lookup in the fence check. With that method not inlined, the same samples
 moved to an unrelated lookup, so they were misattributed. `CheckCostBenchmark` measures the checks directly.
 
+## A paused replica
+
+`cache-faults-at-peak` with one application, 33,000 reads and 8,400 sets a second, on 5 cores of a busy machine. One run each.
+
+| Longest request, ms | During a 5 s pause | After it | After a kill |
+|---|---|---|---|
+| Every batch goes to the paused replica | 214 | 178 | 29 |
+| After 1,024 unanswered batches it gets only the writes, 60 to a batch (1009906) | 24 | 22 | 22 |
+
+The remaining 24 ms are the wait for a third reply before the replica counts as silent. Sending it nothing would be simpler, but then a
+long garbage collection would leave entries on two replicas.
+
 ## The sweep
 
 - **Each replica's copy was converted separately.** The driver now offers a converted batch to all three replicas, and each replica
   scans its segments in another order. For 1 million entries, the converter handled 1.03 million records instead of 2.75 million.
 - **A scan held a segment's lock while it listed 10,000 keys**, then sorted them and looked each up again. Entries only move forwards in the log,
   so the cursor is now a log address. The lock is held to copy one 64 KiB chunk, and the counts skip a finished segment.
+- **A rollback of 60,677 entries scanned all 5 million**, and took 7.1 s. Each chunk now records the versions that it has held, and an entry
+  that changes its version moves to the end of the log, so the scan skips the other chunks.
 - **A conversion rewrites every entry**, so the collector had to copy the whole cache out of the young generation. Chunks now lie outside
   the heap and are reused. This was not measured alone.
 

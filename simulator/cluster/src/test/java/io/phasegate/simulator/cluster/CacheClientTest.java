@@ -12,10 +12,13 @@ import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetStatus;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.ReplaceCacheReplica;
+import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedNetwork;
@@ -133,6 +136,26 @@ class CacheClientTest extends AccountFixture {
 
     // Concurrent scans of two replicas can meet in a segment.
     assertThat(scannedCount.get()).isBetween(entryCount, entryCount * 3 / 2);
+  }
+
+  @Test
+  void reportsStaleWriteButNotLateRepair() {
+    startApplication("web", OLD_BUILD);
+    simulation.runFor(Duration.ofSeconds(1));
+    EntryCommand.Builder write = EntryCommand.newBuilder().setKind(EntryCommand.Kind.DELETE);
+    EntryBatch batch =
+        EntryBatch.newBuilder()
+            .addCommands(write.setHeader(RequestHeader.newBuilder().setSessionId(1)))
+            .addCommands(
+                write.setHeader(RequestHeader.newBuilder().setSessionId(2)).setOrderConfirmed(true))
+            .build();
+
+    cluster.getStores().getCache().runBatch(batch);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.getStatus().getStaleWritersList())
+        .extracting(writer -> writer.getSessionId())
+        .containsExactly(1L);
   }
 
   @Test

@@ -79,7 +79,8 @@ final class BatchHandler {
   }
 
   private void recordStaleCommand(EntryCommand command) {
-    if (command.getKind() != EntryCommand.Kind.READ) {
+    // A healthy session may repair a write after a step. A stale one is refused in its first round.
+    if (command.getKind() != EntryCommand.Kind.READ && !command.getOrderConfirmed()) {
       staleWrites.increment();
       activity.recordStaleWrite(command.getHeader());
     }
