@@ -211,6 +211,8 @@ final class ShardJob {
       job.quarantine.releaseReplacedRecords(id);
       if (context.getNowNanos() - nextPassNanos >= 0) {
         startPass();
+      } else if (nextPassNanos - nextCountNanos < 0) {
+        nextCountNanos = nextPassNanos;
       }
     }
   }

@@ -27,6 +27,14 @@ class SchedulingTest {
   }
 
   @Test
+  void repeatsUnproductivePassAfterItsBackoffInsteadOfTheCountInterval() {
+    SyntheticStore store = new SyntheticStore(simulation, 1, 10, 10);
+    store.setConflictingBatchCount(2);
+    assertThat(startBackfill(store, 1, UNTHROTTLED).waitUntilConverted())
+        .isBetween(Duration.ofMillis(60), Duration.ofMillis(250));
+  }
+
+  @Test
   void convertsTwoThousandShardsInParallel() {
     BackfillFixture backfill =
         startBackfill(new SyntheticStore(simulation, 2000, 400, 400), 2000, UNTHROTTLED);

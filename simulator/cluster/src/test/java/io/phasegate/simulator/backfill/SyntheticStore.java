@@ -36,6 +36,7 @@ final class SyntheticStore extends StubStore {
   private final int shardRecordCount;
   private long fenceEpoch;
   private int scanCount;
+  private int conflictingBatchCount;
 
   /** The first {@code oldRecordCount} of each shard's {@code shardRecordCount} records are old. */
   SyntheticStore(Simulation simulation, int shardCount, int shardRecordCount, int oldRecordCount) {
@@ -45,6 +46,11 @@ final class SyntheticStore extends StubStore {
       oldRecords.add(new BitSet());
       oldRecords.get(shard).set(0, oldRecordCount);
     }
+  }
+
+  /** Makes the next {@code batchCount} batches convert nothing. */
+  void setConflictingBatchCount(int batchCount) {
+    conflictingBatchCount = batchCount;
   }
 
   int getScanCount() {
@@ -108,6 +114,10 @@ final class SyntheticStore extends StubStore {
 
   @Override
   public CompletableFuture<ConvertResponse> convertRecords(ConvertRequest request) {
+    if (conflictingBatchCount > 0) {
+      conflictingBatchCount--;
+      return CompletableFuture.completedFuture(ConvertResponse.getDefaultInstance());
+    }
     return CompletableFuture.supplyAsync(
         () -> {
           BitSet shard = oldRecords.get(request.getShard());
