@@ -40,6 +40,7 @@ final class BatchRound {
   private volatile List<QuorumCall<?>> calls;
 
   private volatile Progress progress;
+  private int overloadedReplicaCount;
 
   BatchRound(ReplicaGroup group, List<QuorumCall<?>> calls) {
     this.group = group;
@@ -74,12 +75,19 @@ final class BatchRound {
   }
 
   void recordFailure(int replicaIndex, PhasegateException failure) {
+    if (failure.getCode() == ErrorCode.OVERLOADED && addOverloadedReplica() == group.quorumSize) {
+      group.recordOverload();
+    }
     EntryReply reply = EntryReply.newBuilder().setFailure(failure.getFailure()).build();
     recordResponse(
         replicaIndex,
         EntryBatchResponse.newBuilder()
             .addAllReplies(Collections.nCopies(callCount, reply))
             .build());
+  }
+
+  private synchronized int addOverloadedReplica() {
+    return ++overloadedReplicaCount;
   }
 
   private synchronized Progress addResponse(int replicaIndex, EntryBatchResponse response) {

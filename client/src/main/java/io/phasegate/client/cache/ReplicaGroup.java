@@ -1,8 +1,10 @@
 package io.phasegate.client.cache;
 
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FillToken;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,11 +22,6 @@ import java.util.stream.IntStream;
 final class ReplicaGroup {
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
-  /**
-   * Under overload, commands wait here. Queued on the replicas, they would time out and be resent.
-   */
-  private static final int MAX_UNANSWERED_BATCH_COUNT = 64;
-
   final int replicaCount;
   final int quorumSize;
   final MinorityTimer minorityTimer;
@@ -34,7 +31,7 @@ final class ReplicaGroup {
   private final List<ReplicaLink> links;
   private final AtomicLong startNumber = new AtomicLong();
   private final Deque<QuorumCall<?>> unsentCalls = new ArrayDeque<>();
-  private int unansweredBatchCount;
+  private final BatchWindow window = new BatchWindow();
   private boolean sendScheduled;
 
   ReplicaGroup(CacheStore store, MinorityTimer minorityTimer, int groupIndex) {
@@ -51,11 +48,20 @@ final class ReplicaGroup {
 
   /** Returns the call's result. */
   <R> CompletableFuture<R> startCall(QuorumCall<R> call) {
-    synchronized (this) {
-      unsentCalls.add(call);
+    if (tryEnqueueCall(call)) {
+      scheduleNextBatch();
+    } else {
+      // The call's own handler knows whether an earlier round may have had an effect.
+      call.handleFailure(
+          new PhasegateException(
+              ErrorCode.OVERLOADED,
+              "the cache replicas from shard=" + firstShard + " are overloaded"));
     }
-    scheduleNextBatch();
     return call.result;
+  }
+
+  private synchronized boolean tryEnqueueCall(QuorumCall<?> call) {
+    return window.admitsCommand(unsentCalls.size()) && unsentCalls.add(call);
   }
 
   /** Returns the latest token of each replica. */
@@ -80,16 +86,19 @@ final class ReplicaGroup {
   /** Called once for each batch, when a majority has responded or failed. */
   void releaseBatch() {
     synchronized (this) {
-      unansweredBatchCount--;
+      window.removeBatch();
     }
     scheduleNextBatch();
   }
 
+  /** Called when a majority has refused a batch with OVERLOADED. */
+  synchronized void recordOverload() {
+    window.recordOverload();
+  }
+
   private void scheduleNextBatch() {
     synchronized (this) {
-      if (sendScheduled
-          || unsentCalls.isEmpty()
-          || unansweredBatchCount == MAX_UNANSWERED_BATCH_COUNT) {
+      if (sendScheduled || unsentCalls.isEmpty() || window.isFull()) {
         return;
       }
       sendScheduled = true;
@@ -99,7 +108,7 @@ final class ReplicaGroup {
 
   private synchronized List<QuorumCall<?>> takeBatch() {
     sendScheduled = false;
-    unansweredBatchCount++;
+    window.addBatch();
     int maxCallCount = Math.min(unsentCalls.size(), CacheStore.MAX_COMMAND_COUNT);
     List<QuorumCall<?>> calls = new ArrayList<>(maxCallCount);
     for (int batchBytes = 0; calls.size() < maxCallCount && batchBytes < MAX_BATCH_BYTES; ) {

@@ -17,7 +17,7 @@ final class LoadShedder {
   /** Reading the CPU time is a system call, so a pass is measured only beyond this size. */
   private static final long UNMEASURED_BYTES = 32 << 10;
 
-  private static final long MAX_CPU_MILLIS = 100;
+  private static final long MAX_CPU_MILLIS = 50;
 
   private static final FastThreadLocal<LoadShedder> INSTANCES =
       new FastThreadLocal<>() {

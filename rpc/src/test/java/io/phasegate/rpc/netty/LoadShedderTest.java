@@ -15,13 +15,13 @@ class LoadShedderTest {
 
   @Test
   void refusesRestOfLongPassAndAdmitsAgainInNextPass() {
-    assertThat(countAdmittedRequests(10_000_000)).isEqualTo(12);
-    assertThat(countAdmittedRequests(10_000_000)).isEqualTo(12);
+    assertThat(countAdmittedRequests(10_000_000)).isEqualTo(7);
+    assertThat(countAdmittedRequests(10_000_000)).isEqualTo(7);
   }
 
   @Test
   void admitsLargePassThatUsesLittleCpuTime() {
-    assertThat(countAdmittedRequests(1_000_000)).isEqualTo(100);
+    assertThat(countAdmittedRequests(100_000)).isEqualTo(100);
   }
 
   private int countAdmittedRequests(long requestCpuNanos) {
