@@ -69,6 +69,12 @@ run of the lossless control had 169 ms, so single runs on this machine are weak 
   together, then its merging puts together, and its updates one at a time. The queue is in the leader's memory and no
   condition depends on it, so a failover or timeout costs only conflicts.
 
+`ClientBenchmark` ran 550 updates a second from 50 sessions on the same cores, in three alternating pairs of JVMs with two
+rounds each. The p99 was 805, 818; 700, 500; 631, 675 ms on a6a52c4, and 948, 371; 184, 168; 124, 126 ms on a05f166.
+With reservations it is about the number of waiting sessions times one exchange. When that exceeds the 250 ms limit of a
+wait, as it probably did in the first pair, the waiters conflict as before. Not tried: giving the next waiter the holder's value before
+it is committed, which would take replication out of the exchange but run update functions on uncommitted values.
+
 Rejected without building: combining per process, which helps 3 processes but not 600; and ordering a losing put before
 the winner without writing it, which needs the same stored evidence as the digest.
 

@@ -39,6 +39,10 @@ top frame, at 0.3 us. The single table node took 7 us, so the worker was not opt
 
 ## Fixed delays
 
-The scheduler was searched for timers between a step, the first lease, the zero count and the next step, and has none. In
+No timer lies between a step, the first lease, the zero count and the next step. One did follow a pass that converted
+nothing: its backoff of 60 ms lasted until the next periodic count, 2 s later (fixed in a4e7def). In
 the simulator, which charges no CPU time, a whole rollback of one row is complete at the first status poll, after 23 ms.
 `ClientUpgradeTest.rollsBackWithoutWaitingForATimer` keeps it so. On 4 shared cores, 14 JVMs with C1 only took 0.4 to 1.1 s.
+
+All formats of `rollback-time` report nearly the same time, which looked like a shared delay. They all end at the one
+admission of the old build.

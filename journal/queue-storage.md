@@ -41,6 +41,55 @@ watermark listed hundreds of them or more. The table's profile was dominated by 
 merging it in each pass of 512 marker removals. Three fixes were measured only together: the table keeps
 the watermark's bound in its own key, it skips unchanged watermarks, and the collector lags by one round.
 
-At this cost, draining 30 million messages takes about 17,000 CPU seconds. Not yet tried: a consumer
-receives as soon as one permit is free, so its batches are probably small; and an acknowledgement reads
-the payload again to learn its version. Point reads lead the queue's CPU samples.
+At this cost, draining 30 million messages takes about 17,000 CPU seconds. Point reads led the queue's CPU samples.
+
+## A cheaper drain
+
+Each row is one drain of 1.5 million converted messages, with 3 table nodes, 3 queue nodes and the consumer on 4 cores of
+a machine with a load average of 60 to 110. The first two ran under a profiler.
+
+| Variant | Time | Core time a message |
+|---|---|---|
+| a6a52c4 | 214 s | 570 us |
+| Leases in runs, with the table's buffered writes and memoized pages (d8bf7e8) | 141 s | 375 us |
+| Also scans for receives and acknowledgements, grouped settlements, and marker removal with no point read (598e563) | 93 s | 250 us |
+
+The changes within a row were not measured alone. A queue replica's state machine fell from about 28 to 8 us a message
+between the last two rows; at 28, a third was RocksDB point reads.
+
+- A lease is a run of up to 128 messages in the schedule, which a settlement splits. The stored format is unchanged.
+- Handlers end in the order of their table shards, so a settlement batch held a few messages of every page. The consumer
+  now holds the settlements of a large receive, and the shard removes whole pages.
+
+In a profile of the last variant, the JIT compiler took 40% of the nodes' time. The rest is about 90 us on table nodes, 40
+on queue nodes and 30 in the consumer. The roofline of this design is three point reads and four writes in RocksDB on each
+of three table replicas, about 55 us. Not built: skipping the request history for commits with a marker would save about a
+tenth, but a retry would then leave its follow-ups to the coordinator.
+
+Failure: storing bulk enqueues in pages (0297655, removed in abdbdab). For 4 million messages, the load took 29 and 30 s
+with pages and 32 s without, and the conversion 83 and 83 CPU seconds against 86. It also made the scenarios' backlogs unlike
+one that grows a message at a time.
+
+## 700 messages a second
+
+At this rate nothing is batched, and the cost is that of each log entry's wakeups, packets and fsync, with cold processor
+caches. Entries per message, at 120 messages a second from 10 sessions:
+
+| Variant | Entries |
+|---|---|
+| a6a52c4 | 2.27 |
+| Permits released when their settlement is sent, with the table's paced entries | 2.15 |
+| Also granted first to that settlement's partition | 1.95 |
+
+The first comparison of the last two rows showed no difference, and the preference was removed (f9abcff). Both runs had
+loaded the same classes. Three queue nodes used 1.8 to 2.1 cores on a6a52c4 and 1.5 to 1.7 on 598e563, a fifth of it for JIT
+compilation.
+
+During a conversion on those 4 cores, the enqueue p99 rose from 11 to 160 ms while the cores were saturated. With C1 only it
+was 62 ms before and 40 during. Neither run can show whether the p99 limit holds on a quiet machine.
+
+## Watermarks behind a backlog
+
+In `old-backlog`, every watermark has its 4,096 exceptions. Merging two by sorting boxed values took about 20 ms of a table
+shard's loop for 12 partitions, every 5 s. A single pass cut the table's whole state machine time in that stage from 4.6 to
+2.1 CPU seconds in 20 s.
