@@ -4,7 +4,6 @@ extends: [common/marketplace-cluster.yaml]
 jvmOptions: [-Xmx512m, -Xmn256m, -XX:+UseSerialGC]
 
 topology:
-  coordinator: {nodes: 1}
   table:
     shards: 3
     memoryLimitMiB: 2048

@@ -47,13 +47,14 @@ class ArchitectureTest {
   @CsvSource({
     "io.microraft, io.phasegate.consensus",
     "org.rocksdb, io.phasegate.store.replicated.storage",
-    "io.netty, io.phasegate.rpc",
+    // Lettuce is configured with Netty's types.
+    "io.netty, io.phasegate.rpc io.phasegate.redis",
     "io.lettuce, io.phasegate.redis"
   })
-  void libraryIsUsedByOnePackage(String libraryPackage, String ownerPackage) {
+  void libraryIsUsedOnlyByItsOwners(String libraryPackage, String ownerPackages) {
     noClasses()
         .that()
-        .resideOutsideOfPackages(toPatterns(ownerPackage))
+        .resideOutsideOfPackages(toPatterns(ownerPackages))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(toPatterns(libraryPackage))
