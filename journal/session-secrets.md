@@ -9,8 +9,8 @@ deregister another member or confirm a round for it, so a step could pass a live
 | A token in the replicated member record | Changes the snapshot. An evicted session and one that a shard admitted have no record, so either could be deregistered for good |
 | The ID is a hash of a secret | Chosen. No state; one SHA-256 block per heartbeat, which was not measured |
 
-Release 0.1.0 generated only odd IDs, so derived IDs are even and odd ones stay unchecked. Old members keep working, and
-are unprotected until their library is upgraded.
+The first version (bf0aaf4) left odd IDs unchecked, because release 0.1.0 generated only those. That exemption was removed
+when the wire version rose, which refuses such members anyway.
 
 `Environment.nextRandomLong` could not supply the secret. It is a `SplittableRandom`, and one visible output of that, such as
 a request ID, reveals the others. `nextSecureRandomLong` is separate, so backoff jitter does not pay for it.

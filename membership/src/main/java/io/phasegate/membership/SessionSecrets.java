@@ -25,12 +25,9 @@ public final class SessionSecrets {
         .setIdentity(identity.clone().setSessionId(deriveSessionId(secret)));
   }
 
-  /**
-   * Throws PERMISSION_DENIED unless {@code secret} is that of {@code sessionId}. An odd ID has no
-   * secret: it belongs to a member whose library predates secrets.
-   */
+  /** Throws PERMISSION_DENIED unless {@code secret} is that of {@code sessionId}. */
   public static void checkSecret(long sessionId, long secret) {
-    if ((sessionId & 1) == 0 && sessionId != deriveSessionId(secret)) {
+    if (sessionId != deriveSessionId(secret)) {
       throw new PhasegateException(
           ErrorCode.PERMISSION_DENIED,
           "sessionSecret does not match sessionId=%x".formatted(sessionId));
@@ -42,8 +39,8 @@ public final class SessionSecrets {
       byte[] digest =
           MessageDigest.getInstance("SHA-256")
               .digest(ByteBuffer.allocate(Long.BYTES).putLong(secret).array());
-      // The lowest bits are 10, so the ID is even and not zero.
-      return (ByteBuffer.wrap(digest).getLong() & ~3L) | 2;
+      // Zero is not a session ID.
+      return ByteBuffer.wrap(digest).getLong() | 1;
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("the Java platform must provide SHA-256", e);
     }
