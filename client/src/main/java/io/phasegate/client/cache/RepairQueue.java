@@ -19,14 +19,28 @@ final class RepairQueue {
   private final Deque<EntryCommand> commands = new ArrayDeque<>();
   private int queuedBytes;
   private int unansweredCount;
+  private volatile long currentEpoch;
 
   RepairQueue(Function<EntryCommand, CompletableFuture<?>> sender) {
     this.sender = sender;
   }
 
-  /** Sends {@code command} in its turn, or drops it if the queue is full. */
+  /** Drops the repairs of epochs below {@code epoch}, which the next fence would refuse. */
+  void raiseEpoch(long epoch) {
+    if (epoch > currentEpoch) {
+      synchronized (this) {
+        currentEpoch = Math.max(currentEpoch, epoch);
+        clearCommands();
+      }
+    }
+  }
+
+  /** Sends {@code command} in its turn, unless its epoch has passed or the queue is full. */
   void addCommand(EntryCommand command) {
     synchronized (this) {
+      if (command.getHeader().getEpoch() < currentEpoch) {
+        return;
+      }
       if (unansweredCount == MAX_UNANSWERED_COUNT) {
         if (queuedBytes < MAX_QUEUED_BYTES) {
           commands.add(command);
@@ -39,6 +53,11 @@ final class RepairQueue {
     sendCommand(command);
   }
 
+  private void clearCommands() {
+    commands.clear();
+    queuedBytes = 0;
+  }
+
   private void sendCommand(EntryCommand command) {
     sender
         .apply(command)
@@ -49,8 +68,7 @@ final class RepairQueue {
   private synchronized Optional<EntryCommand> takeNextCommand(boolean previousFailed) {
     // Without a majority, or after a new fence, the queued commands would fail as well.
     if (previousFailed) {
-      commands.clear();
-      queuedBytes = 0;
+      clearCommands();
     }
     EntryCommand next = commands.poll();
     if (next == null) {

@@ -123,6 +123,7 @@ final class ReplicaGroup {
     List<QuorumCall<?>> calls = takeBatch();
     EntryBatch.Builder batch = EntryBatch.newBuilder();
     calls.forEach(call -> batch.addCommands(call.command));
+    repairs.raiseEpoch(calls.get(0).command.getHeader().getEpoch());
     BatchRound round = new BatchRound(this, calls);
     for (int index = 0; index < replicaCount; index++) {
       sendBatch(round, index, batch);
