@@ -134,12 +134,14 @@ class NettyTransportTest extends TransportFixture {
   void namesCauseOfMalformedFrameAndKeepsServing() throws IOException {
     assertThat(readFailure(createFrame(71, Frame.REQUEST, 1, 0, new byte[0])))
         .contains("wireVersion=71");
-    assertThat(readFailure(createFrame(1, 9, 1, 0, new byte[0]))).contains("frameType=9");
-    assertThat(readFailure(createFrame(1, Frame.REQUEST, 1, -1, new byte[0])))
+    assertThat(readFailure(createFrame(Frame.WIRE_VERSION, 9, 1, 0, new byte[0])))
+        .contains("frameType=9");
+    assertThat(readFailure(createFrame(Frame.WIRE_VERSION, Frame.REQUEST, 1, -1, new byte[0])))
         .contains("frameBytes=4294967295");
-    assertThat(readFailure(createFrame(1, Frame.REQUEST, 77, 0, new byte[0])))
+    assertThat(readFailure(createFrame(Frame.WIRE_VERSION, Frame.REQUEST, 77, 0, new byte[0])))
         .contains("methodId=77");
-    assertThat(readFailure(createFrame(1, Frame.REQUEST, 1, 2, new byte[] {10, 99})))
+    assertThat(
+            readFailure(createFrame(Frame.WIRE_VERSION, Frame.REQUEST, 1, 2, new byte[] {10, 99})))
         .contains("malformed request for method=test1");
     assertServing(channel);
   }
