@@ -127,6 +127,17 @@ system is ext4 with `discard`, on a virtual disk.
 So RocksDB now has one flush thread, waits for each 256 KiB, and deletes files a mebibyte at a time. One thread
 flushes about 350 MB/s, and 16 million rows at 530,000 a second on one node caused no write stall.
 
+## The first batches
+
+The first seconds of a change had write p99s of 160 to 200 ms. A node now converts 300 synthetic batches on the heap when it
+starts, which takes about a second of one thread (`ConversionWarmUp`). A table node then loads 23 classes during a change, not 85.
+Its effect on latency could not be separated from the noise, at a load average of 170.
+
+Class loading is probably not the main cause: in one log it took only 8 ms of the loop. With background threads at `nice 19` on four
+saturated cores, `-Xlog:safepoint` showed waits of up to 857 ms to *reach* a safepoint without the warm-up, and one of 228 ms with it. Every
+thread of the JVM waits meanwhile, presumably for a descheduled background thread. The conversion also fell below 3,000 rows a
+second. RocksDB's threads keep their normal priority, because they hold locks that writes need.
+
 ## What remains
 
 - The shards fill their memtables together, so their flushes come in one burst every few seconds. RocksDB's self-tuning

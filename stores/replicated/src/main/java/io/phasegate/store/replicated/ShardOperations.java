@@ -313,7 +313,7 @@ public final class ShardOperations {
   }
 
   /** Returns null if the request's type has no header. An unset header has epoch 0. */
-  private static @Nullable RequestHeader findHeader(Message request) {
+  static @Nullable RequestHeader findHeader(Message request) {
     for (FieldDescriptor field : request.getDescriptorForType().getFields()) {
       if (field.getName().equals("header")) {
         return (RequestHeader) request.getField(field);

@@ -19,6 +19,7 @@ import io.phasegate.rpc.NodeService;
 import io.phasegate.rpc.RequestForwarder;
 import io.phasegate.store.replicated.storage.BufferedStorage;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
+import io.phasegate.store.replicated.storage.MemoryStorage;
 import io.phasegate.store.replicated.storage.RocksEngine;
 import io.phasegate.store.replicated.storage.StorageEngine;
 import java.util.ArrayList;
@@ -26,10 +27,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A table or queue node: the replicas of its shards, and its session with the coordinator. */
 public final class StoreNode implements NodeService {
   private static final int PROCESSORS_PER_SCAN_THREAD = 4;
+  private static final AtomicBoolean WARM_UP_STARTED = new AtomicBoolean();
 
   private final NodeContext context;
   private final StorageEngine engine;
@@ -39,6 +42,8 @@ public final class StoreNode implements NodeService {
   private final RequestForwarder forwarder;
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   private final List<KeyValueStorage> storages = new ArrayList<>();
+  private final WorkerPool warmUpPool;
+  private final ShardOperations operations;
 
   private StoreNode(
       NodeContext context,
@@ -55,6 +60,15 @@ public final class StoreNode implements NodeService {
     this.scanPool =
         environment.createBackgroundPool(
             "scan", Math.max(1, environment.getProcessorCount() / PROCESSORS_PER_SCAN_THREAD));
+    // Not at a low priority, because it holds class-loading locks that the loops may need.
+    this.warmUpPool = environment.createWorkerPool("warm-up", 1);
+    this.operations =
+        new ShardOperations(
+            context.handlers(),
+            this::getReplica,
+            new RequestHistory(RequestHistory.DEFAULT_CAPACITY),
+            scanPool,
+            new RequestObserver(context.meterRegistry(), member.getSessionActivity()));
   }
 
   /** Starts a node of the store of {@code kind} on RocksDB. */
@@ -62,7 +76,12 @@ public final class StoreNode implements NodeService {
     StorageEngine engine =
         new RocksEngine(
             context.cluster().getStore(kind), context.environment().getProcessorCount());
-    return start(context, kind, logic, new SystemDisk(), engine);
+    Disk disk = new SystemDisk();
+    StoreNode node = start(context, kind, logic, disk, engine, RaftOptions.DEFAULT);
+    if (!WARM_UP_STARTED.getAndSet(true)) {
+      node.startWarmUp(disk);
+    }
+    return node;
   }
 
   /** Starts a node on {@code disk} and {@code engine}, which it closes when it stops. */
@@ -71,7 +90,7 @@ public final class StoreNode implements NodeService {
     return start(context, kind, logic, disk, engine, RaftOptions.DEFAULT);
   }
 
-  public static NodeService start(
+  public static StoreNode start(
       NodeContext context,
       StoreKind kind,
       ShardLogic logic,
@@ -99,20 +118,13 @@ public final class StoreNode implements NodeService {
     forwarder.close();
     raftHost.close();
     scanPool.close();
+    warmUpPool.close();
     storages.forEach(KeyValueStorage::close);
     engine.close();
   }
 
   private void startReplicas(StoreKind kind, ShardLogic logic, Disk disk) {
-    RequestObserver observer =
-        new RequestObserver(context.meterRegistry(), member.getSessionActivity());
-    ShardOperations operations =
-        new ShardOperations(
-            context.handlers(),
-            this::getReplica,
-            new RequestHistory(RequestHistory.DEFAULT_CAPACITY),
-            scanPool,
-            observer);
+
     operations.addFencedStoreOperations(logic);
     logic.addOperations(operations);
     StoreConfig store = context.cluster().getStore(kind);
@@ -137,6 +149,15 @@ public final class StoreNode implements NodeService {
     }
     registerGauges(context.meterRegistry());
     raftHost.start();
+  }
+
+  private void startWarmUp(Disk disk) {
+    // The storage is never flushed, so its directory is never created.
+    KeyValueStorage scratchStorage =
+        new MemoryStorage(disk, context.getDataDirectory().resolve("warm-up"));
+    warmUpPool.execute(
+        () ->
+            new ConversionWarmUp(scratchStorage, operations.getCommandHandlers()).convertBatches());
   }
 
   private void registerGauges(MeterRegistry registry) {

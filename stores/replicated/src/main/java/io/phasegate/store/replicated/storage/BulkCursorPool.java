@@ -48,12 +48,10 @@ final class BulkCursorPool {
     idleCursors.clear();
   }
 
-  private synchronized void releaseCursor(RocksCursor cursor, long cursorGeneration) {
-    if (cursorGeneration == generation && idleCursors.size() < MAX_IDLE_COUNT) {
-      idleCursors.push(cursor);
-    } else {
-      cursor.close();
-    }
+  private synchronized boolean tryKeepCursor(RocksCursor cursor, long cursorGeneration) {
+    return cursorGeneration == generation
+        && idleCursors.size() < MAX_IDLE_COUNT
+        && idleCursors.offerFirst(cursor);
   }
 
   private final class PooledCursor implements Cursor {
@@ -83,10 +81,10 @@ final class BulkCursorPool {
 
     @Override
     public void close() {
-      if (!closed) {
-        closed = true;
-        releaseCursor(cursor, cursorGeneration);
+      if (!closed && !tryKeepCursor(cursor, cursorGeneration)) {
+        cursor.close();
       }
+      closed = true;
     }
   }
 }

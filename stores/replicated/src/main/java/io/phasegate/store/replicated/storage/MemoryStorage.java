@@ -20,8 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Storage on the heap, for simulations; {@code MemoryStorage::new} is its {@link StorageEngine}. A
- * flush saves all entries in one checksummed file, so a crash loses exactly the unflushed writes.
+ * Storage on the heap, for simulations and scratch data; {@code MemoryStorage::new} is its {@link
+ * StorageEngine}. A flush saves all entries in one checksummed file, so a crash loses exactly the
+ * unflushed writes.
  */
 public final class MemoryStorage implements KeyValueStorage {
   private static final Logger LOGGER = LoggerFactory.getLogger(MemoryStorage.class);
