@@ -135,7 +135,8 @@ Its effect on latency could not be separated from the noise, at a load average o
 
 Class loading is probably not the main cause: in one log it took only 8 ms of the loop. With background threads at `nice 19` on four
 saturated cores, `-Xlog:safepoint` showed waits of up to 857 ms to *reach* a safepoint without the warm-up, and one of 228 ms with it. Every
-thread of the JVM waits meanwhile, presumably for a descheduled background thread. The conversion also fell below 3,000 rows a
+thread of the JVM waits meanwhile, presumably for a descheduled background thread. Of 71 waits of 10 ms or more, 70 were for the
+periodic `Cleanup` safepoint. The conversion also fell below 3,000 rows a
 second. RocksDB's threads keep their normal priority, because they hold locks that writes need.
 
 ## What remains
