@@ -42,6 +42,7 @@ public final class Format<T> {
   private final List<Conversion> upConversions;
 
   private final FormatCapability capability;
+  private final CodecWarmup warmup = new CodecWarmup();
 
   private Format(String name, List<Version> versions, List<Conversion> upConversions) {
     this.name = name;
@@ -156,6 +157,9 @@ public final class Format<T> {
       payload = versions.get(writeIndex).codec().encode(written);
     } catch (IOException | RuntimeException | StackOverflowError e) {
       throw createFailure(getNewestVersion(), state.getWriteVersion(), e);
+    }
+    if (writeIndex != getNewestIndex()) {
+      warmup.runCodec(versions.get(getNewestIndex()).codec(), value);
     }
     return createEnvelope(state, payload, residuals);
   }
