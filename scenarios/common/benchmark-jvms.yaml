@@ -11,7 +11,9 @@ jvmOptions:
   - -XX:ParallelGCThreads=4
   - -XX:InitialTenuringThreshold=1
   - -XX:MaxTenuringThreshold=1
-  # Conversion yields to requests. On a saturated core it would starve.
+  # Conversion and compilation yield to requests.
   - -XX:ThreadPriorityPolicy=1
-  - -XX:JavaPriority1_To_OSPriority=19
   - -XX:CompilerThreadPriority=5
+  # A periodic safepoint would stop every thread until a descheduled one runs again.
+  - -XX:+UnlockDiagnosticVMOptions
+  - -XX:GuaranteedSafepointInterval=0
