@@ -15,9 +15,3 @@ fleet:
   excess:
     traffic:
       - {dataset: logins, operation: cache_write, ratePerSecond: $excessWritesPerSecond}
-
-# A step waits up to one session timeout for the operations of the previous epoch, and these nodes
-# take that long to serve one process's backlog.
-expectedMaximums:
-  changes/0/switchDelayMillis: 10000
-  changes/0/contractMillis: 10000

@@ -38,7 +38,7 @@ timeline:
   - throttle: {formats: $formats, unthrottled: true}
   - waitForPhase: {formats: $formats, phase: migrated, timeout: 2m}
   - contract: {formats: $formats}
-  - waitForPhase: {formats: $formats, phase: stable, timeout: 1m}
+  - waitForPhase: {formats: $formats, phase: stable, timeout: 10s}
   - sleep: $windowDuration
   - stop: excess
   - sleep: 1s

@@ -106,6 +106,7 @@ final class RestartRecovery {
     if (trusted || (reason.isEmpty() && surveyed)) {
       trusted = false;
       adoptFloor(reports);
+      requestEntryIfStalled(reports);
     } else if (reason.isEmpty()) {
       // One survey is not atomic. (1) Peer D answers. (2) The leader commits an entry with D and
       // an acknowledgement that this replica has forgotten. (3) The leader restarts from an old
@@ -118,6 +119,18 @@ final class RestartRecovery {
       reports.stream().filter(ReplicaReport::getLeader).forEach(this::requestBarrier);
     }
     group.loop().schedule(SURVEY_INTERVAL, this::surveyPeers);
+  }
+
+  /**
+   * After a corruption, the log can end at the floor's index with a base term that is too low. Only
+   * a further entry then reaches the floor, and an idle group appends none.
+   */
+  private void requestEntryIfStalled(List<ReplicaReport> reports) {
+    if (!complete && floor != null && group.log().getLastIndex() >= floor.position().getIndex()) {
+      reports.stream()
+          .filter(ReplicaReport::getLeader)
+          .forEach(leader -> callPeer(leader.getNodeId(), RaftMethods.COMMIT_BARRIER));
+    }
   }
 
   private void requestBarrier(ReplicaReport leader) {

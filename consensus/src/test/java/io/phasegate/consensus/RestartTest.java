@@ -12,6 +12,7 @@ import io.phasegate.consensus.protocol.TrustDiskRequest;
 import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.Transport;
 import io.phasegate.simulator.SimulatedDisk;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,32 @@ final class RestartTest {
   private static final int C = 2;
   private static final RaftOptions WITHOUT_RESTART_RULE =
       new RaftOptions(1 << 20, 4, (reports, silentNodeIds) -> Optional.empty());
+
+  /**
+   * With some value counts, the state machine's last flush covers exactly the group's last entry.
+   */
+  @Test
+  void recoversFromCorruptLogInIdleGroup() {
+    for (int valueCount = 1; valueCount <= 50; valueCount++) {
+      SimulatedCluster cluster = new SimulatedCluster(3, SimulatedCluster.SMALL_LOG);
+      cluster.commitValues(valueCount);
+      cluster.runForSeconds(1);
+      cluster.stopNodes(C);
+      SimulatedDisk disk = cluster.disks.get(C);
+      Path directory = HostResources.getLogDirectory(cluster.getDataDirectory(C));
+      disk.listNames(directory).stream()
+          .filter(name -> name.endsWith(".log"))
+          .forEach(
+              name ->
+                  disk.openFile(directory.resolve(name))
+                      .write(40, ByteBuffer.wrap(new byte[] {-1, -1, -1, -1})));
+      cluster.startNodes(C);
+
+      cluster.runForSeconds(5);
+
+      assertThat(cluster.getGroup(C).findUnreadyReason()).as("valueCount=" + valueCount).isEmpty();
+    }
+  }
 
   @Test
   @Tag("B6")

@@ -1,0 +1,58 @@
+# Backpressure
+
+## Problem
+
+At twice the sustainable load, memory must stay bounded, the excess must be refused explicitly, and heartbeats and barriers
+must get through. A stale process that sends flat out may raise the others' p99 by at most 20%. Neither had been shown.
+`overload.yaml` never reached the nodes' limits, because the load generator kept at most 4,096 operations in flight.
+
+The scenarios now lift that cap, and have checks that fail: a memory limit on the nodes, a minimum of `OVERLOADED` errors, no
+other error, and at most 5 s each for the switch delay and the contract step.
+
+## A saturated table: `overload.yaml`
+
+The first two runs had five contended cores, so their figures show only the kind of failure.
+
+| Change | Result |
+|---|---|
+| None | The nodes refused the excess. The applications kept accepting operations until they only collected garbage. Expand took 23 s, and two processes could not stop |
+| A session refuses beyond 16,384 operations in progress; a refused foreground request is not retried (it was sent four times) | Steps took 5 s. The backfill converted 4,715 rows in two minutes, because foreground commands filled every log entry. 7,224 errors were not `OVERLOADED` or fell outside the stage; the examples were timeouts and one consumer error |
+| Every eighth full entry takes one background command | Passed on 32 quiet cores (74dad47): 7.07 million operations, of which 5.24 million were refused, no other error, and the whole change in 26 s |
+
+The last run changed the machine too, so it does not isolate the third change; `ReplicationTest` does.
+
+A node's queues are bounded in bytes, not in time. On a node that is starved of CPU, a full queue can outlast the client's
+15 s timeout, as in the second run. A bound in time was not built, because it would turn every stall into errors.
+
+## A saturated cache: `cache-overload.yaml`
+
+One machine's clients cannot saturate a cache node, so the scenario runs those nodes in the interpreter. They then sustain
+about 3,000 writes a second, and are offered 40,000. Single runs on five shared cores, with two senders:
+
+| Change | Switch delay | Contract |
+|---|---|---|
+| None. Cache requests finish on the I/O thread, so admission control never sees a backlog, and `raiseFence` timed out behind it. Another run shared the cores | None in 94 s | |
+| `LoadShedder`: 200 ms of CPU time for each pass over the sockets | None in 100 s; peer checks time out | |
+| 100 ms, and clients retry a refusal for 3 s | 66 s | Over 10 s |
+| 50 ms | 26 s | 26 s |
+| The same with the other changes up to 450300c | 8.0 s | 8.9 s |
+| `BatchWindow`: a client halves its window when a majority refuses a batch | 7.6 s | 6.8 s |
+
+**The last row misses the scenario's 5 s.** A step waits for the operations of the previous epoch, up to one session timeout
+(5 s here), and such a node needs longer than that for one process's backlog. The row before it came from a partly rebuilt
+tree and shows how much the runs vary, so the gain of `BatchWindow` in step time is not established. It cut the longest
+operation from 22 s to 11.5 s.
+
+A first version of `BatchWindow` failed a command without passing through the write's own failure handler. A write whose
+earlier round had reached a replica was then reported as refused, and the scenario's checker reported 1,184 violations of P2.
+That version was not committed.
+
+The shedder measures the thread's CPU time, because elapsed time would refuse requests after every pause. It counts only
+requests that finish on the I/O thread, because a cold table leader could use the allowance on the requests of one failover.
+
+## A stale sender: `stale-sender.yaml`
+
+The old throttle let 100 stale requests through every 10 ms, counted them only once they were refused, and would have stalled
+a relay's shared connection. `StaleRequestPacer` reads 5 requests a millisecond from a connection whose requests are mostly
+stale. It counts calls, so a sender that filled its cache batches would get 60 commands for each.
+
