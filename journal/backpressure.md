@@ -53,6 +53,6 @@ requests that finish on the I/O thread, because a cold table leader could use th
 ## A stale sender: `stale-sender.yaml`
 
 The old throttle let 100 stale requests through every 10 ms, counted them only once they were refused, and would have stalled
-a relay's shared connection. `StaleRequestPacer` reads 5 requests a millisecond from a connection whose requests are mostly
+a relay's shared connection. `StaleRequestPacer` reads 3,333 requests a second from a connection whose requests are mostly
 stale. It counts calls, so a sender that filled its cache batches would get 60 commands for each.
 

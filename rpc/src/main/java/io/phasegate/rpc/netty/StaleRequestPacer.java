@@ -9,21 +9,26 @@ final class StaleRequestPacer {
   private static final double MAX_TOKEN_COUNT = 256;
   private static final double TOKENS_PER_NANO = 500 / 1e9;
   private static final double TOKENS_PER_ACCEPTED_REQUEST = 0.5;
-  private static final long PACING_NANOS = 100_000_000;
 
-  /** Short windows, because the other connections of the event loop wait for each burst. */
-  private static final long WINDOW_NANOS = 1_000_000;
+  /** Pacing ends after this many requests with no refusal, so a sender cannot end it by waiting. */
+  private static final int PACED_REQUEST_COUNT = 256;
 
-  private static final int MAX_REQUESTS_PER_WINDOW = 5;
+  private static final long REQUEST_INTERVAL_NANOS = 300_000;
+
+  /** Short, because the other connections of the event loop wait for each burst. */
+  private static final long MIN_DELAY_NANOS = 1_000_000;
+
+  /** How late a timer may fire without lowering the rate. */
+  private static final long MAX_LAG_NANOS = 20_000_000;
 
   private double tokenCount = MAX_TOKEN_COUNT;
   private long lastRefillNanos;
-  private long pacingEndNanos;
-  private boolean pacing;
-  private int windowRequestCount;
+  private long nextRequestNanos;
+  private int remainingPacedCount;
 
   StaleRequestPacer(long nowNanos) {
     lastRefillNanos = nowNanos;
+    nextRequestNanos = nowNanos;
   }
 
   void recordAcceptedRequest() {
@@ -37,19 +42,20 @@ final class StaleRequestPacer {
     if (tokenCount >= 1) {
       tokenCount--;
     } else {
-      pacing = true;
-      pacingEndNanos = nowNanos + PACING_NANOS;
+      remainingPacedCount = PACED_REQUEST_COUNT;
     }
   }
 
   boolean isPacing() {
-    return pacing;
+    return remainingPacedCount > 0;
   }
 
   /** Records a request while pacing, and returns how long to wait before reading the next one. */
   long computeDelayNanos(long nowNanos) {
-    pacing = nowNanos - pacingEndNanos < 0;
-    windowRequestCount = (windowRequestCount + 1) % MAX_REQUESTS_PER_WINDOW;
-    return pacing && windowRequestCount == 0 ? WINDOW_NANOS : 0;
+    remainingPacedCount--;
+    long delayNanos =
+        Math.max(-MAX_LAG_NANOS, nextRequestNanos - nowNanos) + REQUEST_INTERVAL_NANOS;
+    nextRequestNanos = nowNanos + delayNanos;
+    return delayNanos >= MIN_DELAY_NANOS ? delayNanos : 0;
   }
 }

@@ -3,21 +3,26 @@ package io.phasegate.rpc.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StaleRequestPacerTest {
   private final StaleRequestPacer pacer = new StaleRequestPacer(0);
   private long nowNanos;
+  private long timerLatenessNanos;
 
   @Test
   void passesBurstOfStaleRequests() {
     assertThat(measureDelayMillis(200, 0)).isZero();
   }
 
-  @Test
-  void limitsSustainedStaleRequestsToFivePerMillisecond() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5_000_000})
+  void readsStaleRequestsAtFixedRateHoweverLateTimersFire(long latenessNanos) {
+    timerLatenessNanos = latenessNanos;
     measureDelayMillis(20_000, 0);
 
-    assertThat(measureDelayMillis(5000, 0)).isEqualTo(1000);
+    assertThat(measureDelayMillis(5000, 0)).isBetween(1490L, 1510L);
   }
 
   @Test
@@ -37,7 +42,8 @@ class StaleRequestPacerTest {
   private long measureDelayMillis(int staleCount, int acceptedCount) {
     long startNanos = nowNanos;
     for (int index = 0; index < staleCount + acceptedCount; index++) {
-      nowNanos += pacer.isPacing() ? pacer.computeDelayNanos(nowNanos) : 0;
+      long delayNanos = pacer.isPacing() ? pacer.computeDelayNanos(nowNanos) : 0;
+      nowNanos += delayNanos > 0 ? delayNanos + timerLatenessNanos : 0;
       if (index < staleCount) {
         pacer.recordStaleRequest(nowNanos);
       } else {
