@@ -1,6 +1,6 @@
 # Independent check
 
-The authors of the system also wrote its checker, so both could share a wrong assumption. An engineer who wrote neither
+The authors of the system also wrote its checker, so both could share a wrong assumption. A model that wrote neither
 listed the promises, built a second checker from the documents (`harness/audit/run`), and reviewed the safety-critical code.
 The fault runs found no safety violation. The review found five bugs that the runs could not reach.
 
@@ -78,8 +78,8 @@ residual merge or the restart rule.
 The earlier versions of the two backfill tests were never committed, so they were judged as they are.
 
 `CertificateRolesTest` is new. On a TLS cluster, only the coordinator's certificate raises a fence, only a replica's votes,
-and only the operator's contracts or trusts a disk. An application can still deregister another session whose ID it knows,
-which `docs/configuration.md` now states.
+and only the operator's contracts or trusts a disk. An application could then still deregister another session whose ID it knew;
+see [session-secrets.md](session-secrets.md).
 
 ## Not checked
 
@@ -95,3 +95,48 @@ which `docs/configuration.md` now states.
 The first repeat was incomplete: its paused application died before the timeline resumed it. The shell that had started the
 audit in the background exited at that second, and the kernel hangs up a stopped process whose group becomes orphaned; a
 two-process experiment reproduced that. In the foreground, on 08136cc, the audit passed with no violation.
+
+## Repeat after the performance work
+
+A second model, which wrote none of the protocols, repeated the check after the changes since a6a52c4. It did write the session
+secrets and the quarantine of refused rows, so nobody else has reviewed those two.
+
+The documents now promise more, and the audit was extended where a black box can reach the promise:
+
+| New promise | Check |
+|---|---|
+| A cache-only entry survives concurrent writes and a paused replica | A miss needs a delete, or a replica's restart since the last acknowledged write. Before, every miss was accepted |
+| Relays change no guarantee | `--relays`: each relay is killed and paused with the nodes of its number |
+| Data of release 0.1.0 opens whole | `--upgrade-from`: every process is killed during the first backfill and restarts on the new code. Later stages restore 0.1.0 disk images |
+| Rows updated in the cache, reads confirmed by term, puts of a hot row | The existing P2 and P5 checks |
+| Only its holder can act for a session | `CertificateRolesTest` |
+
+The audit has no seed: each run draws new keys and timings. All runs had 4 to 6 cores of a machine with a load average of 85 to 200.
+
+| Commit | Run | Calls | Result |
+|---|---|---|---|
+| a9d499c | Audit with `--upgrade-from` a6a52c4; audit with `--relays` | | Both passed |
+| 67bbba4 | Audit | 45,798 | Passed |
+| 67bbba4 | Audit with `--relays` | 40,107 | Passed |
+| 67bbba4 | Audit with `--upgrade-from` a6a52c4 | 42,273 | Passed |
+| 67bbba4 | `rollback` | 4,186,998 | Passed |
+| 67bbba4 | `chained-changes` | 2,037,010 | Passed |
+
+Reading the production diff found one hazard. After d4454c8, a replica took the `delete` of a 0.1.0 client for an
+invalidation: it acknowledged it without the fence or a deletion order, so a reader could return the deleted entry (P4, P5).
+The old method IDs were removed, and the wire version then rose. The reading covered the cache protocol, term-confirmed reads,
+deferred application, page tombstones, span replacement, buffered storage, queue runs, hidden-field digests, the direct JSON
+codec, relays and forwarding. It omitted `LeaderLocator`, `RemovedOrders` and the first of the changes to `replica.lua`.
+
+| Changed test | Verdict |
+|---|---|
+| `CacheConformance`, for write orders | It lost the case that an invalidation revokes a delayed write. Restored |
+| The cache-miss rules of the scenario checker and the simulator | Stricter |
+| The simulator's stale-write check exempts one lagging cache replica's conversions | Weaker, and accepted: the old check contradicted the majority rule. Acknowledged writes, fenced replicas and a second replica are still checked |
+| The simulator waits for closing processes before its last drain | As strict |
+| `OVERLOADED` is not a P8 violation in the stage `overload` | Accepted. Only the overload scenarios have that stage, and they still verify every write |
+| `node-faults-at-peak` observed 6 s and 4 s instead of 12 s and 10 s | Weaker. Restored |
+| `cache-overload` allowed a step 10 s instead of 5 s | Weaker. Restored |
+| `ArchitectureTest` lets the Redis adapter use Netty's types | Weaker, and changed by the reviewer: Lettuce is configured with them |
+
+Still not checked by the audit: the lists under "Not checked" above, overload, and forwarding through a follower.
