@@ -3,7 +3,6 @@ package io.phasegate.client.cache;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.Futures;
-import io.phasegate.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -11,10 +10,6 @@ import java.util.function.Supplier;
 /** Repeats one operation while no majority is available, until the operation timeout. */
 final class RetryPolicy {
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(15);
-
-  /** A replica also sheds the backlog of a short stall, which must not become an error. */
-  private static final Duration OVERLOAD_TIMEOUT = Duration.ofSeconds(3);
-
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
 
   private final Environment environment;
@@ -33,9 +28,8 @@ final class RetryPolicy {
   <R> CompletableFuture<R> retryOrThrow(
       PhasegateException failure, Supplier<CompletableFuture<R>> operation) {
     long elapsedNanos = getElapsedNanos();
-    Duration timeout =
-        failure.getCode() == ErrorCode.OVERLOADED ? OVERLOAD_TIMEOUT : OPERATION_TIMEOUT;
-    if (!failure.isRetryable() || elapsedNanos >= timeout.toNanos()) {
+    // OVERLOADED too: a replica also sheds the backlog of a switch, which must cause no error (P8).
+    if (!failure.isRetryable() || elapsedNanos >= OPERATION_TIMEOUT.toNanos()) {
       throw failure;
     }
     return Futures.createDelay(environment, RETRY_DELAY.plusNanos(elapsedNanos / 8))
