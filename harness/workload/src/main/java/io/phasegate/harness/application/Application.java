@@ -40,7 +40,7 @@ final class Application implements Closeable {
   final Stores stores;
   final SessionOpener sessionOpener;
   private final SystemEnvironment environment = new SystemEnvironment();
-  private final NettyTransport transport;
+  private final ApplicationTransport transport;
   private final RelayTransport relayTransport;
   private final TrackingTransport trackingTransport;
   private final ClusterConfig cluster;
@@ -64,7 +64,9 @@ final class Application implements Closeable {
     for (Dataset<?> definition : definitions) {
       datasets.add(new RecordedDataset<>(definition, datasets.size(), spec.data(), recorder));
     }
-    transport = NettyTransport.create(cluster, Role.APPLICATION, threadCount);
+    transport =
+        new ApplicationTransport(
+            cluster, () -> NettyTransport.create(cluster, Role.APPLICATION, threadCount));
     relayTransport =
         new RelayTransport(cluster, environment, transport, spec.data().slice().index());
     trackingTransport = new TrackingTransport(cluster, relayTransport);
