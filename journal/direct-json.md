@@ -37,6 +37,23 @@ With 9 million rows on 4 shared cores, the warm worker took 3.3 us a row at fc09
 request, 0.25 to parse the scan and 0.45 in the JIT compiler. The first access to an object that the I/O thread parsed is the
 top frame, at 0.3 us. The single table node took 7 us, so the worker was not optimized further.
 
+## The scenario variants
+
+Three runs of each on 4096776, on 32 cores; the third had a busy host. They were not run on an older commit there. A
+roofline is the measured time of `convert`, plus the [store's estimate](table-layout.md) of 6.5 us for 250 bytes, scaled by
+size.
+
+| `conversion-` | Records | Time, s | CPU a record, us | Roofline, us |
+|---|---|---|---|---|
+| `lossy` | 6 million | 6.2, 6.3, 5.9 | 26, 26, 25 | 8 |
+| `protobuf` | 6 million | 4.3, 3.9, 4.7 | 17, 16, 18 | about 5 |
+| `large-records` | 30,000 | 4.0, 4.7, 4.8 | 3,070, 3,170, 3,300 | 1,750 |
+| `backlog` | 1.5 million | 2.3, 2.1, 2.6 | 33, 33, 37 | 7 |
+
+These runs are short and start cold. In profiles on 4 cores, the JIT compiler took 35 to 45% of the CPU time of such runs. For
+64 KiB rows, the next costs were compression, and reading the pages at the two ends of each batch of 8 rows on every
+replica. A lossy change also costs a second pass after its contract, which removes the residuals.
+
 ## Fixed delays
 
 No timer lies between a step, the first lease, the zero count and the next step. One did follow a pass that converted

@@ -66,6 +66,12 @@ on queue nodes and 30 in the consumer. The roofline of this design is three poin
 of three table replicas, about 55 us. Not built: skipping the request history for commits with a marker would save about a
 tenth, but a retry would then leave its follow-ups to the coordinator.
 
+The gain is smaller at full size. On 4096776, with 8 partly shared cores, `old-backlog` drained in 23 minutes at 270 us of
+CPU a message, against about 350 before: 162 on table nodes, 69 on queue nodes and 33 in the consumer. With 24 million
+receipts stored, about half of a table node's time was RocksDB compaction, and 27% was each commit's three point reads,
+which all miss. On a queue node, 17% was the lookup of each acknowledged message among the dead letters, which one scan
+could replace. The small runs showed neither cost.
+
 Failure: storing bulk enqueues in pages (0297655, removed in abdbdab). For 4 million messages, the load took 29 and 30 s
 with pages and 32 s without, and the conversion 83 and 83 CPU seconds against 86. It also made the scenarios' backlogs unlike
 one that grows a message at a time.
@@ -88,8 +94,18 @@ compilation.
 During a conversion on those 4 cores, the enqueue p99 rose from 11 to 160 ms while the cores were saturated. With C1 only it
 was 62 ms before and 40 during. Neither run can show whether the p99 limit holds on a quiet machine.
 
+In three differently configured `marketplace` experiments on 32 cores, it did not hold. The enqueue p99 rose from 8.3, 14.0
+and 7.1 ms to 15.8, 17.8 and 15.0, and the handler's from 9.3, 20.2 and 8.6 ms to 19.1, 22.5 and 24.8. The table and the cache
+were converted at the same time. Queue nodes used 1.4 to 1.6 cores before the change.
+
 ## Watermarks behind a backlog
 
 In `old-backlog`, every watermark has its 4,096 exceptions. Merging two by sorting boxed values took about 20 ms of a table
 shard's loop for 12 partitions, every 5 s. A single pass cut the table's whole state machine time in that stage from 4.6 to
 2.1 CPU seconds in 20 s.
+
+## The full `old-backlog`
+
+It passed on 4096776 with seed 1, the default budget and no manual step: 60.5 million operations, no violation and no
+error. On 8 partly shared cores, 29,991,845 messages were converted in 166 s. The enqueue p99 rose from 69 to 152 ms, which
+exceeds the limit; the handler's was 127 ms before and 90 during.
