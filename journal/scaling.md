@@ -1,7 +1,8 @@
-# What broke at 12, 32, 102 and 1,000 machines
+# What broke at each size, up to 1,000 machines
 
-The figures are in [the benchmarks](../docs/benchmarks.md#scaling). Each fix was checked by the next run, not by
-alternating runs, so no gain below is isolated. All runs together took 786 core-hours.
+The first series had no relays; its reports are `reports/*-direct.json`. The figures of [the second](#the-second-series-with-relays) are in
+[the benchmarks](../docs/benchmarks.md#scaling). Each fix was checked by the next run, not by
+alternating runs, so no gain below is isolated. The first series took 786 core-hours.
 
 ## A wrong guess about cost
 
@@ -68,9 +69,55 @@ The run failed: P8 21,080 and P2 83, with none of the other promises broken.
 - `faultCount` is 2,222, but 13 faults were declared. The rest is a harness bug: a host that leaves the timeline early logs every
   application as killed when the run ends.
 
-## What still grows with the square
+## What still grew with the square
 
 Connections: each application process has one to each store node that it uses, about 330,000 for the web processes
 alone. That is what broke this network. A routing tier, or one proxy for each zone, would bound them for one more hop; neither was built.
 The coordinator needed no relay for its CPU: the leader's machine stayed at or below 35% of 8 cores with 2,570 sessions.
 Its steps still took over 1 s, and a coordinator failover was not tried at this size.
+
+## The second series, with relays
+
+`relay-tier.md` has the design, and what broke in the relays on 104 and 157 machines. Records shrank to a median of 140 bytes, and the switch delay
+is now measured from the exit of the last old process, so the two series do not compare directly. The 35-, 104- and 157-machine runs shared one
+network of 296 machines, large enough that it set links up on demand.
+
+- **Idle links.** Cache nodes talk to each other only in peer checks, the likely cause of the 40 to 60 s holds. Nodes and relays now call their peers every
+  10 s. Single rounds still failed without a fault, once on 104 machines and once on 1,000, both from an application to a cache node.
+- **Stragglers are not fixed.** On 104 machines, one table machine was at 99% CPU against a median of 63%, and the last 2% of the rows took
+  30% of the time. On 1,000 machines they took 23%. Moving leadership by load was not built, and more shards than nodes were not tried.
+- **The adaptive budget** reached 60 to 100% of the unthrottled rate on 35 machines. On 1,000 it stayed near 300,000 rows/s for its 40 s, because the cache was saturated.
+- **A coordinator failover** during a backfill completed on 35, 104 and 157 machines.
+- **The harness** no longer counts other hosts' applications as killed, outlives the crash of an application, and fails a run in which a machine is lost
+  undeclared. Partitions were injected up to two minutes after the timeline began to wait for them, and the cut-off zone's errors are excused from that start.
+
+### 19,500 sessions
+
+The limit of 20,000 open files leaves no room for 20,000 sessions. With 20 application machines and a coordinator of 4 cores, the first confirm round
+cost the leader its leadership. Once re-elected it probed every member at once, and ran out of file descriptors. Steps then took 4 to 5 s each, with the tunnel
+carrying 22,000 heartbeats a second besides. At most 128 probes now run at a time, and the heartbeat interval rises to 2 s; neither gain was measured.
+Two attempts on a few shared cores of one machine failed while the sessions were still registering.
+
+### 1,000 machines
+
+A 5 s CPU test ranked the machines, and the fastest became table nodes. Cache nodes got nearly the slowest.
+
+| Time | Event |
+|---|---|
+| 19 s | 597 nodes are ready |
+| 423 s | 4 billion rows are loaded through the relays. No loader fails |
+| 539 to 559 s | Baseline with 2,100 JVMs and 250,000 cache writes/s. The median machine of each serving role is at 35 to 45% CPU |
+| 562 to 574 s | Expand takes 2.8 s. The switch takes 9.6 s, because a peer check of one cache node fails and the round is repeated |
+| 570 to 590 s | The cache machines saturate, and shed requests. The client gave up on those after 3 s: 93% of the sampled errors |
+| 614 to 1,041 s | Unthrottled conversion, at 14 million rows/s until 850 s. No sampled error is from this time |
+| About 1,280 s | A zone is cut off, and the second change waits |
+| About 1,340 s | The partition is removed. The zone's runners reach other hosts again, but none of the 333 reaches host 0, which also has the coordinator's leader. They give up after 60 s and later stop their nodes |
+| 1,701 s | I stopped coordinator-1 to end the run and collect the results. That is the report's first failure |
+
+- **Wrong guess: 60 cache nodes.** I moved 24 cache machines to the relays, from a steady 20% CPU on smaller clusters. But the cache's CPU had doubled
+  after the switch on those too, and here it started from 43%.
+- **Why host 0 stayed unreachable is not established.** The harness's own connections to it failed too, so the fault was below Phasegate. The leader's probes and
+  1,000 reconnecting members may have provoked it. That machine still has 1,000 peers, which the relays do not bound.
+- **The P8 count is inflated, by an unknown amount.** `heal` records the earliest and the latest end of a partition. A runner that gives up in between records only the
+  earliest, so its applications count as healthy while they are still cut off. That zone has 1,055,350 errors, and the others 15,155 and 6,475. Not fixed.
+- Each host reports only ten examples, so the samples favour the first errors.
