@@ -47,6 +47,11 @@ A first version of `BatchWindow` failed a command without passing through the wr
 earlier round had reached a replica was then reported as refused, and the scenario's checker reported 1,184 violations of P2.
 That version was not committed.
 
+Clients now retry a shed request for the whole 15 s. On 1,000 machines (450300c), one-core cache nodes shed for 5 to 10 s after the
+switch, and the limit of 3 s turned that into errors. The table above predates this change. On six cores shared with other runs, the full
+`cache-overload.yaml` failed with either limit: P8 6,200 with 3 s and 5,912 with 15 s, and switch delays of 81 s and 47 to 71 s. The longest
+set took 28 s and 55 s.
+
 The shedder measures the thread's CPU time, because elapsed time would refuse requests after every pause. It counts only
 requests that finish on the I/O thread, because a cold table leader could use the allowance on the requests of one failover.
 

@@ -33,6 +33,9 @@ With 30% sets at saturation, that alone took the client from 8.9-9.2 to 5.4-7.9 
 Wrong guess: a profile charged 16% of a replica's time to a map lookup in the fence check. With that method not inlined, the same samples
 moved to an unrelated lookup, so they were misattributed. `CheckCostBenchmark` measures the checks directly.
 
+Batching first broke the replay of invalidations under TLS, because the one method did not admit the coordinator. A run on separate
+machines found it; no test on one machine did.
+
 ## A paused replica
 
 `cache-faults-at-peak` with one application, 33,000 reads and 8,400 sets a second, on 5 cores of a busy machine. One run each.
@@ -65,6 +68,15 @@ Together with the batches and a faster JSON codec, conversion in the reduced `ca
 | Copy a chunk (one lock) | 15 | 81 | 387 |
 | Raise the fence (512 locks in turn) | 12 | 75 | |
 | Count (512 locks in turn; moved off the I/O threads) | 88 | 1,270 | |
+
+## The cost of the checks
+
+`CheckCostBenchmark DIRECTORY 30`, in the tests of `cli`, alternates 100 ms intervals with and without the version and fence checks. One run
+on five busy cores (2403999), with 95% confidence intervals, is too noisy to decide the limit of 3%:
+
+| Cache set | Cache get | Table put | Table get | Enqueue |
+|---|---|---|---|---|
+| 7.3 +- 5.9% | 3.1 +- 7.3% | 2.3 +- 4.4% | -1.4 +- 2.4% | -1.5 +- 4.8% |
 
 ## An idle client
 

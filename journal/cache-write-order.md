@@ -61,6 +61,18 @@ the third token: it repairs that replica afterwards, 32 writes at a time.
 | Worst hit ratio drop | 18.6 points | 0.0 |
 | Baseline p99, read and set | 2,703 and 2,900 ms (overloaded) | 7.4 and 8.9 ms |
 
+`postgres-redis` with full traffic does not fit on five or six shared cores: the JIT compilers of each rollout take two, and each Redis
+server gets 0.06 to 0.2. Every such run failed, with timeouts of Redis commands and too few stale writes.
+
+| Commit | P2 | P8 |
+|---|---|---|
+| a6a52c4, whose checker also excused misses during concurrent writes | 151 | 5,456 |
+| 2704a4c | 451 | 5,008 |
+| With the Bloom filter (e4b954d) | 0 | 2,754 |
+| The same with batched flushes and only the C1 compiler | 0 | 2,805 |
+| 6dfe67a, stopped during its check | unknown | the same timeouts |
+| bed9a18, all data, a quarter of the traffic and C1: passed, 0 of 239,749 stale writes accepted | 0 | 0 |
+
 `CacheRegisterTest -DcacheSeedCount=400` runs 1.2 million operations on one key, with lost links, duplicates, clock jumps, deletes and
 restarts. No read returned a replaced value, and without restarts and deletes none missed or failed. With the start number left out of the
 bound, each of the first four seeds returns a replaced value.
