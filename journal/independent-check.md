@@ -121,6 +121,7 @@ The audit has no seed: each run draws new keys and timings. All runs had 4 to 6 
 | 67bbba4 | Audit with `--upgrade-from` a6a52c4 | 42,273 | Passed |
 | 67bbba4 | `rollback` | 4,186,998 | Passed |
 | 67bbba4 | `chained-changes` | 2,037,010 | Passed |
+| eef1f51, 498dce3 | Audit | | Passed |
 
 Reading the production diff found one hazard. After d4454c8, a replica took the `delete` of a 0.1.0 client for an
 invalidation: it acknowledged it without the fence or a deletion order, so a reader could return the deleted entry (P4, P5).
