@@ -141,3 +141,7 @@ codec, relays and forwarding. It omitted `LeaderLocator`, `RemovedOrders` and th
 | `ArchitectureTest` lets the Redis adapter use Netty's types | Weaker, and changed by the reviewer: Lettuce is configured with them |
 
 Still not checked by the audit: the lists under "Not checked" above, overload, and forwarding through a follower.
+
+One test failed. On 364e0df, `small/chained-changes` had 5,258 P8 errors with no fault injected; P1 to P7 held. The printed examples
+are `NOT_LEADER` after about 20 s, and every store's p99 was 17 to 44 s during the rollout. It shared six cores with the simulator's
+tests, at a load average near 190. CPU starvation is the probable cause, but was not established, and the node logs were not kept.
