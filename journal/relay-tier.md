@@ -56,3 +56,5 @@ ticks. That is why both are off by default.
   That cause is inferred from the error and its time; the relays' queues were not observed.
 - **"Two relays per group are enough."** On 104 machines, the survivor of a killed relay went from 50% to 98% CPU. Once a cache replica was lost as well, every
   quorum of that shard needed it, and 116,173 operations failed. A group must carry its load with one relay less.
+  With three relays per group, the limit above and longer retries of shed cache requests, 110 machines passed the same faults. That run had a quarter of the
+  rows and a network with permanent links, so it does not isolate any of the three.

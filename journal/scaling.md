@@ -80,14 +80,14 @@ Its steps still took over 1 s, and a coordinator failover was not tried at this 
 
 `relay-tier.md` has the design, and what broke in the relays on 104 and 157 machines. Records shrank to a median of 140 bytes, and the switch delay
 is now measured from the exit of the last old process, so the two series do not compare directly. The 35-, 104- and 157-machine runs shared one
-network of 296 machines, large enough that it set links up on demand.
+network of 296 machines, large enough that it set links up on demand. The series took 957 core-hours.
 
 - **Idle links.** Cache nodes talk to each other only in peer checks, the likely cause of the 40 to 60 s holds. Nodes and relays now call their peers every
   10 s. Single rounds still failed without a fault, once on 104 machines and once on 1,000, both from an application to a cache node.
 - **Stragglers are not fixed.** On 104 machines, one table machine was at 99% CPU against a median of 63%, and the last 2% of the rows took
-  30% of the time. On 1,000 machines they took 23%. Moving leadership by load was not built, and more shards than nodes were not tried.
+  30% of the time. On 1,000 machines they took 24%. Moving leadership by load was not built, and more shards than nodes were not tried.
 - **The adaptive budget** reached 60 to 100% of the unthrottled rate on 35 machines. On 1,000 it stayed near 300,000 rows/s for its 40 s, because the cache was saturated.
-- **A coordinator failover** during a backfill completed on 35, 104 and 157 machines.
+- **A coordinator failover** during a backfill completed on 35, 104, 110 and 157 machines.
 - **The harness** no longer counts other hosts' applications as killed, outlives the crash of an application, and fails a run in which a machine is lost
   undeclared. Partitions were injected up to two minutes after the timeline began to wait for them, and the cut-off zone's errors are excused from that start.
 
@@ -96,7 +96,8 @@ network of 296 machines, large enough that it set links up on demand.
 The limit of 20,000 open files leaves no room for 20,000 sessions. With 20 application machines and a coordinator of 4 cores, the first confirm round
 cost the leader its leadership. Once re-elected it probed every member at once, and ran out of file descriptors. Steps then took 4 to 5 s each, with the tunnel
 carrying 22,000 heartbeats a second besides. At most 128 probes now run at a time, and the heartbeat interval rises to 2 s; neither gain was measured.
-Two attempts on a few shared cores of one machine failed while the sessions were still registering.
+Three attempts on a few shared cores of one machine, the last after these changes, failed with at most 8,058 sessions registered.
+`barrier-latency-19500.yaml` has never completed.
 
 ### 1,000 machines
 
@@ -116,7 +117,7 @@ A 5 s CPU test ranked the machines, and the fastest became table nodes. Cache no
 
 - **Wrong guess: 60 cache nodes.** I moved 24 cache machines to the relays, from a steady 20% CPU on smaller clusters. But the cache's CPU had doubled
   after the switch on those too, and here it started from 43%.
-- **Why host 0 stayed unreachable is not established.** The harness's own connections to it failed too, so the fault was below Phasegate. The leader's probes and
+- **Why host 0 stayed unreachable is not established.** The harness's own connections to it failed too, which points to the network. The leader's probes and
   1,000 reconnecting members may have provoked it. That machine still has 1,000 peers, which the relays do not bound.
 - **The P8 count is inflated, by an unknown amount.** `heal` records the earliest and the latest end of a partition. A runner that gives up in between records only the
   earliest, so its applications count as healthy while they are still cut off. That zone has 1,055,350 errors, and the others 15,155 and 6,475. Not fixed.
