@@ -19,7 +19,10 @@ The first two runs had five contended cores, so their figures show only the kind
 | A session refuses beyond 16,384 operations in progress; a refused foreground request is not retried (it was sent four times) | Steps took 5 s. The backfill converted 4,715 rows in two minutes, because foreground commands filled every log entry. 7,224 errors were not `OVERLOADED` or fell outside the stage; the examples were timeouts and one consumer error |
 | Every eighth full entry takes one background command | Passed on 32 quiet cores (74dad47): 7.07 million operations, of which 5.24 million were refused, no other error, and the whole change in 26 s |
 
-The last run changed the machine too, so it does not isolate the third change; `ReplicationTest` does.
+On 7ecad72, with 18 shared cores, it passed again: 4.96 of 6.73 million operations were refused, so the load was over four
+times what the shard completed. The switch delay was 1.5 s, and no table or cache node exceeded 2 GiB.
+
+The table's last run changed the machine too, so it does not isolate the third change; `ReplicationTest` does.
 
 A node's queues are bounded in bytes, not in time. On a node that is starved of CPU, a full queue can outlast the client's
 15 s timeout, as in the second run. A bound in time was not built, because it would turn every stall into errors.
@@ -55,9 +58,29 @@ set took 28 s and 55 s.
 The shedder measures the thread's CPU time, because elapsed time would refuse requests after every pause. It counts only
 requests that finish on the I/O thread, because a cold table leader could use the allowance on the requests of one failover.
 
+With those 15 s of retries, the full scenario failed twice on 7ecad72. Both runs ended because the three contracts took over 10 s.
+
+| Cores | Switch delay | Errors other than `OVERLOADED` |
+|---|---|---|
+| 6, saturated | 9.3 s | 223 timeouts, 216 of them in the 20 s after the four senders' JVMs were launched |
+| 18 | 6.3 s | None |
+
 ## A stale sender: `stale-sender.yaml`
 
 The old throttle let 100 stale requests through every 10 ms, counted them only once they were refused, and would have stalled
 a relay's shared connection. `StaleRequestPacer` reads 3,333 requests a second from a connection whose requests are mostly
 stale. It counts calls, so a sender that filled its cache batches would get 60 commands for each.
 
+**The 20% limit is missed.** About 9,000 stale writes a second reach the stores and none is accepted. On a quiet host the others' medians
+rise by at most 21%, but their p99 rises far more:
+
+| Commit | `maxP99Ratio` | Note |
+|---|---|---|
+| 74dad47 | 4.46 | A burst of 10,000 stale requests was allowed |
+| d1fbfb0 | 4.66, 2.72, 2.42 | A burst of 256. The host was busy in the first two. In the third, cache reads went from 1.2 to 2.6 ms and table writes from 8.5 to 12.6 ms |
+| 4096776, without the first flood | 4.08 | A busy host. Cache reads 1.17, cache writes 1.19, table reads 1.24, table writes 1.35, enqueues 4.08 |
+
+The cause is not established; no profile of a flood was taken. The last run suggests two parts. The first refusals deoptimize
+the nodes' request paths, once. And the stale sender opens a producer before each enqueue, which is a replicated write that no
+fence refuses. Giving `queue.openProducer` an epoch is the next thing to try. 7325e22 lowered the paced rate from 5,000 and
+removed the burst after each pause of the sender; it has not been measured.

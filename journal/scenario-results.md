@@ -1,30 +1,49 @@
 # Full-size correctness scenarios
 
-The runs shared one 32-core machine with each other, at load averages of 45 to 200, on commits from aa99e2c to a50802e.
+The runs shared one 32-core machine. Each `random-faults` run had 4 cores and used all of them; the others had 7 or 18.
+No run in this table broke any of P1 to P8.
+
+| Scenario | Commit | Operations | Result |
+|---|---|---|---|
+| `random-faults`, seeds 1 to 20 | 67bbba4 | 37.8 million, with 877 faults | All passed in their first run |
+| `membership-churn` | 67bbba4 | 2.1 million | Passed |
+| `partitions` | 67bbba4 | 2.3 million | Passed |
+| `paused-process` | 7ecad72 | 0.8 million | Passed; 0 of 59,676 stale writes accepted. Earlier runs failed; see below |
+| `paused-process-10-minutes` | 7325e22 | 4.5 million | Passed; 0 of 59,739. An earlier run failed; see below |
+| `overload` | 7ecad72 | 6.7 million | Passed; 5.0 million were refused |
+| `cache-overload` | 7ecad72 | 2.1 million | **Failed** its limits on the steps' duration. Runs on 6 cores also had P8 timeouts; see backpressure.md |
+| `stale-sender`, on a machine of its own | d1fbfb0 | 6.0 million | **Failed** its p99 limit; see backpressure.md |
+
+## Failures
+
+**Too few stale writes.** Both `paused-process` scenarios require 50,000 stale writes to reach the stores. Three runs had
+fewer, with none accepted and no violation.
+
+| Run | Stale writes | Evidence | Cause |
+|---|---|---|---|
+| 10 minutes, 67bbba4 | 43,493 | Stale cache writes took 1.7 s and passed at 2,070 a second, while healthy reads took 5 to 24 ms | `StaleRequestPacer` waited a fixed time after every fifth request, and timers were late. Fixed in 7325e22 |
+| Short, 67bbba4 | 47,827 | The same rate, but healthy reads also took 0.3 to 2.5 s | That defect, and the next cause |
+| Short, 7325e22 | 31,181 | Healthy reads took 0.4 to 2.9 s | The flood begins as four new JVMs compile, which 7 cores do not sustain. The passing run used a median of 10.4 |
+
+**Timeouts with about 3 cores for 16 or 17 JVMs,** on 76c67c7. Neither run broke P1 to P7.
+
+- `partitions` had 10,234 errors. Operations already took seconds before the first fault. But table reads succeeded while cache
+  reads failed, because the cache's fixed timeout discarded every slow response. Fixed in 9795149; see leader-client.md.
+- `paused-process` had 8,278 errors and 15,445 stale writes. Its table write p99 was 37 s before the fault. The examples that
+  were read are timeouts of table and cache writes, which both call the cache, so the same defect is likely but not shown.
+
+Two `random-faults` runs of seed 12, on 9795149 and 01ad3bd, were started on the same cores and history directory by mistake,
+and were stopped with no result.
+
+## Earlier runs
+
+These were on commits from aa99e2c to a50802e, at load averages of 45 to 200.
 
 | Scenario | Operations | Result |
 |---|---|---|
 | `rollback` | 2.2 million | Passed |
 | `chained-changes` | 1.5 million | Passed |
-| `old-backlog` | 60.5 million | Passed. 29,998,041 messages converted in 168 s; the drain took about 33 minutes |
-| `paused-process` | 0.8 million | Passed; 0 of 59,603 stale writes accepted |
-| `paused-process-10-minutes` | 4.5 million | Passed; 0 of 58,295 |
-| `membership-churn` | 0.6 million | Passed |
-| `partitions` | 2.6 million | Passed |
-| `random-faults`, seeds 1 to 20 | 1.0 to 2.4 million each | Passed; seeds 11 and 12 only in a second run |
+| `old-backlog` | 60.5 million | Passed. 29,998,041 messages converted in 168 s, with the throttle lifted by hand after a minute; the drain took about 33 minutes |
 | `postgres-redis` | 0.9 million | Passed in the fourth run; see redis-fence.md |
-
-In `old-backlog` the adaptive budget held the backfill at about 20,000 messages a second, so after a minute it was lifted
-with `phasegate throttle --unlimited`.
-
-## Failures
-
-- **`random-faults`, seeds 11 and 12:** 27,472 and 15,892 errors of healthy processes, timeouts in every example read, and
-  no violation of P1 to P7. Other runs had been given CPU priority, and these two got a median of 2.5 cores, against 5 to
-  11 in the two passing runs that were compared. Seed 12's table read p99 was 12 s before its last backfill.
-- **`paused-process-10-minutes`, first run:** timeouts and repeated elections. The machine ran out of memory during it and
-  froze for 15 s.
-
-Starvation is the likely cause, and the system probably made it worse. `LeaderClient` abandons an attempt
-after its timeout, discards the late response and sends the request again, which adds load to a leader that is only slow.
-Not yet tried: keep the first attempt open and accept whichever response arrives first.
+| `random-faults`, seeds 11 and 12 | | 27,472 and 15,892 timeouts with 2.5 cores each, which led to leader-client.md. The runs above had 3.7, so they do not repeat that condition |
+| `paused-process-10-minutes` | | Timeouts and repeated elections while the machine was out of memory and froze for 15 s |

@@ -79,9 +79,31 @@ no seed has found a defect in it.
 A seed has about 85,000 events and 15 simulated seconds. 1,500 seeds took 0.5 CPU-seconds each, compilation included,
 on a machine loaded to five times its cores; the aim was 0.3. The profile is flat: no method has more than 5%.
 
+A warm seed now takes 0.21 CPU seconds. The aim was several times less than 0.5, and the flat profile allows no more: a quarter
+is Raft, and no method has more than 3%. The machine's load varied between these measurements.
+
+| Change | CPU seconds a seed |
+|---|---|
+| None, without compilation, which takes about 150 CPU seconds a JVM | 0.36 |
+| Huge pages and no stack traces | 0.28 |
+| JDK 25 with compact object headers; not kept | 0.27 |
+| Messages passed without serialization, a separate heap for near events, and no event for a cancelled timer | 0.21 |
+
 ## The long search
 
-Of the intended 100,000 seeds, 28,500 finished, on code from before the last fixes; the rest need about 10 CPU hours. Two failed. Seed 3085 broke P8: an enqueue
+Seeds 1 to 100,000 ran on 67bbba4. None broke P1 to P8. Seeds 244 and 18939 failed the liveness check, from one defect. After
+a corrupt log, a replica's state machine held the group's last entry, but its log had lost that entry's term. It never reached
+its vote floor, and stayed unready until the group's next write. It now asks the leader for an entry (bed9a18,
+`RestartTest.recoversFromCorruptLogInIdleGroup`), and both seeds pass with that fix alone. The search was not repeated.
+
+About 90,000 further seeds on the commits before it found three faults of the simulation itself:
+
+- The checkers took a forwarding follower for the request's sender (leader-client.md).
+- Seed 30126: a closing process's enqueue was acknowledged after the final drain. The drain now waits for such processes.
+- 1 seed in 240 reported P4 for a conversion on the one cache replica that a step had left behind, as the design allows. It is
+  now a violation if a second replica accepts it, or if that replica had acknowledged a later fence.
+
+An earlier search ran 28,500 seeds, and two failed. Seed 3085 broke P8: an enqueue
 joined a request for a producer that an earlier enqueue had begun, and failed at once with that request's timeout. It now
 opens a producer of its own. `QueueConsumerTest.enqueueDoesNotInheritTimeoutOfEarlierEnqueue` failed before the fix.
 
