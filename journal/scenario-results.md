@@ -1,6 +1,6 @@
 # Full-size correctness scenarios
 
-The runs shared one 32-core machine. Each `random-faults` run had 4 cores and used all of them; the others had 7 or 18.
+The runs shared one 32-core machine. Each `random-faults` run had 4 cores and used all of them; the others had 6 or more.
 No run in this table broke any of P1 to P8.
 
 | Scenario | Commit | Operations | Result |
@@ -10,6 +10,10 @@ No run in this table broke any of P1 to P8.
 | `partitions` | 67bbba4 | 2.3 million | Passed |
 | `paused-process` | 7ecad72 | 0.8 million | Passed; 0 of 59,676 stale writes accepted. Earlier runs failed; see below |
 | `paused-process-10-minutes` | 7325e22 | 4.5 million | Passed; 0 of 59,739. An earlier run failed; see below |
+| `rollback` | 67bbba4 | 4.2 million | Passed |
+| `chained-changes` | 67bbba4 | 2.0 million | Passed |
+| `old-backlog` | 4096776 | 60.5 million | Passed with the default budget. The conversion took 166 s and the drain 23 minutes |
+| `postgres-redis` | 498dce3 | 0.9 million | Passed with all cores; 0 of 59,423. Three earlier runs on 5 or 6 shared cores had P8 timeouts, and the first also 451 P2 misses (fixed in e4b954d) |
 | `overload` | 7ecad72 | 6.7 million | Passed; 5.0 million were refused |
 | `cache-overload` | 7ecad72 | 2.1 million | **Failed** its limits on the steps' duration. Runs on 6 cores also had P8 timeouts; see backpressure.md |
 | `stale-sender`, on a machine of its own | d1fbfb0 | 6.0 million | **Failed** its p99 limit; see backpressure.md |
