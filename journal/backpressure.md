@@ -84,3 +84,6 @@ The cause is not established; no profile of a flood was taken. The last run sugg
 the nodes' request paths, once. And the stale sender opens a producer before each enqueue, which is a replicated write that no
 fence refuses. Giving `queue.openProducer` an epoch is the next thing to try. 7325e22 lowered the paced rate from 5,000 and
 removed the burst after each pause of the sender; it has not been measured.
+
+A diagnostic run of 498dce3, whose stale sender reused one producer for each shard, had ratios of 1.26 for table reads and
+1.09 to 1.17 for the other operations. The scenario itself is unchanged.

@@ -51,3 +51,9 @@ varied, and other changes landed between the groups of rows, so compare only wit
 
 A rollout runs the new JVM at full rate beside the old one for 7 s, which adds a third to the load. Moving the traffic instead would
 lower that phase's p99, but would leave real traffic unmeasured during the warm-up.
+
+## Result
+
+At full size on fcfb507, the migrating p99 is at most 1.7 times its baseline; it had been over 100 times. Two steps remain.
+The budget should take its baseline from before the rollout, which would lower p99 and the rate. Each batch must then cost the
+foreground less, since the target rate is twice today's.
