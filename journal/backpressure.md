@@ -83,7 +83,7 @@ rise by at most 21%, but their p99 rises far more:
 The cause is not established; no profile of a flood was taken. The last run suggests two parts. The first refusals deoptimize
 the nodes' request paths, once. And the stale sender opens a producer before each enqueue, which is a replicated write that no
 fence refuses. Giving `queue.openProducer` an epoch is the next thing to try. 7325e22 lowered the paced rate from 5,000 and
-removed the burst after each pause of the sender; it has not been measured.
+removed the burst after each pause of the sender; with it and the JVM options of switch-latency.md, one run of 0604176 had a ratio of 1.65.
 
 A diagnostic run of 498dce3, whose stale sender reused one producer for each shard, had ratios of 1.26 for table reads and
 1.09 to 1.17 for the other operations. The scenario itself is unchanged.

@@ -57,3 +57,6 @@ lower that phase's p99, but would leave real traffic unmeasured during the warm-
 At full size on fcfb507, the migrating p99 is at most 1.7 times its baseline; it had been over 100 times. Two steps remain.
 The budget should take its baseline from before the rollout, which would lower p99 and the rate. Each batch must then cost the
 foreground less, since the target rate is twice today's.
+
+`cache-peak` regressed: its load generators fall seconds behind once the new release runs. It was first run after all of these
+changes. One suspect is that a generator now has an I/O thread for each 25,000 operations a second instead of each 15,000.
