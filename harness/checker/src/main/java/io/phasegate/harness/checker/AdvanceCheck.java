@@ -63,6 +63,7 @@ final class AdvanceCheck {
         if (partition.isInEffect(confirmedAfterMicros, committedMicros)) {
           findings.addViolation(
               Promise.P6,
+              committedMicros,
               () ->
                   "epoch=%d moved format=%s from %s to %s at timeMicros=%d, under the partition with faultId=%d and injectedMicros=%d"
                       .formatted(

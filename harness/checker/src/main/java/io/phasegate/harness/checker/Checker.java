@@ -101,7 +101,7 @@ public final class Checker {
     double hitRatioDrop = hitRatios.computeWorstDrop(new PhaseWindows(timeline));
     return new Report(
         findings.violationCounts(),
-        findings.examples(),
+        findings.describeExamples(),
         findings.getCount(OperationCheck.OPERATION_COUNT),
         findings.violationCounts().getOrDefault(Promise.P8, 0L),
         hosts.stream().mapToLong(HostReport::peakSessionCount).sum(),

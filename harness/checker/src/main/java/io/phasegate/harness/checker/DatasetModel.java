@@ -85,6 +85,7 @@ final class DatasetModel {
         String prefix = ": fieldGroup=" + group + " ";
         findings.addViolation(
             read.getOperation() == Operation.CACHED_READ ? Promise.P5 : Promise.P2,
+            read.getInvokedMicros(),
             () -> process.describeEntry(read) + prefix + anomaly.get());
         return;
       }
@@ -107,6 +108,7 @@ final class DatasetModel {
     if (effectCount > (enqueued ? 1 : 0)) {
       findings.addViolation(
           Promise.P3,
+          read.getInvokedMicros(),
           () ->
               process.describeEntry(read)
                   + ": effectCount="
@@ -118,6 +120,7 @@ final class DatasetModel {
           isLoaded(read.getKey(), 0) ? deliveredBacklog.get(getOrdinal(read)) : enqueue.observed;
       findings.addViolation(
           delivered ? Promise.P3 : Promise.P2,
+          read.getInvokedMicros(),
           () ->
               process.describeEntry(read)
                   + ": the queue is empty but the message has effectCount=0 with delivered="

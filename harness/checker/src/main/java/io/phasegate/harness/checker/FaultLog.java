@@ -42,6 +42,9 @@ final class FaultLog {
     timeline
         .getEvents(Event.FaultInjected.class)
         .forEach(event -> injections.put(event.faultId(), event.timeMicros()));
+    timeline
+        .getEvents(Event.HealStarted.class)
+        .forEach(event -> ends.putIfAbsent(event.faultId(), event.timeMicros()));
     Map<Integer, Long> latestEnds = new HashMap<>();
     for (Event.FaultEnded event : timeline.getEvents(Event.FaultEnded.class)) {
       ends.putIfAbsent(event.faultId(), event.timeMicros());

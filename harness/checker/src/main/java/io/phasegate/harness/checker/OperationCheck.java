@@ -154,6 +154,7 @@ final class OperationCheck {
   }
 
   private void addViolation(Promise promise, HistoryEntry entry, String reason) {
-    findings.addViolation(promise, () -> process.describeEntry(entry) + ": " + reason);
+    findings.addViolation(
+        promise, entry.getInvokedMicros(), () -> process.describeEntry(entry) + ": " + reason);
   }
 }

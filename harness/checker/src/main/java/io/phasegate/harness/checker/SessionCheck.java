@@ -120,6 +120,7 @@ final class SessionCheck {
     }
     findings.addViolation(
         Promise.P7,
+        state.timeMicros(),
         () ->
             "epoch=%d with formats=%s was in use at timeMicros=%d, but %s was live with capabilities=%s"
                 .formatted(

@@ -86,6 +86,15 @@ class BarrierCheckTest extends CheckerTestBase {
   }
 
   @Test
+  void reportsStepUnderPartitionOnlyBeforeHealStarts() throws IOException {
+    run.logHealStart(run.logFaultStart(FaultKind.PARTITION, "new", 50), 1_000);
+    run.logCommand(60, CommandKind.START);
+    logExpand(999);
+    run.logState(1_001, 3, 2, List.of(1, 2));
+    run.assertViolations(Promise.P6);
+  }
+
+  @Test
   void acceptsRollbackUnderPartition() throws IOException {
     logExpand(10);
     run.logState(20, 3, 2, List.of(1, 2));

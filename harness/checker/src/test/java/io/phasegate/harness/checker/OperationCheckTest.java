@@ -82,6 +82,29 @@ class OperationCheckTest extends CheckerTestBase {
   }
 
   @Test
+  void acceptsErrorOnlyOfPartitionedProcessWhileHealIsIncomplete() throws IOException {
+    run.logHealStart(run.logFaultStart(FaultKind.PARTITION, "new", 10), 1000);
+    newProcess.recordTimeout(TABLE_WRITE, 100, 90_000);
+    oldProcess.recordTimeout(TABLE_WRITE, 200, 90_000);
+
+    assertThat(run.assertViolations(Promise.P8).violationExamples().get(Promise.P8))
+        .singleElement()
+        .asString()
+        .startsWith("process=old");
+  }
+
+  @Test
+  void reportsErrorOfPartitionedProcessAfterHealIsComplete() throws IOException {
+    int faultId = run.logFaultStart(FaultKind.PARTITION, "new", 10);
+    run.logHealStart(faultId, 1000);
+    run.logFaultEnd(faultId, 30_000);
+    newProcess.recordTimeout(TABLE_WRITE, 100, 20_000);
+    newProcess.recordTimeout(TABLE_WRITE, 200, 32_001);
+
+    run.assertViolations(Promise.P8);
+  }
+
+  @Test
   void acceptsRefusalsOfBuildThatIsNoLongerCapable() throws IOException {
     run.logFault(FaultKind.PAUSE, "old", 10, 30_000);
     run.logState(20_000, 2, 1, List.of(1, 2));

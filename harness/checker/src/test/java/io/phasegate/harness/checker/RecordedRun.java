@@ -73,12 +73,25 @@ final class RecordedRun {
   }
 
   void logFault(FaultKind kind, String target, long startMillis, long endMillis) {
+    logFaultEnd(logFaultStart(kind, target, startMillis), endMillis);
+  }
+
+  /** Returns the fault's ID. */
+  int logFaultStart(FaultKind kind, String target, long startMillis) {
     int faultId = faultCount++;
     log.appendEvent(
         new Event.FaultStarted(
             startMillis * 1000, faultId, kind, List.of(target), false, target.startsWith("cache")));
     log.appendEvent(new Event.FaultInjected(startMillis * 1000, faultId));
-    log.appendEvent(new Event.FaultEnded(endMillis * 1000, faultId));
+    return faultId;
+  }
+
+  void logHealStart(int faultId, long millis) {
+    log.appendEvent(new Event.HealStarted(millis * 1000, faultId));
+  }
+
+  void logFaultEnd(int faultId, long millis) {
+    log.appendEvent(new Event.FaultEnded(millis * 1000, faultId));
   }
 
   /** Returns the host's report after a round trip through JSON. */

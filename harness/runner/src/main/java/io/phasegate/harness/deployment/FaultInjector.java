@@ -234,9 +234,7 @@ public final class FaultInjector {
   /** Ends every partition. */
   public void healPartitions() throws IOException, InterruptedException {
     log.printProgress("Healing the network");
-    List<Integer> faultIds = faults.getPartitionIds();
-    // The partitions end at some time between the two records.
-    faultIds.forEach(faults::recordEnd);
+    List<Integer> faultIds = faults.recordHealStart();
     network.setFilters(List.of());
     faultIds.forEach(faults::recordEnd);
   }

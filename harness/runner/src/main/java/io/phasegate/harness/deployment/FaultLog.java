@@ -120,11 +120,14 @@ final class FaultLog {
 
   synchronized void recordEnd(int faultId) {
     downNodesByFaultId.remove(faultId);
-    filtersByFaultId.remove(faultId);
     log.appendEvent(micros -> new Event.FaultEnded(micros, faultId));
   }
 
-  synchronized List<Integer> getPartitionIds() {
-    return List.copyOf(filtersByFaultId.keySet());
+  /** Records that every partition may end from now on, and returns their fault IDs. */
+  synchronized List<Integer> recordHealStart() {
+    List<Integer> faultIds = List.copyOf(filtersByFaultId.keySet());
+    filtersByFaultId.clear();
+    faultIds.forEach(faultId -> log.appendEvent(micros -> new Event.HealStarted(micros, faultId)));
+    return faultIds;
   }
 }

@@ -46,7 +46,7 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
   private final Collection<Integer> lostHostIndexes = new ConcurrentLinkedQueue<>();
   private volatile List<PacketFilter> currentFilters = List.of();
 
-  public HostNetwork(Placement placement, HostOptions options, RunLog log) {
+  public HostNetwork(Placement placement, HostOptions options, Duration runTimeout, RunLog log) {
     this.placement = placement;
     this.options = options;
     List<Host> hosts = placement.getHosts();
@@ -57,7 +57,11 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
     exchange =
         options.index() == 0
             ? new ProgressServer(transport, serverAddress, hosts.size(), log)
-            : new ProgressClient(transport, serverAddress, options.index());
+            : new ProgressClient(
+                transport.openChannel(serverAddress),
+                options.index(),
+                runTimeout,
+                System::nanoTime);
   }
 
   @Override
@@ -94,9 +98,11 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
   @Override
   public void setFilters(List<PacketFilter> filters) throws InterruptedException {
     boolean healing = filters.isEmpty();
-    Optional<Host> witness = findSeparatedHost(healing ? currentFilters : filters);
+    Optional<Host> witness =
+        placement.findSeparatedHost(localHost, healing ? currentFilters : filters);
     if (!healing && isOperator() && witness.isEmpty()) {
-      throw new RunFailure("host 0 must have an instance on one side of the partition");
+      throw new RunFailure(
+          "host 0, or its zone if it has no instance, must be on one side of the partition");
     }
     while (witness.isPresent() && isReachable(witness.get()) != healing) {
       Thread.sleep(PROBE_INTERVAL_MILLIS);
@@ -105,27 +111,6 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
     if (healing) {
       exchange.waitForReconnectedHosts();
     }
-  }
-
-  private Optional<Host> findSeparatedHost(List<PacketFilter> filters) {
-    List<String> localInstances = placement.listInstances(localHost::equals);
-    List<Host> separated =
-        listHosts(
-            placement.listInstances(host -> true).stream()
-                .filter(other -> isSeparated(other, localInstances, filters))
-                .toList());
-    if (separated.contains(localHost)) {
-      throw new RunFailure("the partition divides host=" + localHost.address());
-    }
-    return separated.isEmpty()
-        ? Optional.empty()
-        : Optional.of(separated.get(localHost.index() % separated.size()));
-  }
-
-  private static boolean isSeparated(
-      String instance, List<String> others, List<PacketFilter> filters) {
-    return filters.stream()
-        .anyMatch(filter -> others.stream().anyMatch(other -> filter.separates(instance, other)));
   }
 
   private boolean isReachable(Host host) {
@@ -184,28 +169,30 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
 
   @Override
   public List<String> listColocatedInstances(List<String> instances) {
-    return placement.listInstances(listHosts(instances)::contains);
+    return placement.listInstances(placement.listHosts(instances)::contains);
   }
 
   @Override
   public void waitForLoss(List<String> instances) throws InterruptedException {
-    List<Integer> hostIndexes = listHosts(instances).stream().map(Host::index).toList();
+    List<Integer> hostIndexes = placement.listHosts(instances).stream().map(Host::index).toList();
     lostHostIndexes.addAll(hostIndexes);
     exchange.waitForLostHosts(hostIndexes);
   }
 
   @Override
   public void waitForRecovery(List<String> instances) throws InterruptedException {
-    exchange.waitForRecoveredHosts(listHosts(instances).stream().map(Host::index).toList());
-  }
-
-  private List<Host> listHosts(List<String> instances) {
-    return instances.stream().map(placement::getHost).distinct().toList();
+    exchange.waitForRecoveredHosts(
+        placement.listHosts(instances).stream().map(Host::index).toList());
   }
 
   /** Returns when no host needs this one's nodes. On host 0, it ends the others' timelines. */
   public void leaveTimeline(boolean recovered) throws InterruptedException {
     exchange.leaveTimeline(recovered);
+  }
+
+  /** Describes a silence of host 0, which fails the run although the timeline continued. */
+  public Optional<String> findFailure() {
+    return exchange.findFailure();
   }
 
   /** Returns the hosts whose loss the timeline has declared. */

@@ -2,6 +2,8 @@ package io.phasegate.harness.hosts;
 
 import static java.util.Objects.requireNonNull;
 
+import io.phasegate.harness.process.PacketFilter;
+import io.phasegate.harness.process.RunFailure;
 import io.phasegate.harness.setup.Setup;
 import io.phasegate.harness.spec.KeySlice;
 import io.phasegate.rpc.config.YamlFiles;
@@ -30,8 +32,7 @@ public final class Placement {
         .filter(line -> !line.isEmpty() && !line.startsWith("#"))
         .forEach(line -> hosts.add(parseHost(setup, hosts.size(), line)));
     setup.getGroups().keySet().forEach(group -> placeGroup(group, setup.resolveName(group)));
-    applicationHosts =
-        setup.resolveName("applications").stream().map(this::getHost).distinct().toList();
+    applicationHosts = listHosts(setup.resolveName("applications"));
   }
 
   /** Reads {@code hostsFile}, or throws INVALID_ARGUMENT with the line that is wrong. */
@@ -78,6 +79,39 @@ public final class Placement {
     return hostsByInstance.keySet().stream()
         .filter(instance -> condition.test(getHost(instance)))
         .toList();
+  }
+
+  List<Host> listHosts(List<String> instances) {
+    return instances.stream().map(this::getHost).distinct().toList();
+  }
+
+  /**
+   * Returns a host that {@code filters} separate from {@code host}. A host with no instance is on
+   * the side of its zone.
+   */
+  Optional<Host> findSeparatedHost(Host host, List<PacketFilter> filters) {
+    Predicate<Host> isOnSide =
+        hostsByInstance.containsValue(host)
+            ? host::equals
+            : other -> other.zone().equals(host.zone());
+    List<String> sideInstances = listInstances(isOnSide);
+    List<Host> separated =
+        listHosts(
+            hostsByInstance.keySet().stream()
+                .filter(other -> isSeparated(other, sideInstances, filters))
+                .toList());
+    if (separated.stream().anyMatch(isOnSide)) {
+      throw new RunFailure("host=" + host.address() + " is on both sides of the partition");
+    }
+    return separated.isEmpty()
+        ? Optional.empty()
+        : Optional.of(separated.get(host.index() % separated.size()));
+  }
+
+  private static boolean isSeparated(
+      String instance, List<String> others, List<PacketFilter> filters) {
+    return filters.stream()
+        .anyMatch(filter -> others.stream().anyMatch(other -> filter.separates(instance, other)));
   }
 
   /** Returns the keys of {@code host}, which has some if it has application processes. */

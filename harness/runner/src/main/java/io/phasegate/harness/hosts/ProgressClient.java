@@ -1,17 +1,16 @@
 package io.phasegate.harness.hosts;
 
-import io.phasegate.core.config.Address;
 import io.phasegate.harness.process.RunFailure;
 import io.phasegate.harness.protocol.HostProgress;
 import io.phasegate.harness.protocol.RunProgress;
 import io.phasegate.protocol.FleetStatus;
 import io.phasegate.rpc.RpcChannel;
-import io.phasegate.rpc.RpcHandlers;
-import io.phasegate.rpc.Transport;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The end of every host but host 0. Thread-safe. */
@@ -19,17 +18,22 @@ final class ProgressClient implements ProgressExchange {
   private static final Duration CALL_TIMEOUT = HEARTBEAT_INTERVAL.multipliedBy(3);
   private static final long RETRY_DELAY_MILLIS = 500;
 
-  /** How long a waiting host tolerates the silence of host 0. */
-  private static final Duration SERVER_TIMEOUT = Duration.ofMinutes(1);
+  /** The silence of host 0 that fails the run. This host continues, so that its nodes serve. */
+  static final Duration SERVER_TIMEOUT = Duration.ofMinutes(1);
 
   private final RpcChannel channel;
   private final HostProgress.Builder report;
+  private final LongSupplier nanoClock;
+  private final long runDeadlineNanos;
   private RunProgress progress = RunProgress.getDefaultInstance();
   private long silenceStartNanos;
+  private boolean serverTimedOut;
   private volatile boolean closed;
 
-  ProgressClient(Transport transport, Address address, int hostIndex) {
-    channel = transport.openChannel(address, new RpcHandlers());
+  ProgressClient(RpcChannel channel, int hostIndex, Duration runTimeout, LongSupplier nanoClock) {
+    this.channel = channel;
+    this.nanoClock = nanoClock;
+    runDeadlineNanos = nanoClock.getAsLong() + runTimeout.toNanos();
     report = HostProgress.newBuilder().setHostIndex(hostIndex);
     reportContinuously();
   }
@@ -55,7 +59,7 @@ final class ProgressClient implements ProgressExchange {
   }
 
   private synchronized void recordResponse(RunProgress response) {
-    silenceStartNanos = System.nanoTime();
+    silenceStartNanos = nanoClock.getAsLong();
     if (response.getRevision() > progress.getRevision()) {
       progress = response;
       notifyAll();
@@ -67,28 +71,39 @@ final class ProgressClient implements ProgressExchange {
     int barrierCount = report.getReachedCount() + 1;
     reportAndWait(barrierCount, () -> progress.getEnded());
     if (progress.getReleasedCount() < barrierCount) {
-      throw new RunFailure(
-          progress.getEnded()
-              ? "host 0 ended the timeline"
-              : "host 0 has not answered for " + SERVER_TIMEOUT.toSeconds() + "s");
+      throw new RunFailure("host 0 ended the timeline");
     }
   }
 
   @Override
   public synchronized void leaveTimeline(boolean recovered) throws InterruptedException {
     report.setRecovered(recovered);
-    reportAndWait(Integer.MAX_VALUE, () -> false);
+    reportAndWait(
+        Integer.MAX_VALUE,
+        () ->
+            isServerSilent()
+                && (progress.getEnded() || nanoClock.getAsLong() - runDeadlineNanos > 0));
+  }
+
+  @Override
+  public synchronized Optional<String> findFailure() {
+    return serverTimedOut
+        ? Optional.of("host 0 did not answer for " + SERVER_TIMEOUT.toSeconds() + "s")
+        : Optional.empty();
+  }
+
+  private boolean isServerSilent() {
+    return nanoClock.getAsLong() - silenceStartNanos >= SERVER_TIMEOUT.toNanos();
   }
 
   private synchronized void reportAndWait(int barrierCount, BooleanSupplier isCancelled)
       throws InterruptedException {
     report.setReachedCount(Math.max(report.getReachedCount(), barrierCount));
+    silenceStartNanos = nanoClock.getAsLong();
     sendReport();
-    silenceStartNanos = System.nanoTime();
-    while (progress.getReleasedCount() < barrierCount
-        && !isCancelled.getAsBoolean()
-        && System.nanoTime() - silenceStartNanos < SERVER_TIMEOUT.toNanos()) {
+    while (progress.getReleasedCount() < barrierCount && !isCancelled.getAsBoolean()) {
       wait(HEARTBEAT_INTERVAL.toMillis());
+      serverTimedOut |= isServerSilent() && !progress.getEnded();
     }
   }
 

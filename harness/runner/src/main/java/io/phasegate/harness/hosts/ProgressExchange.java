@@ -8,6 +8,7 @@ import io.phasegate.rpc.Role;
 import io.phasegate.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -47,6 +48,11 @@ interface ProgressExchange extends AutoCloseable {
 
   /** Withdraws from all further barriers, and returns when no host needs this one's nodes. */
   void leaveTimeline(boolean recovered) throws InterruptedException;
+
+  /** Describes a failure of the exchange that did not end the timeline. */
+  default Optional<String> findFailure() {
+    return Optional.empty();
+  }
 
   @Override
   void close();

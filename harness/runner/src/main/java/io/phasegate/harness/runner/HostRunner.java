@@ -58,7 +58,7 @@ public final class HostRunner {
       FileUtils.deleteDirectory(options.getDataDirectory().toFile());
     }
     try (RunLog log = new RunLog(history, output);
-        HostNetwork network = new HostNetwork(placement, options, log);
+        HostNetwork network = new HostNetwork(placement, options, scenario.getTimeout(), log);
         Supervisor supervisor = new Supervisor(options.workDirectory());
         ExternalStores externalStores =
             new ExternalStores(ExternalServers.NONE, supervisor.getDirectory());
@@ -73,6 +73,7 @@ public final class HostRunner {
       runTimeline(deployment);
       failures.addAll(deployment.listCrashes());
       network.leaveTimeline(/* recovered= */ options.recovering() && failures.isEmpty());
+      network.findFailure().ifPresent(failures::add);
       usages = network.getUsages();
       lostHostIndexes = network.getLostHostIndexes();
     }

@@ -3,6 +3,7 @@ package io.phasegate.harness.hosts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.harness.process.PacketFilter;
 import io.phasegate.harness.setup.Setup;
 import io.phasegate.harness.spec.KeySlice;
 import io.phasegate.harness.timeline.Scenario;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +46,22 @@ class PlacementTest {
         .containsExactly("coordinator-1", "web-1", "web-3");
     assertThat(placement.findSlice(placement.getHost("coordinator-1"))).isEmpty();
     assertThat(placement.findSlice(placement.getHost("web-2"))).contains(new KeySlice(1, 2));
+  }
+
+  @Test
+  void putsHostWithoutInstanceOnSideOfItsZone() {
+    Placement placement =
+        new Placement(
+            setup, List.of("hub a", "first a coordinator", "second a web", "third b web"));
+    Placement.Host hub = placement.getHosts().get(0);
+    PacketFilter betweenZones =
+        new PacketFilter(Set.of("web-2"), Set.of("coordinator-1", "web-1", "web-3"), false);
+    PacketFilter withinZone = new PacketFilter(Set.of("web-1"), Set.of("coordinator-1"), false);
+
+    assertThat(placement.findSeparatedHost(hub, List.of(betweenZones)))
+        .contains(placement.getHost("web-2"));
+    assertThatThrownBy(() -> placement.findSeparatedHost(hub, List.of(withinZone)))
+        .hasMessage("host=hub is on both sides of the partition");
   }
 
   @ParameterizedTest

@@ -67,7 +67,10 @@ public sealed interface Event {
   /** Logged once the fault is fully in effect. P6 and P7 count from here. */
   record FaultInjected(long timeMicros, int faultId) implements Event {}
 
-  /** Logged before and after a heal, before SIGCONT, and after a killed node has restarted. */
+  /** Logged before a heal. The partition ends between this event and its {@link FaultEnded}. */
+  record HealStarted(long timeMicros, int faultId) implements Event {}
+
+  /** Logged after a heal, before SIGCONT, and after a killed node has restarted. */
   record FaultEnded(long timeMicros, int faultId) implements Event {}
 
   /**
