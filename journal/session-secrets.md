@@ -15,5 +15,7 @@ when the wire version rose, which refuses such members anyway.
 `Environment.nextRandomLong` could not supply the secret. It is a `SplittableRandom`, and one visible output of that, such as
 a request ID, reveals the others. `nextSecureRandomLong` is separate, so backoff jitter does not pay for it.
 
-An application can still answer a delegated probe whose number it guesses, and overwrite any record. Roles do not isolate
-applications from each other.
+Delegated probes are numbered consecutively, so any application could report a refusal for one and have a member evicted. The leader
+now accepts a report only on the connection to which it pushed the probe. A witness that reconnects meanwhile costs one more probe.
+
+An application can still overwrite any record. Roles do not isolate applications from each other.

@@ -53,7 +53,7 @@ final class CoordinatorEndpoint {
         (peer, report) ->
             replica.callLeader(
                 leader -> {
-                  leader.handleProbeReport(report);
+                  leader.handleProbeReport(peer, report);
                   return Empty.getDefaultInstance();
                 }));
     handlers.register(SessionMethods.DEREGISTER, (peer, request) -> deregisterMember(request));

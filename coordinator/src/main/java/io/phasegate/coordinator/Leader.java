@@ -123,8 +123,8 @@ final class Leader implements MembershipListener, AutoCloseable {
     return connection;
   }
 
-  void handleProbeReport(ProbeReport report) {
-    prober.handleReport(report);
+  void handleProbeReport(Peer peer, ProbeReport report) {
+    prober.handleReport(peer, report);
   }
 
   FleetStatus getStatus(StatusRequest request) {

@@ -5,6 +5,7 @@ import static io.phasegate.coordinator.TestRequests.createRollback;
 import static io.phasegate.coordinator.TestRequests.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.core.config.Address;
 import io.phasegate.membership.SessionMethods;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.Blocker;
@@ -16,6 +17,8 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.HistoryRequest;
 import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.ProbeReport;
+import io.phasegate.rpc.RpcChannel;
 import io.phasegate.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
@@ -214,6 +217,35 @@ class VerdictTest extends FleetFixture {
     COORDINATOR_HOSTS.forEach(this::startCoordinator);
     assertStartBlocked("web-0", "UNREACHABLE");
     startApplication("web-0", NEW_BUILD);
+    waitForPhase(Phase.STABLE);
+  }
+
+  @Test
+  void probeReportFromMemberOtherThanWitnessIsIgnored() {
+    killCoordinators();
+    applications.get(0).process.kill();
+    COORDINATOR_HOSTS.forEach(this::startCoordinator);
+    assertStartBlocked("web-0", "UNREACHABLE");
+    // A paused witness leaves each delegated probe unanswered until its timeout.
+    SimulatedApplication witness = startApplication("web-0", NEW_BUILD);
+    witness.process.pause();
+    RpcChannel leader =
+        applications.get(1).transport.openChannel(new Address(getStatus().getLeaderNodeId(), 7000));
+
+    for (int iteration = 0; iteration < 40; iteration++) {
+      for (long probeId = 1; probeId <= 10; probeId++) {
+        leader.send(
+            SessionMethods.REPORT_PROBE,
+            ProbeReport.newBuilder()
+                .setProbeId((2L << Integer.SIZE) + probeId)
+                .setOutcome(ProbeReport.Outcome.REFUSED)
+                .build());
+      }
+      simulation.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(getStatus().getSessionCount()).isEqualTo(applications.size() + 1);
+    witness.process.resume();
     waitForPhase(Phase.STABLE);
   }
 

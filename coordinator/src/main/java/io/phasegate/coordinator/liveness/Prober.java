@@ -6,6 +6,7 @@ import io.phasegate.membership.SessionMethods;
 import io.phasegate.protocol.DelegatedProbe;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.ProbeReport;
+import io.phasegate.rpc.Peer;
 import io.phasegate.rpc.ProbeResult;
 import io.phasegate.rpc.Transport;
 import java.time.Duration;
@@ -13,14 +14,18 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Probes members, from the leader's host or through a member of their own host. */
 public final class Prober {
+  /** A probe, and the only connection on which its report is accepted. */
+  private record Delegation(@Nullable Peer witness, long probeId) {}
+
   private final LeaderTerm term;
   private final Transport transport;
   private final String localHost;
   private final Duration timeout;
-  private final Map<Long, CompletableFuture<ProbeResult>> delegatedProbes = new HashMap<>();
+  private final Map<Delegation, CompletableFuture<ProbeResult>> delegatedProbes = new HashMap<>();
   private long lastProbeId;
 
   public Prober(LeaderTerm term, Transport transport, String localHost, Duration timeout) {
@@ -31,9 +36,10 @@ public final class Prober {
     this.lastProbeId = term.getState().getTermCount() << Integer.SIZE;
   }
 
-  public void handleReport(ProbeReport report) {
+  /** Ignores {@code report} unless its probe was delegated to {@code sender}. */
+  public void handleReport(Peer sender, ProbeReport report) {
     completeProbe(
-        report.getProbeId(),
+        new Delegation(sender, report.getProbeId()),
         switch (report.getOutcome()) {
           case ANSWERED -> new ProbeResult.Answered(report.getAnsweredSessionId());
           case SILENT -> new ProbeResult.Silent();
@@ -55,24 +61,24 @@ public final class Prober {
 
   /** Completes on the loop, as unreachable if {@code witness} does not report in time. */
   CompletableFuture<ProbeResult> probeThrough(Connection witness, MemberIdentity target) {
-    long probeId = ++lastProbeId;
+    Delegation delegation = new Delegation(witness.peer, ++lastProbeId);
     CompletableFuture<ProbeResult> result = new CompletableFuture<>();
-    delegatedProbes.put(probeId, result);
+    delegatedProbes.put(delegation, result);
     witness.push(
         SessionMethods.PROBE,
         DelegatedProbe.newBuilder()
-            .setProbeId(probeId)
+            .setProbeId(delegation.probeId())
             .setHost(target.getHost())
             .setPort(target.getProbePort())
             .setTimeoutMillis((int) timeout.toMillis())
             .build());
     term.schedule(
-        timeout.multipliedBy(2), () -> completeProbe(probeId, new ProbeResult.Unreachable()));
+        timeout.multipliedBy(2), () -> completeProbe(delegation, new ProbeResult.Unreachable()));
     return result;
   }
 
-  private void completeProbe(long probeId, ProbeResult result) {
-    CompletableFuture<ProbeResult> future = delegatedProbes.remove(probeId);
+  private void completeProbe(Delegation delegation, ProbeResult result) {
+    CompletableFuture<ProbeResult> future = delegatedProbes.remove(delegation);
     if (future != null) {
       future.complete(result);
     }
