@@ -98,7 +98,7 @@ final class Partition {
     for (int index = 0; index < messageCount; index++) {
       Envelope envelope = request.getEnvelopes(firstEnvelopeIndex + index);
       records.checkWrite(request.getHeader(), format, envelope);
-      records.insert(
+      records.append(
           format, createLocator(firstSequence + index), transaction.getCommandSequence(), envelope);
     }
     QueuedMessage firstMessage =

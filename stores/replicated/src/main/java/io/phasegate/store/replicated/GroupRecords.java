@@ -43,6 +43,12 @@ final class GroupRecords {
     countDelta++;
   }
 
+  /** Inserts a record whose locator has never had one, and so has no copy in a page. */
+  void append(ScannedRecord record) {
+    putRecord(record, /* hidesPageCopy= */ false);
+    countDelta++;
+  }
+
   void insertAll(PackedRecords packed) {
     if (!pages.tryInsert(packed)) {
       PageCodec.decodeRecords(packed).forEach(this::putNewRecord);

@@ -54,10 +54,15 @@ final class RequestHistory {
             Keys.encodeLong(request.getHistoryPosition()),
             Keys.encodeLong(request.getDriverId()),
             Keys.encodeLong(request.getSequence()));
-    byte[] response = transaction.get(key);
+    RecentRequests recent = transaction.getState().getRecentRequests();
+    byte[] response =
+        recent.mayContain(request.getHistoryPosition(), position, key)
+            ? transaction.get(key)
+            : null;
     if (response == null) {
       response = operation.get().toByteArray();
       transaction.put(key, response);
+      recent.recordRequest(position, key);
       transaction.putLong(POSITION_KEY, ++position);
       if (oldestPosition > 0 && position % (capacity / DELETIONS_PER_CAPACITY) == 0) {
         transaction.deleteRange(

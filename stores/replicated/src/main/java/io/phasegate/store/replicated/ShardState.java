@@ -27,6 +27,7 @@ final class ShardState {
   private final KeyValueStorage storage;
   private final GroupCounts groupCounts;
   private final RecentChanges recentChanges;
+  private final RecentRequests recentRequests = new RecentRequests();
   private final Map<VersionGroup, Boolean> pagePresence = new HashMap<>();
   private volatile ShardControlState control;
   private ShardProgress progress;
@@ -70,6 +71,10 @@ final class ShardState {
 
   RecentChanges getRecentChanges() {
     return recentChanges;
+  }
+
+  RecentRequests getRecentRequests() {
+    return recentRequests;
   }
 
   /** Returns the cached results of {@link RecordPages#mayExist}. */

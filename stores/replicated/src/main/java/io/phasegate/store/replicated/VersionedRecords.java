@@ -72,6 +72,12 @@ public final class VersionedRecords {
     changedSpans.add(new LocatorSpan(format, locator, locator));
   }
 
+  /** Like {@link #insert}, with no lookup, for a {@code locator} that has never had a record. */
+  public void append(String format, ByteString locator, long revision, Envelope envelope) {
+    openGroup(format, envelope).append(createRecord(locator, revision, envelope));
+    changedSpans.add(new LocatorSpan(format, locator, locator));
+  }
+
   /**
    * Stores many new records, whose locators ascend, at a fraction of the cost of {@link #insert}.
    * The transaction must not access them afterwards.
