@@ -23,6 +23,7 @@ record HostResources(
     RaftOptions options,
     SharedLog sharedLog,
     PeerMonitor peerMonitor,
+    LeadershipBalancer balancer,
     WorkerPool backgroundPool,
     ChannelPool snapshotChannels,
     Semaphore downloadPermits,

@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * earlier would not be sent earlier.
  */
 final class Leader<R> {
-  /** How long the preferred leader must be ready before each attempt to transfer to it. */
+  /** How long the target leader must be ready before each attempt to transfer to it. */
   private static final int TRANSFER_DELAY_TICKS = 10;
 
-  /** How long commands are held while the preferred leader receives the last entry. */
+  /** How long commands are held while the target leader receives the last entry. */
   private static final int TRANSFER_DRAIN_TICKS = 2;
 
   private final GroupContext group;
@@ -38,7 +38,8 @@ final class Leader<R> {
   private boolean appendScheduled;
   private boolean transferring;
   private boolean stopped;
-  private int preferredReadyTickCount;
+  private String targetLeaderId;
+  private int targetReadyTickCount;
   private long commitIndexAtLastTick;
 
   /** Creates the leader of the engine's term, whose first entry must be the last in the log. */
@@ -47,6 +48,7 @@ final class Leader<R> {
     this.engine = engine;
     this.term = engine.getTerm();
     this.requests = requests;
+    this.targetLeaderId = group.getPreferredLeaderId();
     for (String peerId : group.getPeerIds()) {
       feeds.put(peerId, new FollowerFeed(group, peerId, term, group.log().getLastIndex() - 1));
     }
@@ -105,7 +107,11 @@ final class Leader<R> {
     barrierInFlight = null;
     established = true;
     for (int index = 0; index < proposals.size(); index++) {
-      proposals.get(index).complete(results.get(index));
+      CommandQueue.Proposal<R> proposal = proposals.get(index);
+      proposal.complete(results.get(index));
+      if (proposal.priority() == Priority.BACKGROUND) {
+        group.host().balancer().recordBulkCommand(group.groupId(), proposal.command().size());
+      }
     }
     if (barrier != null) {
       barrier.complete(null);
@@ -124,18 +130,16 @@ final class Leader<R> {
 
   void handleTick() {
     feeds.values().forEach(FollowerFeed::sendDueHeartbeat);
-    String preferredId = group.getPreferredLeaderId();
-    FollowerFeed feed = feeds.get(preferredId);
-    boolean ready =
-        feed != null
-            && feed.isReady()
-            && feed.getMatchIndex() >= commitIndexAtLastTick
-            && !group.host().peerMonitor().isSuspected(preferredId);
+    String previousTargetId = targetLeaderId;
+    targetLeaderId = group.host().balancer().selectLeaderId(group, this::canLead);
+    boolean ready = targetLeaderId.equals(previousTargetId) && canLead(targetLeaderId);
     commitIndexAtLastTick = group.log().getCommitIndex();
-    preferredReadyTickCount =
-        ready && !transferring
-            ? (preferredReadyTickCount + 1) % (TRANSFER_DELAY_TICKS + TRANSFER_DRAIN_TICKS)
-            : 0;
+    if (!ready || transferring) {
+      targetReadyTickCount = 0;
+    } else if (!isDraining() || proposalsInFlight == null) {
+      // Commands wait for the entry in flight in any case, so that time is not part of the drain.
+      targetReadyTickCount = (targetReadyTickCount + 1) % (TRANSFER_DELAY_TICKS + TRANSFER_DRAIN_TICKS);
+    }
     transferIfDrained();
     serveRequests();
   }
@@ -156,8 +160,16 @@ final class Leader<R> {
     }
   }
 
+  private boolean canLead(String nodeId) {
+    FollowerFeed feed = feeds.get(nodeId);
+    return feed != null
+        && feed.isReady()
+        && feed.getMatchIndex() >= commitIndexAtLastTick
+        && !group.host().peerMonitor().isSuspected(nodeId);
+  }
+
   private boolean isDraining() {
-    return preferredReadyTickCount >= TRANSFER_DELAY_TICKS;
+    return targetReadyTickCount >= TRANSFER_DELAY_TICKS;
   }
 
   private void appendEntry() {
@@ -189,13 +201,12 @@ final class Leader<R> {
   }
 
   private void transferIfDrained() {
-    String preferredId = group.getPreferredLeaderId();
     if (isDraining()
         && proposalsInFlight == null
-        && getFeed(preferredId).getMatchIndex() == group.log().getLastIndex()) {
-      preferredReadyTickCount = 0;
+        && getFeed(targetLeaderId).getMatchIndex() == group.log().getLastIndex()) {
+      targetReadyTickCount = 0;
       transferring = true;
-      engine.transferLeadership(preferredId).whenComplete((unused, error) -> transferring = false);
+      engine.transferLeadership(targetLeaderId).whenComplete((unused, error) -> transferring = false);
     }
   }
 }

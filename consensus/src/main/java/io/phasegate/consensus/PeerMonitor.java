@@ -21,13 +21,15 @@ final class PeerMonitor implements AutoCloseable {
   private record Link(RpcChannel channel, AtomicInteger silentTickCount) {}
 
   private final Transport transport;
-  private final NodePing ping;
+  private final String localNodeId;
+  private final LeadershipBalancer balancer;
   private final Runnable suspicionListener;
   private final Map<String, Link> links = new ConcurrentSkipListMap<>();
 
-  PeerMonitor(Transport transport, String nodeId, Runnable suspicionListener) {
+  PeerMonitor(Transport transport, String localNodeId, LeadershipBalancer balancer, Runnable suspicionListener) {
     this.transport = transport;
-    this.ping = NodePing.newBuilder().setSenderId(nodeId).build();
+    this.localNodeId = localNodeId;
+    this.balancer = balancer;
     this.suspicionListener = suspicionListener;
   }
 
@@ -35,14 +37,16 @@ final class PeerMonitor implements AutoCloseable {
     links.computeIfAbsent(nodeId, id -> openLink(address));
   }
 
-  void recordPing(String nodeId) {
-    Link link = links.get(nodeId);
+  void recordPing(NodePing ping) {
+    Link link = links.get(ping.getSenderId());
     if (link != null) {
       link.silentTickCount().set(0);
+      balancer.recordPeerLoad(ping.getSenderId(), ping.getLoad());
     }
   }
 
   void sendPings() {
+    NodePing ping = NodePing.newBuilder().setSenderId(localNodeId).setLoad(balancer.getLoad()).build();
     for (Link link : links.values()) {
       if (link.silentTickCount().getAndUpdate(count -> Math.min(count + 1, SUSPICION_TICK_COUNT))
           == SUSPICION_TICK_COUNT - 1) {

@@ -48,7 +48,7 @@ final class RaftService {
         (peer, message) -> deliverMessage(message));
     handlers.registerOneWay(
         restrictMethod(RaftMethods.PING_NODE, role),
-        (peer, ping) -> host.peerMonitor().recordPing(ping.getSenderId()));
+        (peer, ping) -> host.peerMonitor().recordPing(ping));
     handlers.register(
         restrictMethod(RaftMethods.GET_REPORT, role),
         (peer, request) ->

@@ -202,6 +202,9 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
       // its peers are two terms ahead, no election would ever succeed.
       restartEngine(message.getTerm());
     } else {
+      if (message.hasElectionRequest()) {
+        group.host().balancer().adoptGroup(group.groupId());
+      }
       receiver.handleMessage(message);
     }
   }

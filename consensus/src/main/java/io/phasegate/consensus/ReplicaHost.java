@@ -55,6 +55,7 @@ final class ReplicaHost implements RaftHost {
     Transport transport = context.transport();
     channels = new ChannelPool(transport);
     loopCount = Math.max(MIN_THREAD_COUNT, environment.getProcessorCount());
+    LeadershipBalancer balancer = new LeadershipBalancer();
     host =
         new HostResources(
             environment,
@@ -63,7 +64,7 @@ final class ReplicaHost implements RaftHost {
             context.getDataDirectory(),
             options,
             new SharedLog(environment, disk, logDirectory, options.segmentBytes()),
-            new PeerMonitor(transport, nodeId, this::checkLeaders),
+            new PeerMonitor(transport, nodeId, balancer, this::checkLeaders), balancer,
             environment.createWorkerPool(
                 "raft-background", Math.min(loopCount, MAX_BACKGROUND_THREAD_COUNT)),
             new ChannelPool(transport),
@@ -109,6 +110,7 @@ final class ReplicaHost implements RaftHost {
       scheduleReplicaTick(replica);
     }
     runHostTick();
+    sampleLoad();
   }
 
   @Override
@@ -167,6 +169,13 @@ final class ReplicaHost implements RaftHost {
       host.peerMonitor().sendPings();
     }
     compactor.compactLog();
+  }
+
+  private void sampleLoad() {
+    if (!closed) {
+      host.environment().schedule(LeadershipBalancer.SAMPLING_INTERVAL, this::sampleLoad);
+      host.balancer().recordSample(host.environment().sampleCpuUtilization());
+    }
   }
 
   private void checkLeaders() {

@@ -22,8 +22,11 @@ final class History {
   private int observedSize;
 
   CompletableFuture<Integer> appendValue(RaftGroup<Integer> group) {
+    return appendValue(group, nextValue % 3 == 0 ? Priority.CONTROL : Priority.FOREGROUND);
+  }
+
+  CompletableFuture<Integer> appendValue(RaftGroup<Integer> group, Priority priority) {
     long value = nextValue++;
-    Priority priority = value % 3 == 0 ? Priority.CONTROL : Priority.FOREGROUND;
     return trackRequest(
             observedSize + 1, group.proposeCommand(ValueList.encodeCommand(value, 64), priority))
         .whenComplete(

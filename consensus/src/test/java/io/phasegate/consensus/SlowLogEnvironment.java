@@ -48,6 +48,11 @@ record SlowLogEnvironment(SimulatedProcess process, Supplier<Duration> syncDelay
   }
 
   @Override
+  public double sampleCpuUtilization() {
+    return process.sampleCpuUtilization();
+  }
+
+  @Override
   public int getProcessorCount() {
     return process.getProcessorCount();
   }

@@ -31,6 +31,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final SecureRandom secureRandom = new SecureRandom();
   // Request IDs must differ between processes that start at the same instant.
   private final SplittableRandom random = new SplittableRandom(secureRandom.nextLong());
+  private final CpuSampler cpuSampler = new CpuSampler();
   private final EventLoop timer = createEventLoop("timer");
 
   @Override
@@ -87,6 +88,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public int getProcessorCount() {
     return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
+  public double sampleCpuUtilization() {
+    return cpuSampler.sampleUtilization();
   }
 
   /** Stops the shared timer. Loops and pools are closed by their creators. */

@@ -37,4 +37,12 @@ public interface Environment {
 
   /** Returns the number of processors, from which callers derive thread counts. */
   int getProcessorCount();
+
+  /**
+   * Returns the busy share, from 0 to 1, of the processors that this process may use, since the
+   * previous call. It includes other processes, and is 0 if unknown.
+   */
+  default double sampleCpuUtilization() {
+    return 0;
+  }
 }

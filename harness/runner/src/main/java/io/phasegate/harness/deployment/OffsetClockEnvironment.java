@@ -57,6 +57,11 @@ final class OffsetClockEnvironment implements Environment {
   }
 
   @Override
+  public double sampleCpuUtilization() {
+    return system.sampleCpuUtilization();
+  }
+
+  @Override
   public int getProcessorCount() {
     return system.getProcessorCount();
   }
