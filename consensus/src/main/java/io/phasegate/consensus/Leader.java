@@ -138,7 +138,8 @@ final class Leader<R> {
       targetReadyTickCount = 0;
     } else if (!isDraining() || proposalsInFlight == null) {
       // Commands wait for the entry in flight in any case, so that time is not part of the drain.
-      targetReadyTickCount = (targetReadyTickCount + 1) % (TRANSFER_DELAY_TICKS + TRANSFER_DRAIN_TICKS);
+      targetReadyTickCount =
+          (targetReadyTickCount + 1) % (TRANSFER_DELAY_TICKS + TRANSFER_DRAIN_TICKS);
     }
     transferIfDrained();
     serveRequests();
@@ -206,7 +207,9 @@ final class Leader<R> {
         && getFeed(targetLeaderId).getMatchIndex() == group.log().getLastIndex()) {
       targetReadyTickCount = 0;
       transferring = true;
-      engine.transferLeadership(targetLeaderId).whenComplete((unused, error) -> transferring = false);
+      engine
+          .transferLeadership(targetLeaderId)
+          .whenComplete((unused, error) -> transferring = false);
     }
   }
 }

@@ -1,15 +1,15 @@
 package io.phasegate.consensus;
 
-import java.util.Comparator;
+import io.phasegate.consensus.protocol.NodeLoad;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.Set;
-import io.phasegate.consensus.protocol.NodeLoad;
 
 /**
  * Decides which replica should lead each group that this node leads. That is the preferred leader,
@@ -77,11 +77,15 @@ final class LeadershipBalancer {
         NodeLoad.newBuilder()
             .setCpuUtilization(cpuUtilization)
             .setBulkGroupCount(bulkGroupIds.size())
-            .setBulkCapacityBytes(decayedUtilization > 0 ? decayedBulkBytes / decayedUtilization : 0)
+            .setBulkCapacityBytes(
+                decayedUtilization > 0 ? decayedBulkBytes / decayedUtilization : 0)
             .build();
     saturatedSampleCount =
-        cpuUtilization >= SATURATED_UTILIZATION && !bulkGroupIds.isEmpty() ? saturatedSampleCount + 1 : 0;
-    idleSampleCountsByAdoptedGroupId.replaceAll((groupId, count) -> bulkGroupIds.contains(groupId) ? 0 : count + 1);
+        cpuUtilization >= SATURATED_UTILIZATION && !bulkGroupIds.isEmpty()
+            ? saturatedSampleCount + 1
+            : 0;
+    idleSampleCountsByAdoptedGroupId.replaceAll(
+        (groupId, count) -> bulkGroupIds.contains(groupId) ? 0 : count + 1);
     idleSampleCountsByAdoptedGroupId.values().removeIf(count -> count >= MAX_IDLE_SAMPLE_COUNT);
     transfer = null;
   }
@@ -93,7 +97,8 @@ final class LeadershipBalancer {
    * @param canLead whether a peer is caught up and reachable
    */
   synchronized String selectLeaderId(GroupContext group, Predicate<String> canLead) {
-    if (saturatedSampleCount >= MIN_SATURATED_SAMPLE_COUNT && bulkGroupIds.contains(group.groupId())) {
+    if (saturatedSampleCount >= MIN_SATURATED_SAMPLE_COUNT
+        && bulkGroupIds.contains(group.groupId())) {
       group.getPeerIds().stream()
           .filter(canLead.and(this::isFasterLeader))
           .max(Comparator.comparingDouble(this::estimateGroupCapacity))
@@ -102,18 +107,22 @@ final class LeadershipBalancer {
     if (transfer != null && transfer.groupId == group.groupId()) {
       return transfer.peerId;
     }
-    return idleSampleCountsByAdoptedGroupId.containsKey(group.groupId()) ? group.getNodeId() : group.getPreferredLeaderId();
+    return idleSampleCountsByAdoptedGroupId.containsKey(group.groupId())
+        ? group.getNodeId()
+        : group.getPreferredLeaderId();
   }
 
   private boolean isFasterLeader(String peerId) {
     return hasMoreCpu(getPeerLoad(peerId))
-        && estimateGroupCapacity(peerId) >= MIN_SPEEDUP * load.getBulkCapacityBytes() / load.getBulkGroupCount();
+        && estimateGroupCapacity(peerId)
+            >= MIN_SPEEDUP * load.getBulkCapacityBytes() / load.getBulkGroupCount();
   }
 
   /** Excludes a peer that shares this node's processors, to which a transfer would gain nothing. */
   private boolean hasMoreCpu(NodeLoad peerLoad) {
     return peerLoad.getCpuUtilization() <= load.getCpuUtilization() - MIN_UTILIZATION_DIFFERENCE
-        || (peerLoad.getBulkGroupCount() > 0 && peerLoad.getBulkCapacityBytes() >= MIN_CAPACITY_RATIO * load.getBulkCapacityBytes());
+        || (peerLoad.getBulkGroupCount() > 0
+            && peerLoad.getBulkCapacityBytes() >= MIN_CAPACITY_RATIO * load.getBulkCapacityBytes());
   }
 
   /** Returns the share of the peer's capacity that one more group would get. */
@@ -129,7 +138,11 @@ final class LeadershipBalancer {
   private void startTransfer(GroupContext group, String peerId) {
     LOGGER.info(
         "Transferring leadership of group={} from node={} with cpuPercent={} to node={} with cpuPercent={}",
-        group.groupId(), group.getNodeId(), Math.round(100 * load.getCpuUtilization()), peerId, Math.round(100 * getPeerLoad(peerId).getCpuUtilization()));
+        group.groupId(),
+        group.getNodeId(),
+        Math.round(100 * load.getCpuUtilization()),
+        peerId,
+        Math.round(100 * getPeerLoad(peerId).getCpuUtilization()));
     transfer = new Transfer(group.groupId(), peerId);
     saturatedSampleCount = 0;
   }

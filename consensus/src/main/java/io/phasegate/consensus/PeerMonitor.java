@@ -26,7 +26,11 @@ final class PeerMonitor implements AutoCloseable {
   private final Runnable suspicionListener;
   private final Map<String, Link> links = new ConcurrentSkipListMap<>();
 
-  PeerMonitor(Transport transport, String localNodeId, LeadershipBalancer balancer, Runnable suspicionListener) {
+  PeerMonitor(
+      Transport transport,
+      String localNodeId,
+      LeadershipBalancer balancer,
+      Runnable suspicionListener) {
     this.transport = transport;
     this.localNodeId = localNodeId;
     this.balancer = balancer;
@@ -46,7 +50,8 @@ final class PeerMonitor implements AutoCloseable {
   }
 
   void sendPings() {
-    NodePing ping = NodePing.newBuilder().setSenderId(localNodeId).setLoad(balancer.getLoad()).build();
+    NodePing ping =
+        NodePing.newBuilder().setSenderId(localNodeId).setLoad(balancer.getLoad()).build();
     for (Link link : links.values()) {
       if (link.silentTickCount().getAndUpdate(count -> Math.min(count + 1, SUSPICION_TICK_COUNT))
           == SUSPICION_TICK_COUNT - 1) {

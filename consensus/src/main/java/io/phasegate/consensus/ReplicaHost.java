@@ -64,7 +64,8 @@ final class ReplicaHost implements RaftHost {
             context.getDataDirectory(),
             options,
             new SharedLog(environment, disk, logDirectory, options.segmentBytes()),
-            new PeerMonitor(transport, nodeId, balancer, this::checkLeaders), balancer,
+            new PeerMonitor(transport, nodeId, balancer, this::checkLeaders),
+            balancer,
             environment.createWorkerPool(
                 "raft-background", Math.min(loopCount, MAX_BACKGROUND_THREAD_COUNT)),
             new ChannelPool(transport),

@@ -1,22 +1,25 @@
 package io.phasegate.consensus;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.util.Collections;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.phasegate.rpc.Priority;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.rpc.Priority;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Three nodes, each the preferred leader of two groups, divide their commands among their groups. */
+/**
+ * Three nodes, each the preferred leader of two groups, divide their commands among their groups.
+ */
 final class LeadershipBalancerTest {
   private static final int GROUP_COUNT = 6;
 
-  private final SimulatedCluster cluster = new SimulatedCluster(1, 3, GROUP_COUNT, RaftOptions.DEFAULT);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(1, 3, GROUP_COUNT, RaftOptions.DEFAULT);
   private boolean loadRunning = true;
 
   @BeforeEach
@@ -47,7 +50,13 @@ final class LeadershipBalancerTest {
     "commands are not bulk,             FOREGROUND, 1.0, 40, 0.3, 2",
     "only the first transfer is faster, BACKGROUND, 1.0, 15, 0.6, 1"
   })
-  void keepsGroupsUnlessTransferSpeedsThemUp(String description, Priority priority, double utilization, int peerCommandsPerSecond, double peerUtilization, int expectedGroupCount) {
+  void keepsGroupsUnlessTransferSpeedsThemUp(
+      String description,
+      Priority priority,
+      double utilization,
+      int peerCommandsPerSecond,
+      double peerUtilization,
+      int expectedGroupCount) {
     startLoad(0, priority, 10, utilization);
     startLoad(1, priority, peerCommandsPerSecond, peerUtilization);
     startLoad(2, priority, peerCommandsPerSecond, peerUtilization);
@@ -86,7 +95,8 @@ final class LeadershipBalancerTest {
     assertThat(countLedGroups()).containsExactly(0, GROUP_COUNT);
   }
 
-  private void startLoad(int nodeIndex, Priority priority, int commandsPerSecond, double cpuUtilization) {
+  private void startLoad(
+      int nodeIndex, Priority priority, int commandsPerSecond, double cpuUtilization) {
     cluster.processes.get(nodeIndex).setCpuUtilization(cpuUtilization);
     sendCommands(nodeIndex, priority, Duration.ofSeconds(1).dividedBy(commandsPerSecond), 0);
   }
@@ -95,22 +105,35 @@ final class LeadershipBalancerTest {
     List<Integer> groupIds = listLedGroupIds(nodeIndex);
     if (!groupIds.isEmpty()) {
       int groupId = groupIds.get(sentCount % groupIds.size());
-      cluster.histories.get(groupId).appendValue(cluster.nodes.get(nodeIndex).groups.get(groupId), priority);
+      cluster
+          .histories
+          .get(groupId)
+          .appendValue(cluster.nodes.get(nodeIndex).groups.get(groupId), priority);
     }
     if (loadRunning) {
-      cluster.processes.get(nodeIndex).schedule(interval, () -> sendCommands(nodeIndex, priority, interval, sentCount + 1));
+      cluster
+          .processes
+          .get(nodeIndex)
+          .schedule(interval, () -> sendCommands(nodeIndex, priority, interval, sentCount + 1));
     }
   }
 
   private List<Integer> listLedGroupIds(int nodeIndex) {
-    return IntStream.range(0, GROUP_COUNT).filter(groupId -> cluster.nodes.get(nodeIndex).groups.get(groupId).isLeader()).boxed().toList();
+    return IntStream.range(0, GROUP_COUNT)
+        .filter(groupId -> cluster.nodes.get(nodeIndex).groups.get(groupId).isLeader())
+        .boxed()
+        .toList();
   }
 
   private List<Integer> countLedGroups() {
-    return cluster.nodes.keySet().stream().map(nodeIndex -> listLedGroupIds(nodeIndex).size()).toList();
+    return cluster.nodes.keySet().stream()
+        .map(nodeIndex -> listLedGroupIds(nodeIndex).size())
+        .toList();
   }
 
   private int countTransfers() {
-    return cluster.nodes.values().stream().mapToInt(node -> Collections.frequency(node.leadershipChanges, true)).sum();
+    return cluster.nodes.values().stream()
+        .mapToInt(node -> Collections.frequency(node.leadershipChanges, true))
+        .sum();
   }
 }

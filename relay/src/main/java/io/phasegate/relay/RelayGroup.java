@@ -19,13 +19,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * One process's connection to a relay of one group. Thread-safe.
+ * One process's connection to the relay that carries its calls to one group's nodes. Thread-safe.
  *
  * <p>A call that fails or stays unanswered does not tell whether the relay or the node is at fault,
  * so the relay is then asked directly. The process leaves it only once another relay has answered,
  * and returns to its preferred relay as soon as that answers again.
  */
 final class RelayGroup implements AutoCloseable {
+  private static final int PREFERRED_INDEX = 0;
   private static final Duration MAX_SILENCE = Duration.ofMillis(250);
   private static final Duration CHECK_TIMEOUT = Duration.ofMillis(750);
 
@@ -35,7 +36,6 @@ final class RelayGroup implements AutoCloseable {
   private final Environment environment;
   private final Transport transport;
   private final List<NodeConfig> relays;
-  private final int preferredIndex;
   private final List<Runnable> disconnectListeners = new CopyOnWriteArrayList<>();
   private final Map<Integer, RpcChannel> channelsByIndex = new TreeMap<>();
   private final AtomicBoolean checking = new AtomicBoolean();
@@ -45,18 +45,14 @@ final class RelayGroup implements AutoCloseable {
   /** Whether the current relay has delivered no response since the latest call. */
   private volatile boolean silent;
 
-  private int currentIndex;
-  private int candidateIndex;
+  private int currentIndex = PREFERRED_INDEX;
   private boolean closed;
 
-  RelayGroup(Environment environment, Transport transport, List<NodeConfig> relays, long affinity) {
+  /** Uses the first of {@code relays}, and the others in order if it fails. */
+  RelayGroup(Environment environment, Transport transport, List<NodeConfig> relays) {
     this.environment = environment;
     this.transport = transport;
     this.relays = relays;
-    preferredIndex = Math.floorMod(affinity, relays.size());
-    currentIndex = preferredIndex;
-    // A random start spreads the processes of a failed relay over all others.
-    candidateIndex = Math.floorMod(environment.nextRandomLong(), relays.size());
     currentChannel = getChannel(currentIndex);
     environment.schedule(LinkKeepalive.INTERVAL, this::checkPreferredRelay);
   }
@@ -92,31 +88,47 @@ final class RelayGroup implements AutoCloseable {
       return CompletableFuture.allOf();
     }
     return pingRelay(currentIndex, CHECK_TIMEOUT)
-        .thenCompose(answered -> answered ? CompletableFuture.allOf() : tryNextCandidate());
+        .thenCompose(answered -> answered ? CompletableFuture.allOf() : replaceCurrentRelay());
   }
 
-  private synchronized CompletableFuture<Void> tryNextCandidate() {
+  private synchronized CompletableFuture<Void> replaceCurrentRelay() {
     if (relays.size() == 1 || closed) {
       return CompletableFuture.allOf();
     }
-    do {
-      candidateIndex = (candidateIndex + 1) % relays.size();
-    } while (candidateIndex == currentIndex);
-    int suspectIndex = currentIndex;
-    int nextIndex = candidateIndex;
     // The timeout may have been this process's own pause, so the suspect is asked again.
-    CompletableFuture<Boolean> suspectAnswered = pingRelay(suspectIndex, CANDIDATE_TIMEOUT);
-    return pingRelay(nextIndex, CANDIDATE_TIMEOUT)
-        .thenAccept(
-            answered -> {
-              if (answered && !suspectAnswered.getNow(false)) {
-                selectRelay(nextIndex);
-                // Fails the calls in progress, which their callers then repeat.
-                closeUnusedChannel(suspectIndex);
-              } else {
-                closeUnusedChannel(nextIndex);
-              }
-            });
+    pingRelay(currentIndex, CANDIDATE_TIMEOUT);
+    return tryCandidates(currentIndex, (currentIndex + 1) % relays.size());
+  }
+
+  /** A silent candidate delays the next by only CHECK_TIMEOUT, as a whole zone may be silent. */
+  private synchronized CompletableFuture<Void> tryCandidates(int suspectIndex, int candidateIndex) {
+    if (candidateIndex == suspectIndex || !isSuspected(suspectIndex)) {
+      return CompletableFuture.allOf();
+    }
+    CompletableFuture<Void> attempt =
+        pingRelay(candidateIndex, CANDIDATE_TIMEOUT)
+            .thenAccept(answered -> completeAttempt(suspectIndex, candidateIndex, answered));
+    CompletableFuture<Void> nextAttemptDue = attempt.copy();
+    environment.schedule(CHECK_TIMEOUT, () -> nextAttemptDue.complete(null));
+    return CompletableFuture.allOf(
+        attempt,
+        nextAttemptDue.thenCompose(
+            unused -> tryCandidates(suspectIndex, (candidateIndex + 1) % relays.size())));
+  }
+
+  private synchronized void completeAttempt(
+      int suspectIndex, int candidateIndex, boolean answered) {
+    if (answered && isSuspected(suspectIndex)) {
+      selectRelay(candidateIndex);
+      // Fails the calls in progress, which their callers then repeat.
+      closeUnusedChannel(suspectIndex);
+    } else {
+      closeUnusedChannel(candidateIndex);
+    }
+  }
+
+  private boolean isSuspected(int index) {
+    return index == currentIndex && silent && !closed;
   }
 
   /** Also the keepalive of an idle process. */
@@ -126,13 +138,13 @@ final class RelayGroup implements AutoCloseable {
     }
     environment.schedule(LinkKeepalive.INTERVAL, this::checkPreferredRelay);
     scheduleCheck(MAX_SILENCE);
-    if (currentIndex != preferredIndex) {
-      pingRelay(preferredIndex, CANDIDATE_TIMEOUT)
+    if (currentIndex != PREFERRED_INDEX) {
+      pingRelay(PREFERRED_INDEX, CANDIDATE_TIMEOUT)
           .thenAccept(
               answered -> {
                 if (answered) {
                   // The other channel stays open, so its calls in progress complete.
-                  selectRelay(preferredIndex);
+                  selectRelay(PREFERRED_INDEX);
                 }
               });
     }

@@ -2,8 +2,9 @@ package io.phasegate.relay;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.phasegate.core.PhasegateException;
-import io.phasegate.core.config.Address;
+import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.RelayConfig;
+import io.phasegate.core.config.StoreConfig;
 import io.phasegate.membership.LinkKeepalive;
 import io.phasegate.membership.SessionMethods;
 import io.phasegate.protocol.Empty;
@@ -12,6 +13,7 @@ import io.phasegate.protocol.ForwardRequest;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
+import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.RpcMethod;
 import java.time.Duration;
@@ -20,11 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 
 /**
- * Forwards the calls of applications to the store nodes of its group. It has no state, never
- * repeats a call, and is not a member of the fleet.
+ * Forwards the calls of applications to the store nodes of its group, and to those of another group
+ * whose relay has failed. It has no state, never repeats a call, and is not a member of the fleet.
  *
  * <p>Its transport must connect with the application certificate. A node then grants a forwarded
  * call exactly what it grants a direct one.
@@ -38,7 +41,13 @@ public final class RelayNode implements NodeService {
    */
   static final int MAX_PENDING_CALLS_PER_NODE = 1024;
 
-  private record Target(RpcChannel channel, Semaphore callPermits) {}
+  /** Each priority has its own permits, so that a peer check passes a node's queued requests. */
+  private record Target(RpcChannel channel, Map<Priority, Semaphore> permitsByPriority) {
+    Semaphore getCallPermits(Priority priority) {
+      return permitsByPriority.computeIfAbsent(
+          priority, unused -> new Semaphore(MAX_PENDING_CALLS_PER_NODE));
+    }
+  }
 
   private final ChannelPool channels;
   private final Map<String, Target> targetsByAddress = new LinkedHashMap<>();
@@ -48,15 +57,19 @@ public final class RelayNode implements NodeService {
     RelayConfig relay = context.cluster().relay();
     int group = relay.nodes().indexOf(context.node()) % relay.groupCount();
     channels = new ChannelPool(context.transport());
-    for (Address address : context.cluster().listRelayedAddresses(group)) {
-      targetsByAddress.put(
-          address.toString(),
-          new Target(channels.getChannel(address), new Semaphore(MAX_PENDING_CALLS_PER_NODE)));
+    for (StoreConfig store : context.cluster().stores().values()) {
+      for (NodeConfig node : store.nodes()) {
+        targetsByAddress.put(
+            node.address().toString(),
+            new Target(channels.getChannel(node.address()), new ConcurrentHashMap<>()));
+      }
     }
     keepalive =
         LinkKeepalive.start(
             context.environment(),
-            targetsByAddress.values().stream().map(Target::channel).toList());
+            context.cluster().listRelayedAddresses(group).stream()
+                .map(channels::getChannel)
+                .toList());
   }
 
   public static RelayNode start(NodeContext context) {
@@ -78,7 +91,7 @@ public final class RelayNode implements NodeService {
       // Retryable, because cluster files differ while the replacement of a node is rolled out.
       throw new PhasegateException(
           ErrorCode.UNAVAILABLE,
-          "address=" + request.getAddress() + " is not a store node of this relay's group");
+          "address=" + request.getAddress() + " is not a store node of this relay's cluster file");
     }
     if (request.getMethodId() < 1 || request.getMethodId() > MAX_METHOD_ID) {
       throw new PhasegateException(
@@ -86,7 +99,8 @@ public final class RelayNode implements NodeService {
           "methodId=" + request.getMethodId() + " must be from 1 to " + MAX_METHOD_ID);
     }
     Empty message = parseRequest(request);
-    if (!target.callPermits.tryAcquire()) {
+    Semaphore callPermits = target.getCallPermits(forward.priority());
+    if (!callPermits.tryAcquire()) {
       throw new PhasegateException(
           ErrorCode.UNAVAILABLE,
           "address="
@@ -105,7 +119,7 @@ public final class RelayNode implements NodeService {
                 forward.allowedRoles()),
             message,
             Duration.ofMillis(request.getTimeoutMillis()));
-    response.whenComplete((result, error) -> target.callPermits.release());
+    response.whenComplete((result, error) -> callPermits.release());
     return response;
   }
 

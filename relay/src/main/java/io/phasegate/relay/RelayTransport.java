@@ -3,6 +3,7 @@ package io.phasegate.relay;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.ForwardRequest;
@@ -14,10 +15,14 @@ import io.phasegate.rpc.Transport;
 import io.phasegate.store.driver.StoreMethods;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * An application's transport that reaches the store nodes of the cluster file through relays, if
@@ -28,6 +33,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class RelayTransport extends ForwardingTransport {
   private static final Duration ONE_WAY_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A failed relay raises the load of each fallback by at most the reciprocal of this. */
+  private static final int MIN_FALLBACK_COUNT = 8;
 
   private final List<RelayGroup> groups = new ArrayList<>();
   private final Map<Address, RelayGroup> groupsByAddress = new HashMap<>();
@@ -44,10 +52,33 @@ public final class RelayTransport extends ForwardingTransport {
     RelayConfig relay = cluster.relay();
     for (int index = 0; index < Math.min(relay.groupCount(), relay.nodes().size()); index++) {
       RelayGroup group =
-          new RelayGroup(environment, delegate, relay.selectGroup(relay.nodes(), index), affinity);
+          new RelayGroup(
+              environment,
+              delegate,
+              selectRelays(relay, index, affinity, new Random(environment.nextRandomLong())));
       groups.add(group);
       cluster.listRelayedAddresses(index).forEach(address -> groupsByAddress.put(address, group));
     }
+  }
+
+  /**
+   * Returns the preferred relay of {@code group}, then its fallbacks in random order. These are the
+   * rest of the group and, if that has too few, the relays that follow in the cluster file.
+   */
+  private static List<NodeConfig> selectRelays(
+      RelayConfig relay, int group, long affinity, Random random) {
+    List<NodeConfig> members = relay.selectGroup(relay.nodes(), group);
+    NodeConfig preferred = members.get(Math.floorMod(affinity, members.size()));
+    List<NodeConfig> following = new ArrayList<>(relay.nodes());
+    Collections.rotate(following, -following.indexOf(preferred));
+    List<NodeConfig> relays =
+        Stream.of(List.of(preferred), members, following)
+            .flatMap(List::stream)
+            .distinct()
+            .limit(Math.max(members.size(), 1 + MIN_FALLBACK_COUNT))
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(relays.subList(1, relays.size()), random);
+    return relays;
   }
 
   @Override

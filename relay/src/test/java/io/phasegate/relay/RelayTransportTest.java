@@ -14,6 +14,7 @@ import io.phasegate.membership.SessionMethods;
 import io.phasegate.membership.TrackingTransport;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ConfirmRound;
+import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
@@ -32,6 +33,7 @@ import io.phasegate.simulator.Simulation;
 import io.phasegate.store.driver.StoreMethods;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -205,6 +207,44 @@ class RelayTransportTest {
   }
 
   @Test
+  void spreadsProcessesOfKilledRelayOverRelaysOfAllGroups() {
+    List<RpcChannel> channels = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      SimulatedProcess process = simulation.startProcess("worker-" + index);
+      channels.add(
+          new RelayTransport(cluster, process, process.createTransport(), /* affinity= */ 0)
+              .openChannel(nodes.get(0).address()));
+    }
+    Map<String, Integer> callCountsByRelay = new HashMap<>();
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              if (call.method().id() == ECHO.id()) {
+                callCountsByRelay.merge(call.sender().getHost(), 1, Integer::sum);
+              }
+            });
+    processes.get("relay-0").kill();
+    simulation.runFor(Duration.ofSeconds(15));
+
+    channels.forEach(
+        channel -> simulation.awaitResult(channel.call(ECHO, REQUEST, Duration.ofSeconds(1))));
+
+    assertThat(callCountsByRelay.values()).hasSize(8).allMatch(callCount -> callCount <= 40);
+  }
+
+  @Test
+  void findsOnlyAnsweringRelayWithinSevenSeconds() {
+    assertEchoed(nodes.get(0));
+    relays.subList(0, 8).forEach(relay -> processes.get(relay.id()).pause());
+    nodes.subList(0, 3).forEach(node -> callNode(node, REQUEST));
+
+    simulation.runFor(Duration.ofSeconds(7));
+
+    nodes.subList(0, 3).forEach(this::assertEchoed);
+  }
+
+  @Test
   void returnsToPreferredRelay() {
     assertEchoed(nodes.get(0));
     Set<Peer> preferredCallers = Set.copyOf(callers);
@@ -242,10 +282,16 @@ class RelayTransportTest {
     assertThat(awaitFailure(callNode(nodes.get(0), REQUEST)).getCode())
         .isEqualTo(ErrorCode.UNAVAILABLE);
     assertEchoed(nodes.get(3));
+    CompletableFuture<Empty> peerCheck =
+        transport
+            .openChannel(nodes.get(0).address())
+            .call(SessionMethods.CHECK_PEER, Empty.getDefaultInstance(), Duration.ofSeconds(5));
+    simulation.runFor(Duration.ofSeconds(1));
 
     processes.get("cache-0").resume();
     simulation.runFor(Duration.ofSeconds(1));
     assertEchoed(nodes.get(0));
+    assertThat(peerCheck).isCompleted();
   }
 
   @Test

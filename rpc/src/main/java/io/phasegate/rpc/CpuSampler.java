@@ -1,13 +1,13 @@
 package io.phasegate.rpc;
 
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.stream.LongStream;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Measures the processors that this process may use, from Linux's /proc. Thread-safe. */
 public final class CpuSampler {
@@ -40,7 +40,8 @@ public final class CpuSampler {
       for (String line : Files.readAllLines(procDirectory.resolve("stat"))) {
         Matcher matcher = PROCESSOR_LINE.matcher(line);
         if (matcher.matches() && affinityMask.testBit(Integer.parseInt(matcher.group(1)))) {
-          long[] ticks = Stream.of(matcher.group(2).split(" ")).mapToLong(Long::parseLong).toArray();
+          long[] ticks =
+              Stream.of(matcher.group(2).split(" ")).mapToLong(Long::parseLong).toArray();
           totalTicks += LongStream.of(ticks).limit(COLUMN_COUNT).sum();
           idleTicks += ticks[IDLE_COLUMN] + ticks[IO_WAIT_COLUMN];
         }
@@ -58,7 +59,10 @@ public final class CpuSampler {
   private BigInteger readAffinityMask() throws IOException {
     return Files.readAllLines(procDirectory.resolve("self/status")).stream()
         .filter(line -> line.startsWith(AFFINITY_PREFIX))
-        .map(line -> new BigInteger(line.substring(AFFINITY_PREFIX.length()).strip().replace(",", ""), 16))
+        .map(
+            line ->
+                new BigInteger(
+                    line.substring(AFFINITY_PREFIX.length()).strip().replace(",", ""), 16))
         .findFirst()
         .orElse(BigInteger.ZERO);
   }

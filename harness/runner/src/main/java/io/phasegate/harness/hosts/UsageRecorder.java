@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 
 /** Measures the whole machine during each action. Records nothing except on Linux. Thread-safe. */
 public final class UsageRecorder {
@@ -51,11 +50,8 @@ public final class UsageRecorder {
     long cpuPercent = Math.round(100 * cpuSampler.sampleUtilization());
     long seconds = Math.round((System.nanoTime() - startNanos) / 1e9);
     if (seconds >= MIN_ACTION_SECONDS) {
-      long usedKiB =
-          readMemoryKiB("MemTotal:") - readMemoryKiB("MemAvailable:");
-      usages.add(
-          new Usage(
-              actionIndex, action, seconds, cpuPercent, usedKiB >> 10));
+      long usedKiB = readMemoryKiB("MemTotal:") - readMemoryKiB("MemAvailable:");
+      usages.add(new Usage(actionIndex, action, seconds, cpuPercent, usedKiB >> 10));
     }
     startNanos = System.nanoTime();
   }
@@ -66,7 +62,8 @@ public final class UsageRecorder {
           .filter(line -> line.startsWith(linePrefix))
           .flatMap(line -> NUMBER.matcher(line).results())
           .mapToLong(match -> Long.parseLong(match.group()))
-          .findFirst().orElseThrow();
+          .findFirst()
+          .orElseThrow();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

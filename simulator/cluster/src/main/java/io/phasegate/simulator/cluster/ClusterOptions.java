@@ -12,11 +12,13 @@ import java.util.function.ToIntFunction;
  * The settings of a {@link SimulatedCluster}.
  *
  * @param nodeCounts the number of nodes of each store, each of which holds every shard
+ * @param relayCount 0, or at least one for each of the three relay groups
  * @param termListener receives the node ID and the term of each new leader of the coordinator
  */
 public record ClusterOptions(
     int coordinatorNodeCount,
     ToIntFunction<StoreKind> nodeCounts,
+    int relayCount,
     Duration sessionTimeout,
     RaftOptions raftOptions,
     BiConsumer<String, LeaderTerm> termListener) {
@@ -24,6 +26,7 @@ public record ClusterOptions(
       new ClusterOptions(
           3,
           kind -> 3,
+          0,
           CoordinatorConfig.DEFAULT_SESSION_TIMEOUT,
           RaftOptions.DEFAULT,
           (nodeId, term) -> {});

@@ -7,6 +7,7 @@ import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Disk;
 import io.phasegate.core.store.Stores;
@@ -22,6 +23,7 @@ import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.RollbackChange;
 import io.phasegate.protocol.StartChange;
 import io.phasegate.protocol.StoreKind;
+import io.phasegate.relay.RelayNode;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
@@ -85,6 +87,7 @@ public final class SimulatedCluster {
                 startNodes(
                     store.nodes(),
                     (context, disk) -> startStore(kind, context, disk, options.raftOptions())));
+    startNodes(config.relay().nodes(), (context, disk) -> RelayNode.start(context));
     SimulatedProcess operator = simulation.startProcess("operator");
     Transport transport = operator.createTransport();
     this.admin = new AdminClient(operator, new ChannelPool(transport), config, "operator", TIMEOUT);
@@ -222,7 +225,12 @@ public final class SimulatedCluster {
     CoordinatorConfig coordinator =
         new CoordinatorConfig(
             createNodes("coordinator", options.coordinatorNodeCount()), options.sessionTimeout());
-    return new ClusterConfig("simulation", Path.of("/data"), null, coordinator, stores);
+    RelayConfig relay =
+        new RelayConfig(
+            createNodes("relay", options.relayCount()),
+            RelayConfig.DEFAULT_GROUP_COUNT,
+            Duration.ZERO);
+    return new ClusterConfig("simulation", Path.of("/data"), null, coordinator, stores, relay);
   }
 
   private static List<NodeConfig> createNodes(String idPrefix, int nodeCount) {

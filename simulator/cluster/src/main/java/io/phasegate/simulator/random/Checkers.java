@@ -36,7 +36,8 @@ final class Checkers {
     exactlyOnce = new ExactlyOnceChecker(run);
     staleWrites = fleet.addChecker(new StaleWriteChecker(run, fleet));
     cache = new CacheChecker(run, health);
-    fleet.addChecker(new PartitionChecker(run, fleet, step, partitions));
+    fleet.addChecker(
+        new PartitionChecker(run, fleet, step, partitions, NodeGroups.listRelays(cluster)));
     confirmation = fleet.addChecker(new ConfirmationChecker(run, fleet, step));
     availability = fleet.addChecker(new AvailabilityChecker(run, fleet, health));
   }

@@ -35,7 +35,8 @@ final class FleetObserver {
 
   FleetObserver(RunContext run) {
     this.run = run;
-    run.simulation.getNetwork().addCallObserver(this::observeCall);
+    RelayedCalls relayedCalls = new RelayedCalls(run, this::observeCall);
+    run.simulation.getNetwork().addCallObserver(relayedCalls::observeCall);
     run.simulation.addInvariant(this::observeEvent);
   }
 

@@ -16,13 +16,16 @@ import java.util.stream.Stream;
 /**
  * Decides from the injected faults whether an application is healthy: its host has no fault, no
  * message is being lost, and in every store it reaches a majority of unimpaired nodes that also
- * reach each other. A node is impaired from a fault until it is ready again.
+ * reach each other. A node is impaired from a fault until it is ready again. With relays, an
+ * application reaches a node if it reaches an unimpaired relay, and no relay that it reaches is cut
+ * from the node.
  */
 final class HealthModel {
   private final Simulation simulation;
   private final FleetObserver fleet;
   private final Partitions partitions;
   private final List<List<SimulatedNode>> stores;
+  private final List<SimulatedNode> relays;
   private final List<String> faultyHosts = new ArrayList<>();
   private final Set<SimulatedProcess> unimpairedNodes = new HashSet<>();
   private final Map<Participant, Long> healthySinceNanos = new HashMap<>();
@@ -34,9 +37,10 @@ final class HealthModel {
     this.simulation = simulation;
     this.fleet = fleet;
     this.partitions = partitions;
+    this.relays = NodeGroups.listRelays(cluster);
     this.stores =
         cluster.getNodes().stream()
-            .filter(node -> !NodeGroups.isCoordinatorHost(node.getId()))
+            .filter(node -> !NodeGroups.isCoordinatorHost(node.getId()) && !relays.contains(node))
             .map(node -> NodeGroups.listGroup(cluster, node))
             .distinct()
             .toList();
@@ -121,6 +125,19 @@ final class HealthModel {
   }
 
   private Stream<SimulatedNode> streamReachable(String host, List<SimulatedNode> nodes) {
-    return nodes.stream().filter(node -> !partitions.isCut(host, node.getId()));
+    return nodes.stream().filter(node -> isReachable(host, node.getId()));
+  }
+
+  private boolean isReachable(String host, String nodeId) {
+    if (relays.isEmpty() || !Deployment.HOSTS.contains(host)) {
+      return !partitions.isCut(host, nodeId);
+    }
+    List<SimulatedNode> reachableRelays =
+        relays.stream()
+            .filter(
+                relay -> !relay.getProcess().isKilled() && !partitions.isCut(host, relay.getId()))
+            .toList();
+    return reachableRelays.stream().anyMatch(relay -> !faultyHosts.contains(relay.getId()))
+        && reachableRelays.stream().noneMatch(relay -> partitions.isCut(relay.getId(), nodeId));
   }
 }

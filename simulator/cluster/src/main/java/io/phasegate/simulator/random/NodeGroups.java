@@ -20,6 +20,14 @@ final class NodeGroups {
     return host.startsWith("cache-");
   }
 
+  static boolean isRelayHost(String host) {
+    return host.startsWith("relay-");
+  }
+
+  static List<SimulatedNode> listRelays(SimulatedCluster cluster) {
+    return cluster.getNodes().stream().filter(node -> isRelayHost(node.getId())).toList();
+  }
+
   static List<SimulatedNode> listGroup(SimulatedCluster cluster, SimulatedNode member) {
     String name = getGroupName(member.getId());
     return cluster.getNodes().stream().filter(node -> node.getId().startsWith(name)).toList();

@@ -4,6 +4,7 @@ import io.phasegate.consensus.protocol.NodePing;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.simulator.DeliveredCall;
 import io.phasegate.simulator.SimulatedProcess;
+import io.phasegate.simulator.cluster.SimulatedNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ final class PartitionChecker implements Checker {
   private final FleetObserver fleet;
   private final StepParticipants step;
   private final Partitions partitions;
+  private final List<SimulatedNode> relays;
   private final Map<Link, Long> firstUseNanos = new HashMap<>();
 
   /** The leaders since the proposal. Any of them may have made the decision that is applied. */
@@ -27,11 +29,16 @@ final class PartitionChecker implements Checker {
   private long commitNanos;
 
   PartitionChecker(
-      RunContext run, FleetObserver fleet, StepParticipants step, Partitions partitions) {
+      RunContext run,
+      FleetObserver fleet,
+      StepParticipants step,
+      Partitions partitions,
+      List<SimulatedNode> relays) {
     this.run = run;
     this.fleet = fleet;
     this.step = step;
     this.partitions = partitions;
+    this.relays = relays;
   }
 
   @Override
@@ -98,7 +105,19 @@ final class PartitionChecker implements Checker {
   }
 
   private boolean isUsedLinkCut(Link link) {
-    return firstUseNanos.getOrDefault(link, Long.MAX_VALUE) < proposalNanos
-        && partitions.isCutSince(link.caller().getHost(), link.node().getHost(), proposalNanos);
+    return firstUseNanos.getOrDefault(link, Long.MAX_VALUE) < proposalNanos && isEveryPathCut(link);
+  }
+
+  private boolean isEveryPathCut(Link link) {
+    String callerHost = link.caller().getHost();
+    String nodeHost = link.node().getHost();
+    if (relays.isEmpty() || fleet.getParticipant(link.caller()).build == null) {
+      return partitions.isCutSince(callerHost, nodeHost, proposalNanos);
+    }
+    return relays.stream()
+        .allMatch(
+            relay ->
+                partitions.isCutSince(callerHost, relay.getId(), proposalNanos)
+                    || partitions.isCutSince(relay.getId(), nodeHost, proposalNanos));
   }
 }

@@ -102,6 +102,7 @@ final class RandomRun {
     return new ClusterOptions(
         run.drawBoolean(0.15) ? 5 : 3,
         kind -> kind == StoreKind.TABLE ? tableNodeCount : 3,
+        run.drawBoolean(0.3) ? run.random.nextInt(3, 7) : 0,
         Duration.ofSeconds(run.random.nextInt(1, 4)),
         raftOptions,
         fleet::observeTerm);

@@ -53,6 +53,7 @@ class RandomRunTest {
             "staleWritesRefused",
             "raft.snapshotChunks",
             "cache.hits",
+            "relay.forwardedCalls",
             "messages.redeliveries",
             "operationErrors.NOT_ADMITTED");
   }
