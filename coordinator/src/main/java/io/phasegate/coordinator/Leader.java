@@ -115,7 +115,7 @@ final class Leader implements MembershipListener, AutoCloseable {
   Connection recordHeartbeat(Peer peer, Heartbeat heartbeat) {
     Connection connection = connections.recordContact(heartbeat.getSessionId(), peer);
     if (connections.recordProgress(connection, heartbeat)) {
-      barrier.recordHeartbeat(heartbeat);
+      barrier.recordHeartbeat(connection.getMember(), heartbeat);
       backfill.recordLatencies(heartbeat.getLatenciesList());
       heartbeat.getStaleWritersList().forEach(staleWriters::recordRefusals);
       heartbeat.getConversionFailureCountsMap().forEach(this::recordFailures);

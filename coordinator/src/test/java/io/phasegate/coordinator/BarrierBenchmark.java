@@ -171,7 +171,7 @@ public final class BarrierBenchmark {
       admin.executeCommand(createStart(FORMAT, version)).join();
       long startNanos = System.nanoTime();
       oldSession.closeAsync();
-      switchMillis.add((observer.getSwitchCompletion(version).join() - startNanos) / 1e6);
+      switchMillis.add((observer.getSwitchAdoption(version).join() - startNanos) / 1e6);
       FleetStatus status;
       do {
         Thread.sleep(100);
@@ -181,7 +181,7 @@ public final class BarrierBenchmark {
       roundMillis.add(status.getLastConfirmRoundMicros() / 1e3);
     }
     printPercentiles("confirm round", roundMillis);
-    printPercentiles("last old session to completed switch", switchMillis);
+    printPercentiles("last old session to the switch of one session", switchMillis);
   }
 
   private static void printPercentiles(String name, List<Double> millis) {
@@ -223,26 +223,18 @@ public final class BarrierBenchmark {
 
   private static final class Observer implements MemberListener {
     final CompletableFuture<Directive> admission = new CompletableFuture<>();
-    private final Map<Integer, CompletableFuture<Long>> switchCompletions = new HashMap<>();
-    private FleetState state = FleetState.getDefaultInstance();
+    private final Map<Integer, CompletableFuture<Long>> switchAdoptions = new HashMap<>();
 
-    /** Returns when this session learned that the switch to {@code version} is complete. */
-    synchronized CompletableFuture<Long> getSwitchCompletion(int version) {
-      return switchCompletions.computeIfAbsent(version, key -> new CompletableFuture<>());
+    /** Returns when this session started to write {@code version}. */
+    synchronized CompletableFuture<Long> getSwitchAdoption(int version) {
+      return switchAdoptions.computeIfAbsent(version, key -> new CompletableFuture<>());
     }
 
     @Override
-    public CompletableFuture<Void> adoptState(FleetState newState) {
-      state = newState;
+    public CompletableFuture<Void> adoptState(FleetState state) {
+      getSwitchAdoption(state.getFormatsOrThrow(FORMAT).getWriteVersion())
+          .complete(System.nanoTime());
       return CompletableFuture.allOf();
-    }
-
-    @Override
-    public void handleDirective(Directive directive) {
-      if (directive.getCompletedEpoch() >= state.getEpoch() && state.containsFormats(FORMAT)) {
-        getSwitchCompletion(state.getFormatsOrThrow(FORMAT).getWriteVersion())
-            .complete(System.nanoTime());
-      }
     }
 
     @Override

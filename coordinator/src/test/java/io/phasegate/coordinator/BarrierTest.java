@@ -2,19 +2,23 @@ package io.phasegate.coordinator;
 
 import static io.phasegate.coordinator.TestRequests.createBuild;
 import static io.phasegate.coordinator.TestRequests.createHostEviction;
+import static io.phasegate.coordinator.TestRequests.createPromote;
 import static io.phasegate.coordinator.TestRequests.createResume;
 import static io.phasegate.coordinator.TestRequests.createRollback;
 import static io.phasegate.coordinator.TestRequests.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.Blocker;
 import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.ReplaceCacheReplica;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -44,6 +48,28 @@ class BarrierTest extends FleetFixture {
     assertThat(applications)
         .allMatch(
             application -> application.state.getFormatsOrThrow(FORMAT).getWriteVersion() == 2);
+  }
+
+  @Test
+  void switchTakesThreePushesToEachSession() {
+    SimulatedApplication application = startApplications(3, NEW_BUILD).get(0);
+    List<Directive> pushes = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              if (call.receiver().equals(application.process)
+                  && call.request() instanceof Directive directive) {
+                pushes.add(directive);
+              }
+            });
+
+    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_CONTRACT));
+    waitForPhase(Phase.MIGRATED);
+
+    assertThat(pushes)
+        .extracting(Directive::hasCommittedState, Directive::hasRound)
+        .containsExactly(tuple(false, true), tuple(true, true), tuple(true, false));
   }
 
   @ParameterizedTest
@@ -86,12 +112,26 @@ class BarrierTest extends FleetFixture {
   @Tag("B13")
   void hungOperationDelaysStepAndRollbackOnlyUntilTimeout() {
     startApplications(3, NEW_BUILD).get(0).hasHungOperation = true;
-    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_CONTRACT));
+    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH, Hold.BEFORE_CONTRACT));
     assertThat(waitForPhase(Phase.EXPANDED))
         .isBetween(SESSION_TIMEOUT, SESSION_TIMEOUT.plusSeconds(1));
+    executeCommand(createPromote(FORMAT));
     waitForPhase(Phase.MIGRATED);
     executeCommand(createRollback(FORMAT));
     waitForPhase(Phase.ROLLED_BACK);
+  }
+
+  @Test
+  @Tag("B13")
+  void hungOperationDelaysFenceOfSwitchButNotItsCommit() {
+    startApplications(3, NEW_BUILD).get(0).hasHungOperation = true;
+    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_CONTRACT));
+    simulation.runFor(Duration.ofMillis(250));
+
+    assertThat(getStatus().getCommittedState().getFormatsOrThrow(FORMAT).getWriteVersion())
+        .isEqualTo(2);
+    assertThat(waitForPhase(Phase.MIGRATED).plusMillis(250))
+        .isBetween(SESSION_TIMEOUT, SESSION_TIMEOUT.plusSeconds(1));
   }
 
   @Test

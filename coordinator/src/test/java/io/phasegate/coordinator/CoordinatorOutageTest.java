@@ -4,6 +4,7 @@ import static io.phasegate.coordinator.TestRequests.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.ServiceBuild;
 import java.util.List;
@@ -23,7 +24,7 @@ class CoordinatorOutageTest extends FleetFixture {
   @Tag("B3")
   void shardRefusesOldBuildAfterExpandCommits() {
     newApplication.hasHungOperation = true;
-    executeCommand(createStart(FORMAT, 2));
+    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
     waitForStatus(status -> status.getCommittedState().getEpoch() > status.getFenceEpoch());
     killCoordinators();
     assertThatThrownBy(() -> startFromShard(OLD_BUILD)).hasMessageContaining("NOT_ADMITTED");

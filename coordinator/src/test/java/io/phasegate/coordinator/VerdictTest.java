@@ -16,6 +16,7 @@ import io.phasegate.protocol.EvictMembers;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.HistoryRequest;
+import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.ProbeReport;
 import io.phasegate.rpc.RpcChannel;
@@ -38,6 +39,20 @@ class VerdictTest extends FleetFixture {
     }
   }
 
+  private void dropPushesAfterFirstRound(SimulatedProcess process) {
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              if (call.receiver().equals(process)
+                  && call.request() instanceof Directive directive
+                  && directive.hasRound()) {
+                COORDINATOR_HOSTS.forEach(
+                    host -> simulation.getNetwork().dropTraffic(host, process.getHost()));
+              }
+            });
+  }
+
   private void assertStartBlocked(String expectedHost, String expectedReason) {
     executeCommand(createStart(FORMAT, 2));
     assertBlocked(expectedHost, expectedReason);
@@ -49,7 +64,7 @@ class VerdictTest extends FleetFixture {
   void newFormatDoesNotCompleteStepThatPartitionedSessionHasNotAdopted() {
     applications.get(0).hasHungOperation = true;
     long epoch = getStatus().getCommittedState().getEpoch();
-    executeCommand(createStart(FORMAT, 2));
+    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
     waitForStatus(status -> status.getCommittedState().getEpoch() > epoch);
     simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
 
@@ -63,18 +78,7 @@ class VerdictTest extends FleetFixture {
   @Test
   void stepDoesNotCompleteWhileSessionSendsHeartbeatsButReceivesNothing() {
     SimulatedProcess process = applications.get(0).process;
-    simulation
-        .getNetwork()
-        .addCallObserver(
-            call -> {
-              if (call.receiver().equals(process)
-                  && call.request() instanceof Directive directive
-                  && directive.hasRound()) {
-                COORDINATOR_HOSTS.forEach(
-                    host -> simulation.getNetwork().dropTraffic(host, process.getHost()));
-              }
-            });
-
+    dropPushesAfterFirstRound(process);
     executeCommand(createStart(FORMAT, 2));
     simulation.runFor(LONG_WAIT);
     // The session then learns of the epoch from a store's refusal.
@@ -168,6 +172,25 @@ class VerdictTest extends FleetFixture {
   }
 
   @Test
+  void linkThatFailsWhileExpandAwaitsAdoptionBlocksSwitch() {
+    connectToStore(applications.get(1));
+    dropPushesAfterFirstRound(applications.get(0).process);
+    executeCommand(createStart(FORMAT, 2));
+    // The other sessions confirm the switch in this time.
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.getNetwork().dropTraffic(STORE_NODE.id(), "web-1");
+    executeCommand(createHostEviction("web-0"));
+
+    waitForPhase(Phase.EXPANDED);
+    assertBlocked("web-1", "cannot reach nodeId=cache-0");
+    assertThat(getStatus().getCommittedState().getFormatsOrThrow(FORMAT).getWriteVersion())
+        .isEqualTo(1);
+
+    simulation.getNetwork().healPartitions();
+    waitForPhase(Phase.STABLE);
+  }
+
+  @Test
   @Tag("B12")
   void membersRestartedOnSamePortsDoNotDelayChange() {
     applications.subList(0, 4).forEach(application -> application.process.kill());
@@ -192,7 +215,7 @@ class VerdictTest extends FleetFixture {
   @Test
   void partitionAfterCommitBlocksFenceButNotRollback() {
     applications.get(0).hasHungOperation = true;
-    executeCommand(createStart(FORMAT, 2));
+    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
     simulation.runFor(Duration.ofSeconds(1));
     simulation.getNetwork().partitionHosts(List.of("web-1"), COORDINATOR_HOSTS);
     assertBlocked("web-1", "UNREACHABLE");

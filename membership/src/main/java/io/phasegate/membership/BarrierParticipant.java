@@ -1,5 +1,6 @@
 package io.phasegate.membership;
 
+import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.ConfirmRound;
 import io.phasegate.protocol.FleetState;
@@ -11,6 +12,7 @@ import java.util.concurrent.Executor;
 
 /** A member's part in the confirm and adopt stages. Confined to its session's executor. */
 final class BarrierParticipant {
+  private final Environment environment;
   private final RegisterRequest registration;
   private final PeerChecker peerChecker;
   private final MemberListener listener;
@@ -23,11 +25,13 @@ final class BarrierParticipant {
 
   /** {@code progressListener} runs each time the confirmed round or the adopted epoch rises. */
   BarrierParticipant(
+      Environment environment,
       RegisterRequest registration,
       PeerChecker peerChecker,
       MemberListener listener,
       Executor executor,
       Runnable progressListener) {
+    this.environment = environment;
     this.registration = registration;
     this.peerChecker = peerChecker;
     this.listener = listener;
@@ -76,9 +80,13 @@ final class BarrierParticipant {
     if (round.getId() > receivedRoundId && findMissingCodec(round.getProposedState()).isEmpty()) {
       receivedRoundId = round.getId();
       peerChecker
-          .findUnreachableNodes(round, state.getCacheReplicaMap())
+          .findUnreachableNodes(environment, round, state.getCacheReplicaMap())
           .thenAcceptAsync(nodeIds -> recordConfirmation(round, nodeIds), executor);
     }
+  }
+
+  void warmUpPeerCheck() {
+    peerChecker.warmUp(environment, state.getCacheReplicaMap());
   }
 
   private void recordConfirmation(ConfirmRound round, List<String> unreachableNodeIds) {

@@ -84,7 +84,8 @@ public final class MemberSession {
     RpcHandlers pushHandlers = new RpcHandlers();
     this.link = new CoordinatorLink(environment, transport, coordinator, pushHandlers);
     this.barrier =
-        new BarrierParticipant(registration, peerChecker, listener, executor, this::sendReport);
+        new BarrierParticipant(
+            environment, registration, peerChecker, listener, executor, this::sendReport);
     pushHandlers.registerOneWay(
         SessionMethods.DIRECT,
         (peer, directive) -> executor.execute(() -> applyDirective(directive)));
@@ -201,6 +202,8 @@ public final class MemberSession {
   }
 
   private CompletableFuture<Directive> sendHeartbeat() {
+    // At its registration, the process had no link to check.
+    barrier.warmUpPeerCheck();
     Heartbeat.Builder heartbeat = barrier.createReport().toBuilder();
     listener.addStatistics(heartbeat);
     return link.call(SessionMethods.HEARTBEAT, heartbeat.build());

@@ -59,7 +59,7 @@ public final class NodeMember implements AutoCloseable {
                         .setInstance(node.id()))
                 .setKind(MemberKind.NODE)
                 .build(),
-            new PeerChecker(peers, address -> Optional.of(channels.getChannel(address))),
+            new PeerChecker(peers, () -> address -> Optional.of(channels.getChannel(address))),
             new NodeListener(fenceListener));
     context.handlers().registerOneWay(SessionMethods.CHECK_PEER, (peer, request) -> {});
     session.start();

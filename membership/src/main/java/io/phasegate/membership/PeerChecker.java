@@ -2,10 +2,9 @@ package io.phasegate.membership;
 
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
-import io.phasegate.core.runtime.Futures;
+import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ConfirmRound;
-import io.phasegate.protocol.Empty;
 import io.phasegate.rpc.RpcChannel;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -13,56 +12,65 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Checks a process's links to built-in nodes for a confirm round. Sessions that share connections
  * share an instance, and so send one check per link and round. Thread-safe.
  */
 public final class PeerChecker {
+  /** Its ID is below that of every round of a leader. */
+  private static final ConfirmRound WARM_UP_ROUND =
+      ConfirmRound.newBuilder().setId(1).setPeerTimeoutMillis(100).build();
+
+  /** Finds the channel to an address, unless one round need not check that link. */
+  @FunctionalInterface
+  interface ChannelFinder {
+    Optional<RpcChannel> findChannel(Address address);
+  }
+
   private final List<NodeConfig> nodes;
-  private final Function<Address, Optional<RpcChannel>> channelFinder;
+  private final Supplier<ChannelFinder> finderFactory;
   private long checkedRoundId;
   private CompletableFuture<List<String>> result = CompletableFuture.completedFuture(List.of());
 
-  /** Creates a checker of those {@code nodes} for which {@code channelFinder} has a channel. */
-  PeerChecker(List<NodeConfig> nodes, Function<Address, Optional<RpcChannel>> channelFinder) {
+  /** Creates a checker that calls {@code finderFactory} once per round. */
+  PeerChecker(List<NodeConfig> nodes, Supplier<ChannelFinder> finderFactory) {
     this.nodes = nodes;
-    this.channelFinder = channelFinder;
+    this.finderFactory = finderFactory;
   }
 
-  /** Returns the IDs of the nodes that fail a check sent after {@code round} began. */
+  /** Runs a check unless one has run, so that the first round does not wait for class loading. */
+  void warmUp(Environment environment, CacheReplicaMap replicaMap) {
+    findUnreachableNodes(environment, WARM_UP_ROUND, replicaMap);
+  }
+
+  /** Returns the IDs of the nodes that answer no check sent after {@code round} began. */
   public synchronized CompletableFuture<List<String>> findUnreachableNodes(
-      ConfirmRound round, CacheReplicaMap replicaMap) {
+      Environment environment, ConfirmRound round, CacheReplicaMap replicaMap) {
     if (round.getId() > checkedRoundId) {
       checkedRoundId = round.getId();
-      result = checkNodes(round, replicaMap);
+      result =
+          LinkCheck.findUnreachableNodes(
+              environment,
+              selectChannels(round, replicaMap),
+              Duration.ofMillis(round.getPeerTimeoutMillis()));
     }
     return result;
   }
 
-  private CompletableFuture<List<String>> checkNodes(
-      ConfirmRound round, CacheReplicaMap replicaMap) {
-    Duration timeout = Duration.ofMillis(round.getPeerTimeoutMillis());
-    Map<String, CompletableFuture<Empty>> checks = new LinkedHashMap<>();
+  private Map<String, RpcChannel> selectChannels(ConfirmRound round, CacheReplicaMap replicaMap) {
+    ChannelFinder finder = finderFactory.get();
+    Map<String, RpcChannel> channelsByNodeId = new LinkedHashMap<>();
     for (NodeConfig node : nodes) {
       if (round.getExcludedNodeIdsList().contains(node.id())) {
         continue;
       }
       String replacement = replicaMap.getReplacedAddressesMap().get(node.id());
-      channelFinder
-          .apply(replacement == null ? node.address() : Address.parse(replacement))
-          .map(
-              channel ->
-                  channel.call(SessionMethods.CHECK_PEER, Empty.getDefaultInstance(), timeout))
-          .ifPresent(check -> checks.put(node.id(), check));
+      finder
+          .findChannel(replacement == null ? node.address() : Address.parse(replacement))
+          .ifPresent(channel -> channelsByNodeId.put(node.id(), channel));
     }
-    return Futures.whenAllComplete(checks.values())
-        .handle(
-            (unused, error) ->
-                checks.entrySet().stream()
-                    .filter(check -> check.getValue().isCompletedExceptionally())
-                    .map(Map.Entry::getKey)
-                    .toList());
+    return channelsByNodeId;
   }
 }

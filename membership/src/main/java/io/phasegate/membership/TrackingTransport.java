@@ -10,6 +10,7 @@ import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.rpc.Transport;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,22 +39,24 @@ public final class TrackingTransport extends ForwardingTransport {
     List<NodeConfig> nodes =
         cluster.stores().values().stream().flatMap(store -> store.nodes().stream()).toList();
     this.tracksCalls = nodes.size() > MAX_RECENT_LINK_COUNT;
-    this.peerChecker = new PeerChecker(nodes, this::findChannelToCheck);
+    this.peerChecker = new PeerChecker(nodes, this::createChannelFinder);
   }
 
-  private Optional<RpcChannel> findChannelToCheck(Address address) {
-    return Optional.ofNullable(usedChannels.get(address))
-        .filter(link -> link.answeredCallNumber.get() < link.lastCallNumber.get() || isRecent(link))
-        .map(link -> link.channel);
-  }
-
-  private boolean isRecent(TrackedChannel link) {
-    long callNumber = link.lastCallNumber.get();
-    return usedChannels.values().stream()
-            .filter(other -> other.lastCallNumber.get() > callNumber)
-            .limit(MAX_RECENT_LINK_COUNT)
-            .count()
-        < MAX_RECENT_LINK_COUNT;
+  private PeerChecker.ChannelFinder createChannelFinder() {
+    long[] callNumbers =
+        usedChannels.values().stream().mapToLong(link -> link.lastCallNumber.get()).toArray();
+    Arrays.sort(callNumbers);
+    long minRecentCallNumber =
+        callNumbers.length > MAX_RECENT_LINK_COUNT
+            ? callNumbers[callNumbers.length - MAX_RECENT_LINK_COUNT]
+            : 0;
+    return address ->
+        Optional.ofNullable(usedChannels.get(address))
+            .filter(
+                link ->
+                    link.answeredCallNumber.get() < link.lastCallNumber.get()
+                        || link.lastCallNumber.get() >= minRecentCallNumber)
+            .map(link -> link.channel);
   }
 
   public PeerChecker getPeerChecker() {

@@ -3,6 +3,7 @@ package io.phasegate.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
@@ -11,8 +12,10 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ConfirmRound;
 import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.RpcHandlers;
+import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +31,9 @@ class TrackingTransportTest {
           .mapToObj(number -> "cache-" + number)
           .map(id -> new NodeConfig(id, new Address(id, 7000), 0))
           .toList();
+  private final SimulatedProcess process = simulation.startProcess("web");
+  private final TrackingTransport transport =
+      new TrackingTransport(createCluster(), process.createTransport());
   private int receivedCount;
 
   @Test
@@ -37,8 +43,7 @@ class TrackingTransportTest {
     nodes.forEach(
         node ->
             simulation.startProcess(node.id()).createTransport().listen(node.address(), handlers));
-    TrackingTransport transport =
-        new TrackingTransport(createCluster(), simulation.startProcess("web").createTransport());
+
     simulation.getNetwork().dropTraffic("web", "cache-1");
     for (NodeConfig node : nodes) {
       transport
@@ -49,16 +54,63 @@ class TrackingTransportTest {
     simulation.getNetwork().dropTraffic("web", "cache-99");
     receivedCount = 0;
 
-    List<String> unreachableNodeIds =
-        simulation.awaitResult(
-            transport
-                .getPeerChecker()
-                .findUnreachableNodes(
-                    ConfirmRound.newBuilder().setId(1).setPeerTimeoutMillis(1000).build(),
-                    CacheReplicaMap.getDefaultInstance()));
+    List<String> unreachableNodeIds = findUnreachableNodes();
 
     assertThat(unreachableNodeIds).containsExactly("cache-1", "cache-99");
     assertThat(receivedCount).isEqualTo(31);
+  }
+
+  @Test
+  void repeatsOnlyTheCheckThatWasRefused() {
+    startNode(0, () -> {});
+    startNode(
+        1,
+        () -> {
+          if (receivedCount <= 5) {
+            throw new PhasegateException(ErrorCode.OVERLOADED, "receivedCount=" + receivedCount);
+          }
+        });
+
+    assertThat(findUnreachableNodes()).isEmpty();
+
+    // One earlier call and one check for each node, and two retries.
+    assertThat(receivedCount).isEqualTo(6);
+  }
+
+  @Test
+  void repeatsCheckThatWasLost() {
+    startNode(0, () -> {});
+    simulation.getNetwork().dropTraffic("web", "cache-1");
+    process.schedule(Duration.ofMillis(100), simulation.getNetwork()::healPartitions);
+
+    assertThat(findUnreachableNodes()).isEmpty();
+  }
+
+  /** Starts a node that runs {@code checkHandler} for each call, and calls it once. */
+  private void startNode(int index, Runnable checkHandler) {
+    NodeConfig node = nodes.get(index);
+    RpcHandlers handlers = new RpcHandlers();
+    handlers.registerOneWay(
+        SessionMethods.CHECK_PEER,
+        (peer, request) -> {
+          receivedCount++;
+          checkHandler.run();
+        });
+    simulation.startProcess(node.id()).createTransport().listen(node.address(), handlers);
+    transport
+        .openChannel(node.address())
+        .send(SessionMethods.CHECK_PEER, Empty.getDefaultInstance());
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private List<String> findUnreachableNodes() {
+    return simulation.awaitResult(
+        transport
+            .getPeerChecker()
+            .findUnreachableNodes(
+                process,
+                ConfirmRound.newBuilder().setId(1).setPeerTimeoutMillis(1000).build(),
+                CacheReplicaMap.getDefaultInstance()));
   }
 
   private ClusterConfig createCluster() {

@@ -307,7 +307,8 @@ class RelayTransportTest {
             simulation.awaitResult(
                 transport
                     .getPeerChecker()
-                    .findUnreachableNodes(round, CacheReplicaMap.getDefaultInstance())))
+                    .findUnreachableNodes(
+                        application, round, CacheReplicaMap.getDefaultInstance())))
         .containsExactly("cache-0", "cache-1");
   }
 }

@@ -5,7 +5,9 @@ import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.protocol.Heartbeat;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -16,7 +18,8 @@ import java.util.Set;
 final class Adoption {
   private final LeaderTerm term;
   private final long epoch;
-  private final long deadlineNanos;
+  private final long startNanos;
+  private Duration maxWait;
   private final Map<Long, Connection> awaitedSessions = new LinkedHashMap<>();
 
   /** Awaits the sessions of {@code connections}, except those silent for {@code sessionTimeout}. */
@@ -28,7 +31,8 @@ final class Adoption {
     long nowNanos = term.getNowNanos();
     this.term = term;
     this.epoch = term.getState().getSteps().getCommittedEpoch();
-    this.deadlineNanos = nowNanos + maxWait.toNanos();
+    this.startNanos = nowNanos;
+    this.maxWait = maxWait;
     for (Connection connection : connections) {
       if (!connection.getMember().isNode()
           && connection.getAdoptedEpoch() < epoch
@@ -63,7 +67,11 @@ final class Adoption {
     return awaitedSessions.values().stream().allMatch(session -> session.getKnownEpoch() >= epoch);
   }
 
+  void limitWait(Duration limit) {
+    maxWait = Collections.min(List.of(maxWait, limit));
+  }
+
   boolean isOver() {
-    return awaitedSessions.isEmpty() || term.getNowNanos() - deadlineNanos >= 0;
+    return awaitedSessions.isEmpty() || term.getNowNanos() - startNanos >= maxWait.toNanos();
   }
 }

@@ -20,17 +20,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Drives the current step through its stages. The log alone says which stage that is, so a new
  * leader resumes by repeating the stage that it finds.
  */
 public final class Barrier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Barrier.class);
+
   /**
-   * Operations are refused until the fence of a registration or replica map, so those wait less.
+   * The wait for adoption if operations are refused until the fence, as after a registration or a
+   * new replica map, or if a confirmed switch waits for it.
    */
   private static final Duration URGENT_ADOPTION_TIMEOUT = Duration.ofMillis(100);
 
@@ -55,6 +62,7 @@ public final class Barrier {
   private Map<String, List<Long>> failedLinks = Map.of();
   private Duration lastRoundDuration = Duration.ZERO;
   private long lastRoundId;
+  private long lastAppendNanos;
   private boolean appending;
 
   /**
@@ -78,6 +86,7 @@ public final class Barrier {
     this.fenceSender = new FenceSender(term, stores);
     this.shardCount = stores.values().stream().mapToInt(FencedStore::getShardCount).sum();
     this.shardConfirmer = new ShardConfirmer(term, stores);
+    this.lastAppendNanos = term.getNowNanos();
     this.lastRoundId = term.getState().getTermCount() << Integer.SIZE;
   }
 
@@ -85,7 +94,7 @@ public final class Barrier {
   public void advanceStep() {
     fenceSender.sendLatestFence();
     updateRound();
-    directives.pushChanges(round == null ? null : round.getMessage());
+    directives.pushChanges(round);
     updateAdoption();
     if (!appending) {
       decideCommand().ifPresent(this::appendCommand);
@@ -102,16 +111,11 @@ public final class Barrier {
     shardConfirmer.requestSweep();
   }
 
-  public void recordHeartbeat(Heartbeat heartbeat) {
+  public void recordHeartbeat(Member member, Heartbeat heartbeat) {
     if (round != null) {
-      round.recordHeartbeat(heartbeat);
+      round.recordHeartbeat(member, heartbeat);
     }
-    if (adoption != null) {
-      adoption.recordHeartbeat(heartbeat);
-    }
-    if (forwardAdoption != null) {
-      forwardAdoption.recordHeartbeat(heartbeat);
-    }
+    forEachAdoption(current -> current.recordHeartbeat(heartbeat));
   }
 
   /** Awaits the confirmation of a member that has not itself registered. */
@@ -128,12 +132,7 @@ public final class Barrier {
     } else if (round != null) {
       round.removeMember(member.getSessionId());
     }
-    if (adoption != null) {
-      adoption.removeMember(member.getSessionId());
-    }
-    if (forwardAdoption != null) {
-      forwardAdoption.removeMember(member.getSessionId());
-    }
+    forEachAdoption(current -> current.removeMember(member.getSessionId()));
   }
 
   public Duration getLastRoundDuration() {
@@ -141,7 +140,7 @@ public final class Barrier {
   }
 
   public BarrierProgress getProgress() {
-    if (round != null) {
+    if (round != null && !steps.hasIncompleteStep()) {
       return new BarrierProgress(
           round.getAwaitedSessionIds(),
           Set.of(),
@@ -169,11 +168,10 @@ public final class Barrier {
       failedLinks = round.findFailedLinks();
       lastRoundDuration = round.getDuration();
     }
-    Duration maxAnswerAge =
-        failedLinks.isEmpty()
-            ? MAX_ANSWER_AGE
-            : timing.getHeartbeatInterval(connections.getConnections().size());
-    if (round != null && round.isExpired(timing.sessionTimeout(), maxAnswerAge)) {
+
+    if (round != null
+        && isRoundNeeded(round)
+        && round.isExpired(timing.sessionTimeout(), MAX_ANSWER_AGE)) {
       discardRound();
     }
     if (round == null && proposal != null) {
@@ -186,6 +184,15 @@ public final class Barrier {
               .build();
       round = new Round(term, proposal.getId(), message, shardConfirmer.createBroadcast());
     }
+    if (round != null && steps.isCommittedEpochFenced()) {
+      round.includeNodes();
+    }
+  }
+
+  /** While the step beneath it is incomplete, a round is repeated only with that step's fence. */
+  private boolean isRoundNeeded(Round currentRound) {
+    return !steps.hasIncompleteStep()
+        || (steps.isCommittedEpochFenced() && !currentRound.areNodesIncluded());
   }
 
   private void discardRound() {
@@ -201,7 +208,7 @@ public final class Barrier {
     } else if (forwardAdoption == null) {
       forwardAdoption = startAdoption(timing.sessionTimeout());
     }
-    if (steps.getFence().getEpoch() == steps.getCommittedEpoch()) {
+    if (steps.isCommittedEpochFenced()) {
       adoption = null;
     } else if (adoption == null || adoption.getEpoch() != steps.getCommittedEpoch()) {
       Duration maxWait =
@@ -209,6 +216,20 @@ public final class Barrier {
               ? URGENT_ADOPTION_TIMEOUT
               : timing.sessionTimeout();
       adoption = startAdoption(maxWait);
+    }
+    if (round != null && round.isConfirmedByAskedMembers()) {
+      // Each session has the epoch, and its peer checks followed its earlier requests to the nodes.
+      // Only an operation that sends another request with the older epoch is refused and retried.
+      forEachAdoption(current -> current.limitWait(URGENT_ADOPTION_TIMEOUT));
+    }
+  }
+
+  private void forEachAdoption(Consumer<Adoption> action) {
+    if (adoption != null) {
+      action.accept(adoption);
+    }
+    if (forwardAdoption != null) {
+      action.accept(forwardAdoption);
     }
   }
 
@@ -222,18 +243,18 @@ public final class Barrier {
         mayAdvance || hasIncompleteOperation(operation -> !Operations.isForward(operation));
     LogCommand.Builder command = LogCommand.newBuilder();
     boolean ready;
-    if (round != null) {
-      command.setCommitProposalId(round.getProposalId());
-      ready = mayAdvance && round.isAnswered() && failedLinks.isEmpty();
-    } else if (adoption != null) {
+    if (adoption != null) {
       command.setFenceEpoch(adoption.getEpoch());
       ready = mayFence && adoption.isOver();
-    } else if (!steps.isIdle()) {
+    } else if (steps.hasIncompleteStep()) {
       command.setComplete(
           Completion.newBuilder()
               .setEpoch(steps.getFence().getEpoch())
               .setIncludesForward(mayAdvance));
       ready = mayFence && fenceSender.isFenceStored();
+    } else if (round != null) {
+      command.setCommitProposalId(round.getProposalId());
+      ready = mayAdvance && round.isAnswered() && failedLinks.isEmpty();
     } else {
       // Only the end of a contract delay makes a step ready without a command.
       command.setPropose(Empty.getDefaultInstance());
@@ -252,10 +273,29 @@ public final class Barrier {
   }
 
   private void appendCommand(LogCommand.Builder command) {
+    logStageEnd(command);
+    lastAppendNanos = term.getNowNanos();
     appending = true;
     term.appendCommand(command)
         .whenComplete((result, error) -> appending = false)
         .thenRun(term::requestEvaluation);
+  }
+
+  /** Logs the stages of forward steps, which make up the switch delay. */
+  private void logStageEnd(LogCommand.Builder command) {
+    if (command.hasCommitProposalId() && round != null) {
+      LOGGER.info(
+          "stage=confirm of epoch={} took durationMillis={}; the last answer came from {}",
+          round.getMessage().getProposedState().getEpoch(),
+          round.getDuration().toMillis(),
+          round.describeLastAnswer());
+    } else if (forwardAdoption != null) {
+      LOGGER.info(
+          "stage={} of epoch={} took durationMillis={}",
+          command.hasFenceEpoch() ? "adopt" : "fence",
+          steps.getCommittedEpoch(),
+          TimeUnit.NANOSECONDS.toMillis(term.getNowNanos() - lastAppendNanos));
+    }
   }
 
   private boolean hasIncompleteOperation(Predicate<Operation> selector) {

@@ -7,7 +7,6 @@ import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.state.Steps;
 import io.phasegate.coordinator.term.SessionTiming;
 import io.phasegate.membership.SessionMethods;
-import io.phasegate.protocol.ConfirmRound;
 import io.phasegate.protocol.Directive;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +18,9 @@ public final class Directives {
   private final ConnectionTable connections;
   private final FailureDetector detector;
   private final SessionTiming timing;
-  private @Nullable ConfirmRound round;
-  private Directive lastPush = Directive.getDefaultInstance();
+  private @Nullable Round round;
+  private Directive lastApplicationPush = Directive.getDefaultInstance();
+  private Directive lastNodePush = Directive.getDefaultInstance();
 
   public Directives(
       CoordinatorState state,
@@ -48,22 +48,41 @@ public final class Directives {
     return directive.build();
   }
 
-  /** Pushes to every member if an epoch has risen or {@code currentRound} is new. */
-  void pushChanges(@Nullable ConfirmRound currentRound) {
+  /** Pushes what members must act on at once. The response to a heartbeat carries the rest. */
+  void pushChanges(@Nullable Round currentRound) {
     round = currentRound;
-    if (lastPush.getCommittedState().getEpoch() == steps.getCommittedEpoch()
-        && lastPush.getCompletedEpoch() == steps.getCompletedState().getEpoch()
-        && (currentRound == null || currentRound.getId() == lastPush.getRound().getId())) {
-      return;
-    }
-    lastPush = createDirective(/* isNode= */ false, /* includesState= */ true).build();
-    Directive shortPush = createDirective(/* isNode= */ false, /* includesState= */ false).build();
     Directive nodePush = createDirective(/* isNode= */ true, /* includesState= */ true).build();
-    for (Connection connection : connections.getConnections()) {
-      Directive applicationPush = isBehind(connection) ? lastPush : shortPush;
-      connection.push(
-          SessionMethods.DIRECT, connection.getMember().isNode() ? nodePush : applicationPush);
+    if (hasUrgentChange(lastNodePush, nodePush)) {
+      lastNodePush = nodePush;
+      for (Connection connection : connections.getConnections()) {
+        if (connection.getMember().isNode()) {
+          connection.push(SessionMethods.DIRECT, nodePush);
+        }
+      }
     }
+    Directive fullPush = createDirective(/* isNode= */ false, /* includesState= */ true).build();
+    if (hasUrgentChange(lastApplicationPush, fullPush)) {
+      lastApplicationPush = fullPush;
+      Directive shortPush = fullPush.toBuilder().clearCommittedState().build();
+      for (Connection connection : connections.getConnections()) {
+        if (!connection.getMember().isNode()) {
+          connection.push(SessionMethods.DIRECT, isBehind(connection) ? fullPush : shortPush);
+        }
+      }
+    }
+  }
+
+  /** A completion is urgent only if it starts the fills of a cache binding. */
+  private static boolean hasUrgentChange(Directive previous, Directive next) {
+    return next.getCommittedState().getEpoch() != previous.getCommittedState().getEpoch()
+        || next.getFence().getEpoch() != previous.getFence().getEpoch()
+        || next.getRound().getId() > previous.getRound().getId()
+        || (next.getCompletedEpoch() != previous.getCompletedEpoch()
+            && next.getCommittedState().getCacheBindingsList().stream()
+                .anyMatch(
+                    binding ->
+                        binding.getFirstEpoch() > previous.getCompletedEpoch()
+                            && binding.getFirstEpoch() <= next.getCompletedEpoch()));
   }
 
   private boolean isBehind(Connection connection) {
@@ -85,8 +104,8 @@ public final class Directives {
     if (includesState) {
       directive.setCommittedState(steps.getCommittedState());
     }
-    if (round != null) {
-      directive.setRound(round);
+    if (round != null && (!isNode || round.areNodesIncluded())) {
+      directive.setRound(round.getMessage());
     }
     return directive;
   }

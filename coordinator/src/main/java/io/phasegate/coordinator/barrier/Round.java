@@ -1,5 +1,6 @@
 package io.phasegate.coordinator.barrier;
 
+import io.phasegate.coordinator.state.Member;
 import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.protocol.ConfirmRound;
 import io.phasegate.protocol.Heartbeat;
@@ -9,12 +10,19 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to hear from every member and durable shard about a proposal. The awaited set only
- * shrinks, because a process that registers later has had its codecs checked in the log.
+ * One attempt to hear from every member and durable shard about a proposal. The set of awaited
+ * application sessions only shrinks, because a process that registers later has had its codecs
+ * checked in the log.
+ *
+ * <p>Nodes and shards are asked from {@link #includeNodes} on, which in a round that overlaps an
+ * expand is when they get its fence.
  */
 final class Round {
 
@@ -26,6 +34,8 @@ final class Round {
   private final Map<Long, List<String>> unreachableNodeIdsBySession = new LinkedHashMap<>();
   private final long startNanos;
   private long lastAnswerNanos;
+  private @Nullable Member lastAnsweringMember;
+  private boolean nodesIncluded;
 
   Round(LeaderTerm term, long proposalId, ConfirmRound message, ShardBroadcast shards) {
     this.term = term;
@@ -34,11 +44,28 @@ final class Round {
     this.shards = shards;
     this.startNanos = term.getNowNanos();
     this.lastAnswerNanos = startNanos;
-    term.getState()
-        .getMembers()
-        .getMembers()
-        .forEach(member -> awaitedSessionIds.add(member.getSessionId()));
-    shards.start(this::recordAnswer);
+    awaitMembers(member -> !member.isNode());
+  }
+
+  /** Starts to await the nodes and shards. Idempotent. */
+  void includeNodes() {
+    if (!nodesIncluded) {
+      nodesIncluded = true;
+      awaitMembers(Member::isNode);
+      shards.start(() -> recordAnswer(null));
+    }
+  }
+
+  boolean areNodesIncluded() {
+    return nodesIncluded;
+  }
+
+  private void awaitMembers(Predicate<Member> selector) {
+    for (Member member : term.getState().getMembers().getMembers()) {
+      if (selector.test(member)) {
+        awaitedSessionIds.add(member.getSessionId());
+      }
+    }
   }
 
   long getProposalId() {
@@ -62,14 +89,18 @@ final class Round {
     return Duration.ofNanos(lastAnswerNanos - startNanos);
   }
 
-  void recordHeartbeat(Heartbeat heartbeat) {
+  String describeLastAnswer() {
+    return Objects.toString(lastAnsweringMember, "a shard");
+  }
+
+  void recordHeartbeat(Member member, Heartbeat heartbeat) {
     if (heartbeat.getConfirmedRound() == message.getId()
         && awaitedSessionIds.remove(heartbeat.getSessionId())) {
       if (heartbeat.getUnreachableNodeIdsCount() > 0) {
         unreachableNodeIdsBySession.put(
             heartbeat.getSessionId(), heartbeat.getUnreachableNodeIdsList());
       }
-      recordAnswer();
+      recordAnswer(member);
     }
   }
 
@@ -79,14 +110,23 @@ final class Round {
   }
 
   boolean isAnswered() {
-    return awaitedSessionIds.isEmpty() && shards.hasQuorum();
+    return nodesIncluded && !isAwaitingAnswer();
+  }
+
+  /** Returns whether every member that was asked has answered, with no failed link. */
+  boolean isConfirmedByAskedMembers() {
+    return awaitedSessionIds.isEmpty() && unreachableNodeIdsBySession.isEmpty();
+  }
+
+  private boolean isAwaitingAnswer() {
+    return !awaitedSessionIds.isEmpty() || (nodesIncluded && !shards.hasQuorum());
   }
 
   /** Returns whether the confirmations are too old to be evidence that no partition exists. */
   boolean isExpired(Duration sessionTimeout, Duration maxAnswerAge) {
     long nowNanos = term.getNowNanos();
     return nowNanos - startNanos >= sessionTimeout.toNanos()
-        || (isAnswered() && nowNanos - lastAnswerNanos >= maxAnswerAge.toNanos());
+        || (!isAwaitingAnswer() && nowNanos - lastAnswerNanos >= maxAnswerAge.toNanos());
   }
 
   /** Returns, for each node that is not excluded, the members that could not reach it. */
@@ -107,9 +147,11 @@ final class Round {
     return sessionIdsByNode;
   }
 
-  private void recordAnswer() {
+  /** Records the answer of {@code member}, or of the last shard if it is null. */
+  private void recordAnswer(@Nullable Member member) {
+    lastAnsweringMember = member;
     lastAnswerNanos = term.getNowNanos();
-    if (isAnswered()) {
+    if (!isAwaitingAnswer()) {
       term.requestEvaluation();
     }
   }

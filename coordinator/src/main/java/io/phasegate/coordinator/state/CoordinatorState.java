@@ -131,8 +131,12 @@ public final class CoordinatorState {
       case DEREGISTER_SESSION_ID -> members.deregisterMember(command.getDeregisterSessionId());
       case EVICT -> evictMember(command.getEvict(), timeMillis);
       case PROPOSE -> startCountInTerm++;
-      case COMMIT_PROPOSAL_ID ->
-          transitions.commitProposal(command.getCommitProposalId(), timeMillis);
+      case COMMIT_PROPOSAL_ID -> {
+        transitions.commitProposal(command.getCommitProposalId(), timeMillis);
+        transitions.proposeOverlappingStep(timeMillis);
+      }
+      case LEGACY_COMMIT_PROPOSAL_ID ->
+          transitions.commitProposal(command.getLegacyCommitProposalId(), timeMillis);
       case FENCE_EPOCH -> steps.recordFence(command.getFenceEpoch());
       case COMPLETE -> transitions.completeStep(command.getComplete(), timeMillis);
       case ZERO_COUNT -> transitions.recordZeroCount(command.getZeroCount(), timeMillis);

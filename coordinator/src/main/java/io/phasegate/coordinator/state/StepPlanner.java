@@ -62,13 +62,16 @@ public final class StepPlanner {
   }
 
   private Optional<Operation> planChange(Change change, long nowMillis) {
+    if (steps.hasIncompleteOperation(change)) {
+      // The phase is PENDING until the expand is complete.
+      return change.getPhase() == Phase.PENDING ? planSwitch(change) : Optional.empty();
+    }
     if (change.getPhase() == Phase.PENDING && canExpand(change)) {
       return Optional.of(
           Operations.createOperation(Operation.Kind.EXPAND, change, change.getTargetVersion()));
     }
-    if (change.getPhase() == Phase.EXPANDED && canSwitch(change)) {
-      return Optional.of(
-          Operations.createOperation(Operation.Kind.SWITCH, change, change.getTargetVersion()));
+    if (change.getPhase() == Phase.EXPANDED) {
+      return planSwitch(change);
     }
     if (change.getPhase() == Phase.MIGRATED && canContract(change, nowMillis)) {
       return Optional.of(
@@ -86,9 +89,13 @@ public final class StepPlanner {
         && findTargetLayout(change).isPresent();
   }
 
-  private boolean canSwitch(Change change) {
-    return !change.getHoldsList().contains(Hold.BEFORE_SWITCH)
-        && steps.getFormatState(change.getFormat()).getWriteVersion() == change.getFromVersion();
+  private Optional<Operation> planSwitch(Change change) {
+    if (change.getHoldsList().contains(Hold.BEFORE_SWITCH)
+        || steps.getFormatState(change.getFormat()).getWriteVersion() != change.getFromVersion()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Operations.createOperation(Operation.Kind.SWITCH, change, change.getTargetVersion()));
   }
 
   private boolean canContract(Change change, long nowMillis) {

@@ -38,10 +38,29 @@ final class StepTransitions {
     }
   }
 
+  /**
+   * Proposes the switch of an incomplete expand, so that members confirm the one while they adopt
+   * the other. It commits only after the expand is complete. A contract, which cannot be undone, is
+   * left to a later step.
+   */
+  void proposeOverlappingStep(long timeMillis) {
+    List<Operation> operations =
+        planner.planStep(timeMillis).stream()
+            .filter(operation -> operation.getKind() != Operation.Kind.CONTRACT)
+            .toList();
+    if (steps.findProposal().isEmpty()
+        && operations.stream()
+            .anyMatch(
+                operation ->
+                    steps.hasIncompleteOperation(changes.getChange(operation.getChangeId())))) {
+      steps.proposeStep(operations);
+    }
+  }
+
   /** Commits a confirmed proposal if its preconditions still hold, and otherwise cancels it. */
   void commitProposal(long proposalId, long timeMillis) {
     Proposal proposal = steps.findProposal().orElse(null);
-    if (proposal == null || proposal.getId() != proposalId) {
+    if (proposal == null || proposal.getId() != proposalId || steps.hasIncompleteStep()) {
       return;
     }
     if (!planner.planStep(timeMillis).containsAll(proposal.getOperationsList())) {

@@ -64,6 +64,15 @@ public final class Steps {
     return Collections.unmodifiableList(incompleteOperations);
   }
 
+  public boolean hasIncompleteStep() {
+    return !incompleteOperations.isEmpty();
+  }
+
+  /** Returns whether the log has the fence of the committed epoch. */
+  public boolean isCommittedEpochFenced() {
+    return fence.getEpoch() == getCommittedEpoch();
+  }
+
   /** Returns whether no step is proposed or incomplete. */
   public boolean isIdle() {
     return proposal == null && incompleteOperations.isEmpty();

@@ -9,6 +9,7 @@ import static io.phasegate.coordinator.TestRequests.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.coordinator.log.LogCommand;
 import io.phasegate.coordinator.log.Operation;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.AuditEntry;
@@ -64,6 +65,37 @@ class ChangeLifecycleTest extends StateFixture {
     assertThat(listLiveVersions("cart")).containsExactly(1, 2, 3, 4);
     drainVersion("cart", 1);
     assertThat(listPhases("cart")).containsExactly(Phase.STABLE, Phase.STABLE, Phase.MIGRATING);
+  }
+
+  @Test
+  void switchIsProposedWithExpandAndCommitsOnlyAfterItCompletes() {
+    executeCommand(createStart("cart", 2));
+    commitProposal();
+    assertThat(steps.findProposal().orElseThrow().getOperationsList())
+        .extracting(Operation::getKind)
+        .containsExactly(Operation.Kind.SWITCH);
+
+    completeStep(/* includesForward= */ false);
+    commitProposal();
+    assertThat(steps.getFormatState("cart").getWriteVersion()).isEqualTo(1);
+
+    completeStep(/* includesForward= */ true);
+    commitProposal();
+    assertThat(steps.getFormatState("cart").getWriteVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void logOfEarlierReleaseKeepsItsProposalIds() {
+    executeCommand(createStart("cart", 2));
+    long expandProposalId = steps.getProposalId();
+    applyCommand(LogCommand.newBuilder().setLegacyCommitProposalId(expandProposalId));
+    // A new format would cancel an overlapping proposal, which takes another ID.
+    registerSession(createBuild("search", "listing", 1));
+    completeStep(/* includesForward= */ true);
+
+    applyCommand(LogCommand.newBuilder().setLegacyCommitProposalId(expandProposalId + 1));
+
+    assertThat(steps.getFormatState("cart").getWriteVersion()).isEqualTo(2);
   }
 
   @Test
