@@ -44,7 +44,6 @@ public final class Node implements AutoCloseable {
     int maxIoThreadCount =
         switch (node.kind()) {
           case TABLE, QUEUE -> 1;
-          case CACHE -> 2;
           default -> 4;
         };
     int ioThreadCount = Math.min(maxIoThreadCount, (environment.getProcessorCount() + 1) / 2);

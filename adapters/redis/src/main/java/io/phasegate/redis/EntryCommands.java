@@ -56,6 +56,18 @@ final class EntryCommands {
           storeEnvelope(createWrite("write_entry", command), command).thenApply(this::parseWrite);
       case DELETE ->
           runFenced(createWrite("delete_entry", command), command).thenApply(this::parseWrite);
+      case CONVERT ->
+          replica
+              .storeEnvelope(
+                  FunctionCall.createConversion(
+                      command.getFormat(),
+                      command.getKey(),
+                      command.getRevision(),
+                      command.getExpectedVersion()),
+                  command.getHeader(),
+                  command.getFormat(),
+                  command.getEnvelope())
+              .thenApply(reply -> EntryReply.getDefaultInstance());
       default -> CompletableFuture.failedFuture(EntryBatches.createUnknownKindError(command));
     };
   }

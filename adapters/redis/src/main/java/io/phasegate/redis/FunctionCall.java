@@ -2,6 +2,7 @@ package io.phasegate.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.Envelope;
@@ -30,6 +31,15 @@ final class FunctionCall {
 
   String getQualifiedName() {
     return "phasegate_v2_" + name;
+  }
+
+  /** Returns a call, still without the new envelope, that converts one entry. */
+  static FunctionCall createConversion(
+      String format, ByteString key, long expectedRevision, int expectedVersion) {
+    return new FunctionCall("convert_entry")
+        .addKey(format, key.toStringUtf8())
+        .addIdentifier(expectedRevision)
+        .addNumber(expectedVersion);
   }
 
   FunctionCall addKey(String format, String key) {

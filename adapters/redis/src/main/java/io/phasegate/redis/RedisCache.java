@@ -230,10 +230,11 @@ final class RedisCache implements CacheStore {
   private CompletableFuture<FunctionReply> convertRecord(
       ConvertRequest request, ConvertedRecord converted) {
     FunctionCall call =
-        new FunctionCall("convert_entry")
-            .addKey(request.getFormat(), converted.getLocator().toStringUtf8())
-            .addIdentifier(converted.getExpectedRevision())
-            .addNumber(converted.getExpectedVersion());
+        FunctionCall.createConversion(
+            request.getFormat(),
+            converted.getLocator(),
+            converted.getExpectedRevision(),
+            converted.getExpectedVersion());
     return replicas
         .get(request.getShard())
         .storeEnvelope(call, request.getHeader(), request.getFormat(), converted.getEnvelope());

@@ -68,8 +68,14 @@ final class BatchRound {
     if (current.responseCount == group.replicaCount) {
       completeCalls(current, /* isFinal= */ true);
       completion.complete(current);
-    } else if (current.responseCount >= group.quorumSize
-        && !completeCalls(current, /* isFinal= */ false)) {
+    } else if (current.responseCount >= group.quorumSize) {
+      // The I/O thread first reads its other sockets, which often hold the remaining response.
+      group.runAfterReads(replicaIndex, this::completeDecidedCalls);
+    }
+  }
+
+  private void completeDecidedCalls() {
+    if (!completeCalls(progress, /* isFinal= */ false)) {
       group.minorityTimer.addTask(() -> completeCalls(progress, /* isFinal= */ true));
     }
   }

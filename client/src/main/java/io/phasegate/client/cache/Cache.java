@@ -8,10 +8,10 @@ import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
-import io.phasegate.core.runtime.Futures;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cache<T> {
   private static final Duration SLOW_REPLICA_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration SLOW_REPLICA_BACKOFF = Duration.ofMillis(200);
+
   private static final Duration MAX_TTL = Duration.ofDays(3650);
 
   private final OperationRunner runner;
@@ -48,9 +48,10 @@ public final class Cache<T> {
   }
 
   public CompletableFuture<ReadResult<T>> getAsync(String key) {
-    return runner.run(
+    long startNanos = runner.getEnvironment().getMonotonicNanos();
+    return runner.runWithRetries(
         OperationType.CACHE_READ,
-        attempt -> readEntry(attempt, key, quorum.createRetryPolicy()),
+        attempt -> readEntry(attempt, key, startNanos),
         ReadResult::fromError);
   }
 
@@ -83,14 +84,13 @@ public final class Cache<T> {
   }
 
   public CompletableFuture<WriteResult> deleteAsync(String key) {
-    return runner.run(
+    return runner.runWithRetries(
         OperationType.CACHE_WRITE,
         attempt -> quorum.deleteEntry(attempt, format, key),
         WriteResult::fromError);
   }
 
-  private CompletableFuture<ReadResult<T>> readEntry(
-      Attempt attempt, String key, RetryPolicy retryPolicy) {
+  private CompletableFuture<ReadResult<T>> readEntry(Attempt attempt, String key, long startNanos) {
     return quorum.readEntry(
         attempt,
         format,
@@ -100,25 +100,26 @@ public final class Cache<T> {
           EntryReply current = ReadRules.findCurrentReply(replies);
           return current != null
               ? createResult(attempt, key, replies, current)
-              : awaitSlowReplica(attempt, key, replies, retryPolicy);
+              : awaitSlowReplica(attempt, key, replies, startNanos);
         },
-        failure -> retryPolicy.retryOrThrow(failure, () -> readEntry(attempt, key, retryPolicy)));
+        CompletableFuture::failedFuture);
   }
 
   /** One of the replicas that answered has lost its record of the key, so the slowest decides. */
   private CompletableFuture<ReadResult<T>> awaitSlowReplica(
-      Attempt attempt, String key, Replies majority, RetryPolicy retryPolicy) {
+      Attempt attempt, String key, Replies majority, long startNanos) {
     return majority
         .handleAllReplies(
             replies -> {
               EntryReply current = ReadRules.findCurrentReply(replies);
-              if (current != null
-                  || !ReadRules.hasSlowReplica(replies)
-                  || retryPolicy.getElapsedNanos() >= SLOW_REPLICA_TIMEOUT.toNanos()) {
-                return createResult(attempt, key, replies, current);
+              Failure slowReplicaFailure = ReadRules.findSlowReplicaFailure(replies);
+              long elapsedNanos = runner.getEnvironment().getMonotonicNanos() - startNanos;
+              if (current == null
+                  && slowReplicaFailure != null
+                  && elapsedNanos < SLOW_REPLICA_TIMEOUT.toNanos()) {
+                throw new PhasegateException(slowReplicaFailure);
               }
-              return Futures.createDelay(runner.getEnvironment(), SLOW_REPLICA_BACKOFF)
-                  .thenCompose(unused -> readEntry(attempt, key, retryPolicy));
+              return createResult(attempt, key, replies, current);
             })
         .thenCompose(Function.identity());
   }
@@ -132,7 +133,7 @@ public final class Cache<T> {
   }
 
   private CompletableFuture<WriteResult> writeEntry(String key, T value, long ttlMillis) {
-    return runner.run(
+    return runner.runWithRetries(
         OperationType.CACHE_WRITE,
         attempt -> {
           checkCacheOnly(attempt.state(), key);

@@ -2,6 +2,7 @@ package io.phasegate.client.cache;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.client.operation.Attempt;
+import io.phasegate.client.operation.RetryPolicy;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
@@ -75,7 +76,8 @@ public final class CacheQuorum {
     for (CacheKey key : keys) {
       EntryCommand.Builder command = rows.createInvalidation(state, key);
       invalidations.add(
-          invalidateKey(state.getCacheReplicaMap(), key.getKey(), command, createRetryPolicy()));
+          invalidateKey(
+              state.getCacheReplicaMap(), key.getKey(), command, new RetryPolicy(environment)));
     }
     return Futures.whenAllComplete(invalidations).thenApply(unused -> Empty.getDefaultInstance());
   }
@@ -163,15 +165,11 @@ public final class CacheQuorum {
   private CompletableFuture<WriteResult> runWrite(
       Attempt attempt, String key, EntryCommand.Builder command, Consumer<Envelope> merger) {
     ReplicaGroup group = getGroup(attempt.state().getCacheReplicaMap(), key);
-    return new QuorumWrite(group, clock, createRetryPolicy(), command, merger).runRounds();
+    return new QuorumWrite(group, clock, command, merger).runRounds();
   }
 
   private ReplicaGroup getGroup(CacheReplicaMap replicaMap, String key) {
     store.adoptReplicaMap(replicaMap);
     return groups.get(groups.size() == 1 ? 0 : Sharding.getShard(key, groups.size()));
-  }
-
-  RetryPolicy createRetryPolicy() {
-    return new RetryPolicy(environment);
   }
 }

@@ -1,13 +1,11 @@
 package io.phasegate.client.cache;
 
-import com.google.protobuf.ByteString;
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
-import io.phasegate.protocol.ConvertRequest;
-import io.phasegate.protocol.ConvertedRecord;
+import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
 import org.slf4j.Logger;
@@ -42,17 +40,13 @@ final class HitDecoder<T> {
   private void convertEntry(
       Attempt attempt, ReplicaGroup group, String key, long revision, Envelope envelope) {
     try {
-      group.convertRecords(
-          ConvertRequest.newBuilder()
-              .setHeader(attempt.header())
-              .setFormat(format.getName())
-              .addRecords(
-                  ConvertedRecord.newBuilder()
-                      .setLocator(ByteString.copyFromUtf8(key))
-                      .setExpectedRevision(revision)
-                      .setExpectedVersion(envelope.getVersion())
-                      .setEnvelope(
-                          format.convert(envelope, attempt.getFormatState(format.getName())))));
+      group.startCall(
+          QuorumCall.of(
+              CacheQuorum.createCommand(EntryCommand.Kind.CONVERT, attempt, format, key)
+                  .setRevision(revision)
+                  .setExpectedVersion(envelope.getVersion())
+                  .setEnvelope(format.convert(envelope, attempt.getFormatState(format.getName())))
+                  .build()));
     } catch (PhasegateException e) {
       LOGGER.debug(
           "Leaving an entry of format={} to the backfill, which quarantines it",

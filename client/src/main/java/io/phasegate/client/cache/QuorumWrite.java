@@ -26,12 +26,17 @@ final class QuorumWrite {
 
   private final ReplicaGroup group;
   private final HybridClock clock;
-  private final RetryPolicy retryPolicy;
   private final EntryCommand.Builder command;
   private final Consumer<Envelope> merger;
 
   /** A bit for each replica that applied the current entry and order in any round. */
   private int appliedReplicas;
+
+  /**
+   * A bit for each replica that has not replied yet, and whose token in the command therefore
+   * precedes the call. It revokes too few tokens to count towards the majority.
+   */
+  private int provisionalReplicas;
 
   /**
    * Creates a write of {@code command}, to which it adds the tokens and the order.
@@ -41,15 +46,13 @@ final class QuorumWrite {
   QuorumWrite(
       ReplicaGroup group,
       HybridClock clock,
-      RetryPolicy retryPolicy,
       EntryCommand.Builder command,
       Consumer<Envelope> merger) {
     this.group = group;
     this.clock = clock;
-    this.retryPolicy = retryPolicy;
     this.command = command;
     this.merger = merger;
-    raiseOrder(WriteOrder.getDefaultInstance());
+    raiseOrder(WriteOrder.getDefaultInstance(), clock.generateTimestamp(0));
   }
 
   CompletableFuture<WriteResult> runRounds() {
@@ -58,26 +61,32 @@ final class QuorumWrite {
 
   private CompletableFuture<WriteResult> runRound(int roundNumber) {
     if (group.getStartNumber() > command.getOrder().getStartNumber()) {
-      raiseOrder(command.getOrder());
+      raiseOrder(command.getOrder(), command.getOrder().getTimestampMicros());
     }
+    // Several I/O threads may test the replies at once, while one of them starts the next round.
+    int appliedBefore = appliedReplicas;
+    int provisional = provisionalReplicas;
     return group.startCall(
         new QuorumCall<>(
             command.build(),
-            QuorumWrite::isDecided,
+            replies -> isDecided(replies, appliedBefore, provisional),
             replies -> handleReplies(roundNumber, replies),
-            this::handleFailure));
+            QuorumWrite::handleFailure));
   }
 
   /** Replicas apply a write independently, so a refusal by some does not exclude an effect. */
-  private CompletableFuture<WriteResult> handleFailure(PhasegateException failure) {
-    return retryPolicy.retryOrThrow(failure.withUnknownOutcome(), this::runRounds);
+  private static CompletableFuture<WriteResult> handleFailure(PhasegateException failure) {
+    return CompletableFuture.failedFuture(failure.withUnknownOutcome());
   }
 
   /**
-   * Another reply is needed only to learn whether an entry that one replica returned is current.
+   * Another reply is needed to learn whether an entry that one replica returned is current, or in
+   * place of a reply that does not count.
    */
-  private static boolean isDecided(Replies replies) {
-    return replies.countReplies(Replies::hasEnvelope) == 0 || findEntryToMerge(replies) != null;
+  private boolean isDecided(Replies replies, int appliedBefore, int provisional) {
+    int countedReplicas = appliedBefore | (replies.getReplicaBits() & ~provisional);
+    return Integer.bitCount(countedReplicas) >= group.quorumSize
+        && (replies.countReplies(Replies::hasEnvelope) == 0 || findEntryToMerge(replies) != null);
   }
 
   private CompletableFuture<WriteResult> handleReplies(int roundNumber, Replies replies) {
@@ -89,7 +98,7 @@ final class QuorumWrite {
               command.getRevision(),
               command.getHeader().getEpoch(),
               command.getEnvelope().getVersion());
-      if (Integer.bitCount(appliedReplicas) < group.replicaCount) {
+      if (Integer.bitCount(appliedReplicas) < group.replicaCount && !isSuperseded(replies)) {
         replies.handleAllReplies(this::repairReplicas);
       }
       return CompletableFuture.completedFuture(result);
@@ -102,7 +111,14 @@ final class QuorumWrite {
       command.clearMergeBelowVersion();
     }
     if (previous != null || WriteOrders.compareOrders(highestRefusal, command.getOrder()) >= 0) {
-      raiseOrder(WriteOrders.getHigherOrder(highestRefusal, command.getOrder()));
+      long exceededMicros =
+          Math.max(highestRefusal.getTimestampMicros(), command.getOrder().getTimestampMicros());
+      long clockMicros = clock.generateTimestamp(exceededMicros);
+      // With the lowest possible order, any write that revokes the second round's token is likely
+      // to be higher, and so ends this one. Later rounds must overtake concurrent deletes.
+      raiseOrder(
+          WriteOrders.getHigherOrder(highestRefusal, command.getOrder()),
+          roundNumber == 1 ? exceededMicros + 1 : clockMicros);
     }
     addFirstTokens(replies);
     if (roundNumber == MAX_ROUND_COUNT) {
@@ -113,13 +129,18 @@ final class QuorumWrite {
     return runRound(roundNumber + 1);
   }
 
+  private boolean isSuperseded(Replies replies) {
+    return replies.hasMajority(
+        reply -> WriteOrders.compareOrders(reply.getOrder(), command.getOrder()) > 0);
+  }
+
   /** Marks the replicas that applied the write, and returns the highest order of the others. */
   private WriteOrder recordReplies(Replies replies) {
     WriteOrder highestRefusal = WriteOrder.getDefaultInstance();
     for (int index = 0; index < group.replicaCount; index++) {
       EntryReply reply = replies.findReply(index);
       if (reply != null && reply.getApplied()) {
-        appliedReplicas |= 1 << index;
+        appliedReplicas |= (1 << index) & ~provisionalReplicas;
       } else if (reply != null && (appliedReplicas & (1 << index)) == 0) {
         highestRefusal = WriteOrders.getHigherOrder(highestRefusal, reply.getOrder());
       }
@@ -127,15 +148,23 @@ final class QuorumWrite {
     return highestRefusal;
   }
 
-  /** With these, a later round does not revoke the tokens of the writes that it overlaps. */
+  /**
+   * With these, a later round does not revoke the tokens of the writes that it overlaps. On a
+   * replica with no token in the command it would, and the writes of a hot key would starve there
+   * (journal/cache-peak.md).
+   */
   private void addFirstTokens(Replies replies) {
+    if (command.getTokensCount() == 0) {
+      command.addAllTokens(group.listTokens());
+      provisionalReplicas = (1 << group.replicaCount) - 1;
+    }
     for (int index = 0; index < group.replicaCount; index++) {
       FillToken token = replies.getToken(index);
-      if (index == command.getTokensCount()) {
-        command.addTokens(token);
-      } else if (token.getIncarnation() != 0
-          && token.getIncarnation() != command.getTokens(index).getIncarnation()) {
+      if (token.getIncarnation() != 0
+          && ((provisionalReplicas & (1 << index)) != 0
+              || token.getIncarnation() != command.getTokens(index).getIncarnation())) {
         command.setTokens(index, token);
+        provisionalReplicas &= ~(1 << index);
       }
     }
   }
@@ -151,12 +180,12 @@ final class QuorumWrite {
         : null;
   }
 
-  private void raiseOrder(WriteOrder lowerBound) {
+  private void raiseOrder(WriteOrder lowerBound, long timestampMicros) {
     command.setOrder(
         WriteOrders.createOrder(
             Math.max(command.getGeneration(), lowerBound.getGeneration()),
             Math.max(group.getStartNumber(), lowerBound.getStartNumber()),
-            clock.generateTimestamp(lowerBound.getTimestampMicros())));
+            timestampMicros));
     appliedReplicas = 0;
   }
 

@@ -2,6 +2,7 @@ package io.phasegate.client.cache;
 
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.stream.IntStream;
@@ -65,17 +66,23 @@ final class ReadRules {
 
   private static boolean mayReplace(EntryReply other, EntryReply candidate) {
     int comparison = Replies.compareOrders(other, candidate);
-    return comparison > 0 || (comparison == 0 && other.getDeleted() && !candidate.getDeleted());
+    if (comparison != 0) {
+      return comparison > 0;
+    }
+    return !candidate.getDeleted()
+        && (other.getDeleted() || other.getRevision() > candidate.getRevision());
   }
 
-  /** Returns whether a request timed out or met an overloaded replica, which may answer later. */
-  static boolean hasSlowReplica(Replies replies) {
+  /** Returns the failure of a replica that timed out or is overloaded, and so may answer later. */
+  static @Nullable Failure findSlowReplicaFailure(Replies replies) {
     return IntStream.range(0, replies.getReplicaCount())
         .mapToObj(replies::findFailure)
-        .anyMatch(
+        .filter(
             failure ->
                 failure != null
                     && (failure.getCode() == ErrorCode.TIMEOUT
-                        || failure.getCode() == ErrorCode.OVERLOADED));
+                        || failure.getCode() == ErrorCode.OVERLOADED))
+        .findFirst()
+        .orElse(null);
   }
 }

@@ -2,7 +2,6 @@ package io.phasegate.client.cache;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.CacheStore;
-import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FillToken;
@@ -76,11 +75,9 @@ final class ReplicaGroup {
     return startNumber.get();
   }
 
-  /** Sends {@code request} to each replica, and ignores the outcome. */
-  void convertRecords(ConvertRequest.Builder request) {
-    for (int index = 0; index < replicaCount; index++) {
-      store.convertRecords(request.setShard(firstShard + index).build());
-    }
+  /** Runs {@code task} on a replica's I/O thread, once that has read every ready socket. */
+  void runAfterReads(int replicaIndex, Runnable task) {
+    store.scheduleSend(firstShard + replicaIndex, task);
   }
 
   /** Called once for each batch, when a majority has responded or failed. */

@@ -53,6 +53,15 @@ final class Replies {
     return response == null ? FillToken.getDefaultInstance() : response.getToken();
   }
 
+  /** Returns a bit for each replica that has replied. */
+  int getReplicaBits() {
+    int bits = 0;
+    for (int index = 0; index < getReplicaCount(); index++) {
+      bits |= findReply(index) == null ? 0 : 1 << index;
+    }
+    return bits;
+  }
+
   int countReplies(Predicate<EntryReply> condition) {
     int count = 0;
     for (int index = 0; index < getReplicaCount(); index++) {

@@ -6,6 +6,7 @@ import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -80,6 +81,17 @@ public final class OperationRunner {
     return new Execution<>(operation, type, errorMapper).startWithDeadline();
   }
 
+  /**
+   * Like {@link #run(OperationType, Function, Function)}, and also repeats {@code operation} by the
+   * {@link RetryPolicy}. It holds no epoch during a backoff, so an overload does not delay a step.
+   */
+  public <R> CompletableFuture<R> runWithRetries(
+      OperationType type,
+      Function<Attempt, CompletableFuture<R>> operation,
+      Function<Throwable, R> errorMapper) {
+    return new Execution<>(operation, type, errorMapper).startWithRetries();
+  }
+
   /** Starts {@code operation}, which must not throw, and makes {@link #closeAsync} wait for it. */
   public <R> CompletableFuture<R> trackOperation(Supplier<CompletableFuture<R>> operation) {
     openOperations.retain();
@@ -131,6 +143,7 @@ public final class OperationRunner {
     private final @Nullable OperationType type;
     private final @Nullable Function<Throwable, R> errorMapper;
     private @Nullable Deadline deadline;
+    private @Nullable RetryPolicy retryPolicy;
     private int attemptCount;
     private boolean outcomeUnknown;
 
@@ -152,6 +165,11 @@ public final class OperationRunner {
     CompletableFuture<R> startWithDeadline() {
       deadline = deadlines.addDeadline(startNanos, this::reportFailure);
       return deadline == null ? result : start();
+    }
+
+    CompletableFuture<R> startWithRetries() {
+      retryPolicy = new RetryPolicy(environment, startNanos);
+      return startWithDeadline();
     }
 
     private void startAttempt() {
@@ -190,11 +208,15 @@ public final class OperationRunner {
       boolean stale =
           failure.getCode() == ErrorCode.STALE_EPOCH
               || failure.getCode() == ErrorCode.STALE_REPLICA_MAP;
-      if (!stale || ++attemptCount >= MAX_ATTEMPT_COUNT) {
+      outcomeUnknown |= failure.isOutcomeUnknown();
+      if (!stale) {
+        retryAfterBackoff(failure);
+        return;
+      }
+      if (++attemptCount >= MAX_ATTEMPT_COUNT) {
         fail(failure);
         return;
       }
-      outcomeUnknown |= failure.isOutcomeUnknown();
       FleetState fence = failure.getFailure().getFence();
       if (fence.getEpoch() > getState().getEpoch()) {
         fenceHandler.handleFence(fence).whenComplete((unused, error) -> retryAttempt(attempt));
@@ -203,7 +225,18 @@ public final class OperationRunner {
       }
     }
 
+    private void retryAfterBackoff(PhasegateException failure) {
+      Optional.ofNullable(retryPolicy)
+          .flatMap(policy -> policy.findBackoff(failure))
+          .ifPresentOrElse(
+              backoff -> environment.schedule(backoff, this::startAttempt), () -> fail(failure));
+    }
+
     private void retryAttempt(Attempt refusedAttempt) {
+      if (retryPolicy != null) {
+        // The time that a fence cost does not count towards the policy's timeout.
+        retryPolicy = new RetryPolicy(environment);
+      }
       if (!isAdmitted() || getState().getEpoch() > refusedAttempt.state().getEpoch()) {
         startAttempt();
       } else {

@@ -92,7 +92,7 @@ public final class MessageBatch<T> {
     QueueRules.checkRange("messageCount", values.size(), 1, QueueRules.MAX_ENQUEUE_COUNT);
     List<Envelope> envelopes =
         values.stream().map(value -> queue.encodeValue(attempt, value)).toList();
-    return allocateIdsOnce()
+    return allocateIdsOnce(attempt)
         .thenCompose(
             range -> {
               ids = range;
@@ -112,9 +112,9 @@ public final class MessageBatch<T> {
                     0, attempt.state().getEpoch(), envelopes.get(0).getVersion()));
   }
 
-  private synchronized CompletableFuture<IdRange> allocateIdsOnce() {
+  private synchronized CompletableFuture<IdRange> allocateIdsOnce(Attempt attempt) {
     if (allocation == null || allocation.isCompletedExceptionally()) {
-      allocation = allocator.allocateIds(values.size());
+      allocation = allocator.allocateIds(attempt.header(), values.size());
     }
     return allocation;
   }

@@ -4,6 +4,7 @@ import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.ProducerId;
+import io.phasegate.protocol.RequestHeader;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,21 +35,26 @@ final class MessageIdAllocator {
     this.shard = Math.floorMod(environment.nextRandomLong(), store.getShardCount());
   }
 
-  synchronized CompletableFuture<IdRange> allocateIds(int messageCount) {
+  synchronized CompletableFuture<IdRange> allocateIds(RequestHeader header, int messageCount) {
     // An earlier caller's request may have used up its timeout during a fault that has now ended.
     boolean requestPending = producer != null && !producer.isDone();
-    CompletableFuture<IdRange> ids = reserveIds(messageCount);
-    return requestPending ? ids.exceptionallyCompose(error -> reserveIds(messageCount)) : ids;
+    CompletableFuture<IdRange> ids = reserveIds(header, messageCount);
+    return requestPending
+        ? ids.exceptionallyCompose(error -> reserveIds(header, messageCount))
+        : ids;
   }
 
-  private synchronized CompletableFuture<IdRange> reserveIds(int messageCount) {
+  private synchronized CompletableFuture<IdRange> reserveIds(
+      RequestHeader header, int messageCount) {
     long nowNanos = environment.getMonotonicNanos();
     if (producer == null
         || producer.isCompletedExceptionally()
         || nextSequence >= MESSAGES_PER_PRODUCER
         || nowNanos - openedNanos > MAX_PRODUCER_AGE.toNanos()) {
       shard = (shard + 1) % store.getShardCount();
-      producer = store.openProducer(OpenProducerRequest.newBuilder().setShard(shard).build());
+      producer =
+          store.openProducer(
+              OpenProducerRequest.newBuilder().setHeader(header).setShard(shard).build());
       nextSequence = 0;
       openedNanos = nowNanos;
     }

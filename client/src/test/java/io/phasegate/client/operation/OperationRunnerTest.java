@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class OperationRunnerTest {
@@ -93,6 +94,40 @@ class OperationRunnerTest {
 
     assertThat(result).isCompletedWithValue("accepted");
     assertThat(attemptedEpochs).containsExactly(0L, 5L);
+  }
+
+  @Test
+  void holdsNoEpochDuringBackoffAndRetriesInNewEpoch() {
+    CompletableFuture<Long> result =
+        runner.runWithRetries(
+            OperationType.CACHE_WRITE,
+            attempt ->
+                attempt.header().getEpoch() == 0
+                    ? CompletableFuture.failedFuture(
+                        new PhasegateException(ErrorCode.OVERLOADED, "shed"))
+                    : CompletableFuture.completedFuture(attempt.header().getEpoch()),
+            error -> -1L);
+
+    assertThat(result).isNotDone();
+    assertThat(epochs.adoptState(createState(1))).isCompleted();
+    assertThat(simulation.awaitResult(result)).isEqualTo(1);
+  }
+
+  @Test
+  void reportsUnknownOutcomeOfFirstAttemptWhenRetriesAreRefused() {
+    PhasegateException refusal = new PhasegateException(ErrorCode.OVERLOADED, "shed");
+    AtomicInteger attemptCount = new AtomicInteger();
+
+    CompletableFuture<WriteResult> result =
+        runner.runWithRetries(
+            OperationType.CACHE_WRITE,
+            attempt ->
+                CompletableFuture.failedFuture(
+                    attemptCount.getAndIncrement() == 0 ? refusal.withUnknownOutcome() : refusal),
+            WriteResult::fromError);
+
+    assertThat(simulation.awaitResult(result))
+        .isEqualTo(new WriteResult.Unknown(ErrorCode.OVERLOADED, "shed"));
   }
 
   @Test

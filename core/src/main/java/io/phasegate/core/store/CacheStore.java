@@ -88,6 +88,9 @@ public interface CacheStore extends FencedStore {
    * revision, it may instead keep a table-backed entry of at least that revision, or replace an
    * older one by the command's envelope if the fence permits that write. It never creates an entry.
    *
+   * <p>CONVERT replaces the envelope of the entry, if that has the command's revision and expected
+   * version. It revokes no token.
+   *
    * <p>For SET and DELETE, the first rule that matches decides:
    *
    * <ol>

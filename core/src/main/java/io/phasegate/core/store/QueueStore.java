@@ -25,7 +25,10 @@ import java.util.concurrent.CompletableFuture;
  * message is ready.
  */
 public interface QueueStore extends FencedStore {
-  /** Returns a producer ID that the shard has never returned before. */
+  /**
+   * Returns a producer ID that the shard has never returned before. The store may refuse a stale
+   * header, so that a stale process causes no durable write.
+   */
   CompletableFuture<ProducerId> openProducer(OpenProducerRequest request);
 
   /**

@@ -115,7 +115,7 @@ final class StaleWriter implements LoadGenerator.Sender {
             .setFirstProducerSequence(1)
             .addEnvelopes(envelope);
     return queue
-        .openProducer(OpenProducerRequest.newBuilder().setShard(shard).build())
+        .openProducer(OpenProducerRequest.newBuilder().setHeader(header).setShard(shard).build())
         .thenCompose(producer -> queue.enqueueMessages(request.setProducer(producer).build()));
   }
 

@@ -8,12 +8,16 @@ import io.phasegate.client.result.WriteResult;
 import io.phasegate.client.table.Table;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -105,5 +109,19 @@ abstract class AccountFixture {
         .isInstanceOfSatisfying(
             WriteResult.Refused.class,
             refused -> assertThat(refused.code()).isEqualTo(expectedCode));
+  }
+
+  /** Returns a list that receives the kind of each later command to cache replica {@code shard}. */
+  final List<EntryCommand.Kind> recordCommandKinds(int shard) {
+    List<EntryCommand.Kind> kinds = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              if (call.request() instanceof EntryBatch batch && batch.getShard() == shard) {
+                batch.getCommandsList().forEach(command -> kinds.add(command.getKind()));
+              }
+            });
+    return kinds;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.cache.ReadThroughCache;
+import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
@@ -237,6 +238,51 @@ class CacheClientTest extends AccountFixture {
     }
     List<Duration> sorted = latencies.stream().map(simulation::awaitResult).sorted().toList();
     assertThat(sorted.get(sorted.size() - 1)).isLessThan(Duration.ofMillis(6 * 60));
+  }
+
+  @Test
+  void sendsAboutTwoRoundsForEachSetOfHotKey() {
+    List<Cache<AccountV1>> caches =
+        IntStream.range(0, 4).mapToObj(index -> startCache("web-" + index, OLD_BUILD)).toList();
+    List<EntryCommand.Kind> kinds = recordCommandKinds(/* shard= */ 0);
+    simulation.getNetwork().setFaultRates(0, 0, /* reorderRate= */ 1);
+    int setCount = 3000;
+
+    for (int index = 0; index < setCount; index++) {
+      caches.get(index % caches.size()).setAsync("key", new AccountV1(index, ""));
+      simulation.runFor(Duration.ofMillis(1));
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat((double) kinds.size() / setCount).isBetween(1.0, 2.5);
+  }
+
+  @Test
+  void convertsEntryThatIsReadWithCommandOfOrdinaryBatch() {
+    startApplication("old", OLD_BUILD).stop();
+    Cache<AccountV2> cache =
+        new Application<>(
+                cluster.startApplication(
+                    "web", builder -> builder.format(DUAL_BUILD).backfill(false)),
+                DUAL_BUILD)
+            .client.getCache(DUAL_BUILD);
+    setEntry(cache, new AccountV2(1, "email"));
+    cluster.startChange(FORMAT, 2);
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATING);
+    simulation.runFor(Duration.ofSeconds(3));
+    List<EntryCommand.Kind> kinds = recordCommandKinds(/* shard= */ 0);
+
+    for (int expectedVersion : List.of(1, 2)) {
+      assertThat(simulation.awaitResult(cache.getAsync("key")))
+          .isInstanceOfSatisfying(
+              ReadResult.Value.class,
+              hit -> assertThat(hit.storedVersion()).isEqualTo(expectedVersion));
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(kinds)
+        .containsExactly(EntryCommand.Kind.READ, EntryCommand.Kind.CONVERT, EntryCommand.Kind.READ);
+    assertThat(getEntry(cache)).contains(new AccountV2(1, "email"));
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.core.runtime.Futures;
-import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -138,15 +137,7 @@ class CacheReplicaLossTest extends AccountFixture {
     Cache<AccountV1> cache = startCache("web", OLD_BUILD);
     setEntry(cache, FIRST);
     List<String> keys = IntStream.range(0, 2000).mapToObj(index -> "key-" + index).toList();
-    List<EntryCommand.Kind> receivedKinds = new ArrayList<>();
-    simulation
-        .getNetwork()
-        .addCallObserver(
-            call -> {
-              if (call.request() instanceof EntryBatch batch && batch.getShard() == 2) {
-                batch.getCommandsList().forEach(command -> receivedKinds.add(command.getKind()));
-              }
-            });
+    List<EntryCommand.Kind> receivedKinds = recordCommandKinds(/* shard= */ 2);
     cluster.getNode("cache-3").getProcess().pause();
     for (String key : keys) {
       simulation.awaitResult(cache.setAsync(key, SECOND)).getOrThrow();

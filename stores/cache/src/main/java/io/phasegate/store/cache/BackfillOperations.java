@@ -44,11 +44,12 @@ final class BackfillOperations {
       Segment segment = memory.getSegment(key);
       synchronized (segment) {
         checkWrite(request.getHeader(), key, converted.getEnvelope());
-        StoredEntry entry = segment.findEntry(key, nowNanos);
-        if (entry != null
-            && entry.getField(Field.REVISION) == converted.getExpectedRevision()
-            && entry.getVersion() == converted.getExpectedVersion()) {
-          replaceEnvelope(segment, key, entry, converted.getEnvelope());
+        if (segment.convertEntry(
+            key,
+            segment.findEntry(key, nowNanos),
+            converted.getExpectedRevision(),
+            converted.getExpectedVersion(),
+            converted.getEnvelope())) {
           convertedCount++;
         }
       }
@@ -86,7 +87,7 @@ final class BackfillOperations {
       }
       // A table-backed entry must equal its row, so a repair can only remove it.
       if (request.hasReplacement() && !entry.hasFlag(Flag.TABLE_BACKED)) {
-        replaceEnvelope(segment, key, entry, request.getReplacement());
+        segment.replaceEnvelope(key, entry, request.getReplacement());
       } else {
         segment.deleteEntry(entry);
       }
@@ -97,14 +98,5 @@ final class BackfillOperations {
   private void checkWrite(RequestHeader header, EntryKey key, Envelope envelope) {
     FenceRules.checkWrite(fence.getFence(), header, key.format(), envelope.getVersion());
     Limits.checkEnvelope(envelope);
-  }
-
-  private static void replaceEnvelope(
-      Segment segment, EntryKey key, StoredEntry entry, Envelope envelope) {
-    segment.storeEntry(
-        key,
-        entry,
-        new EntryContent(
-            entry.getField(Field.REVISION), envelope, entry.hasFlag(Flag.TABLE_BACKED)));
   }
 }

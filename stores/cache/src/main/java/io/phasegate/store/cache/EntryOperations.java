@@ -39,7 +39,7 @@ final class EntryOperations {
       FleetState state = fence.getFence(command.getGeneration());
       switch (command.getKind()) {
         case READ, DELETE -> FenceRules.checkEpoch(state, command.getHeader());
-        case FILL, SET -> {
+        case FILL, SET, CONVERT -> {
           checkWrite(state, command);
           key.checkKey();
         }
@@ -52,6 +52,15 @@ final class EntryOperations {
         case FILL -> fillEntry(commandToken, command, target);
         case INVALIDATE -> invalidateEntry(state, command, target);
         case SET, DELETE -> writeEntry(batch.getToken(), commandToken, command, target);
+        case CONVERT -> {
+          segment.convertEntry(
+              key,
+              target.entry,
+              command.getRevision(),
+              command.getExpectedVersion(),
+              command.getEnvelope());
+          yield EntryReply.getDefaultInstance();
+        }
         default -> throw EntryBatches.createUnknownKindError(command);
       };
     }

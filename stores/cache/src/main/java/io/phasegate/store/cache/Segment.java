@@ -1,5 +1,6 @@
 package io.phasegate.store.cache;
 
+import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.VersionCounts;
 import io.phasegate.store.cache.StoredEntry.Field;
@@ -111,6 +112,30 @@ final class Segment {
     }
     compactLog(key.hash());
     return Objects.requireNonNull(log.findEntry(key.hash()));
+  }
+
+  /** Replaces the envelope if {@code entry} is as expected, and returns whether it did. */
+  boolean convertEntry(
+      EntryKey key,
+      @Nullable StoredEntry entry,
+      long expectedRevision,
+      int expectedVersion,
+      Envelope envelope) {
+    if (entry == null
+        || entry.getField(Field.REVISION) != expectedRevision
+        || entry.getVersion() != expectedVersion) {
+      return false;
+    }
+    replaceEnvelope(key, entry, envelope);
+    return true;
+  }
+
+  void replaceEnvelope(EntryKey key, StoredEntry entry, Envelope envelope) {
+    storeEntry(
+        key,
+        entry,
+        new EntryContent(
+            entry.getField(Field.REVISION), envelope, entry.hasFlag(Flag.TABLE_BACKED)));
   }
 
   /** Removes the entry of {@code key}, and revokes the tokens below {@code counter}. */

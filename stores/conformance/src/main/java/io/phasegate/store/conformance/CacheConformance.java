@@ -105,6 +105,32 @@ public abstract class CacheConformance extends FencedStoreConformance {
   }
 
   @Test
+  void convertsByCommandOnlyEntryOfExpectedRevisionAndVersion() {
+    raiseFence(2, 1, 1, 2);
+    assertThat(applyWrite(createSet(7))).isTrue();
+    raiseFence(3, 2, 1, 2);
+    Envelope converted = createEnvelope(2, "converted");
+    EntryCommand command =
+        createCommand(Kind.CONVERT)
+            .setHeader(createHeader(3))
+            .setRevision(7)
+            .setExpectedVersion(1)
+            .setEnvelope(converted)
+            .build();
+
+    assertFailure(
+        sendCommand(command.toBuilder().setHeader(createHeader(2))), ErrorCode.STALE_EPOCH);
+    awaitResult(sendCommand(command.toBuilder().setRevision(6)));
+    awaitResult(sendCommand(command.toBuilder().setExpectedVersion(2)));
+    assertThat(countRecords()).containsOnlyKeys(1);
+
+    awaitResult(sendCommand(command.toBuilder()));
+    EntryReply entry = awaitResult(sendRead(3, 2));
+    assertThat(entry.getEnvelope()).isEqualTo(converted.toByteString());
+    assertThat(entry.getRevision()).isEqualTo(7);
+  }
+
+  @Test
   void keepsHigherRevisionOfConcurrentFills() {
     raiseFence(2, 1, 1);
     FillToken token = requestToken();

@@ -4,6 +4,7 @@ import static io.phasegate.store.conformance.QueueFixtures.createAwait;
 import static io.phasegate.store.conformance.QueueFixtures.createEnqueue;
 import static io.phasegate.store.conformance.QueueFixtures.createReceive;
 import static io.phasegate.store.conformance.QueueFixtures.getPayloads;
+import static io.phasegate.store.conformance.StoreFixtures.createHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.core.config.NodeConfig;
@@ -12,6 +13,7 @@ import io.phasegate.protocol.AwaitMessagesResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.PartitionStatus;
 import io.phasegate.protocol.ProducerId;
 import io.phasegate.protocol.ReceivedMessage;
@@ -46,6 +48,20 @@ class MemoryQueueTest extends RocksQueueTest {
 
     assertFailure(getStore().enqueueMessages(request.build()), ErrorCode.HISTORY_EXPIRED);
     assertThat(getStatus().getPendingCount()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesToOpenProducerForStaleHeaderButNotWithoutHeader() {
+    raiseFence(2, 1, 1);
+    OpenProducerRequest.Builder request = OpenProducerRequest.newBuilder();
+
+    ProducerId first = awaitResult(getStore().openProducer(request.build()));
+    assertFailure(
+        getStore().openProducer(request.setHeader(createHeader(1)).build()), ErrorCode.STALE_EPOCH);
+    ProducerId second =
+        awaitResult(getStore().openProducer(request.setHeader(createHeader(2)).build()));
+
+    assertThat(second.getAssignedId()).isEqualTo(first.getAssignedId() + 1);
   }
 
   @Test

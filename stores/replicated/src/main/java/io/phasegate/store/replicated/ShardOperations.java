@@ -312,11 +312,17 @@ public final class ShardOperations {
     return operation.apply(transaction, request);
   }
 
-  /** Returns null if the request's type has no header. An unset header has epoch 0. */
+  /**
+   * Returns null if the request's type has no header, or an optional one that is unset. Any other
+   * unset header has epoch 0.
+   */
   static @Nullable RequestHeader findHeader(Message request) {
     for (FieldDescriptor field : request.getDescriptorForType().getFields()) {
       if (field.getName().equals("header")) {
-        return (RequestHeader) request.getField(field);
+        boolean isOptional = field.getContainingOneof() != null;
+        return isOptional && !request.hasField(field)
+            ? null
+            : (RequestHeader) request.getField(field);
       }
     }
     return null;

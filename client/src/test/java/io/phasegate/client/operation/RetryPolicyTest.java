@@ -1,4 +1,4 @@
-package io.phasegate.client.cache;
+package io.phasegate.client.operation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
