@@ -298,17 +298,21 @@ class RelayTransportTest {
   void peerCheckFindsPartitionOfEitherHop() {
     nodes.subList(0, 3).forEach(this::assertEchoed);
     simulation.getNetwork().dropTraffic("relay-0", "cache-0");
+    assertThat(findUnreachableNodes(1)).containsExactly("cache-0");
+
+    // A check is repeated through any relay that the process still reaches.
     simulation
         .getNetwork()
-        .partitionHosts(List.of("web"), List.of("relay-1", "relay-4", "relay-7"));
-    ConfirmRound round = ConfirmRound.newBuilder().setId(1).setPeerTimeoutMillis(5000).build();
+        .partitionHosts(List.of("web"), relays.stream().map(NodeConfig::id).toList());
+    assertThat(findUnreachableNodes(2)).containsExactly("cache-0", "cache-1", "cache-2");
+  }
 
-    assertThat(
-            simulation.awaitResult(
-                transport
-                    .getPeerChecker()
-                    .findUnreachableNodes(
-                        application, round, CacheReplicaMap.getDefaultInstance())))
-        .containsExactly("cache-0", "cache-1");
+  private List<String> findUnreachableNodes(long roundId) {
+    ConfirmRound round =
+        ConfirmRound.newBuilder().setId(roundId).setPeerTimeoutMillis(5000).build();
+    return simulation.awaitResult(
+        transport
+            .getPeerChecker()
+            .findUnreachableNodes(application, round, CacheReplicaMap.getDefaultInstance()));
   }
 }
