@@ -35,18 +35,21 @@ final class CoordinatorEndpoint {
   }
 
   void registerMethods(RpcHandlers handlers) {
+    HeartbeatQueue heartbeats = new HeartbeatQueue(replica.getLoop());
     handlers.register(SessionMethods.REGISTER, this::registerMember);
     handlers.register(
         SessionMethods.HEARTBEAT,
         (peer, heartbeat) -> {
           SessionSecrets.checkSecret(heartbeat.getSessionId(), heartbeat.getSessionSecret());
-          return replica.callLeader(leader -> leader.handleHeartbeat(peer, heartbeat));
+          return CompletableFuture.supplyAsync(
+              () -> replica.getLeader().handleHeartbeat(peer, heartbeat), heartbeats::executeLater);
         });
     handlers.registerOneWay(
         SessionMethods.REPORT,
         (peer, heartbeat) -> {
           SessionSecrets.checkSecret(heartbeat.getSessionId(), heartbeat.getSessionSecret());
-          replica.callLeader(leader -> leader.recordHeartbeat(peer, heartbeat));
+          CompletableFuture.runAsync(
+              () -> replica.getLeader().recordHeartbeat(peer, heartbeat), heartbeats::executeNow);
         });
     handlers.registerOneWay(
         SessionMethods.REPORT_PROBE,

@@ -109,7 +109,7 @@ final class Leader implements MembershipListener, AutoCloseable {
   }
 
   Directive handleHeartbeat(Peer peer, Heartbeat heartbeat) {
-    return directives.createHeartbeatResponse(recordHeartbeat(peer, heartbeat));
+    return directives.createHeartbeatResponse(recordHeartbeat(peer, heartbeat), heartbeat);
   }
 
   Connection recordHeartbeat(Peer peer, Heartbeat heartbeat) {

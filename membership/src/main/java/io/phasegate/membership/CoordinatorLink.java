@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 final class CoordinatorLink implements AutoCloseable {
   private static final Duration INITIAL_BACKOFF = Duration.ofMillis(10);
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(1);
+  private static final int MAX_BACKOFF_EXPONENT = 16;
   private static final Duration MAX_ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
 
   private final Environment environment;
@@ -30,6 +31,8 @@ final class CoordinatorLink implements AutoCloseable {
   private final Duration attemptTimeout;
   private volatile int leaderIndex;
   private int failureCount;
+  private int consecutiveTimeoutCount;
+  private Duration maxReconnectDelay = Duration.ZERO;
 
   CoordinatorLink(
       Environment environment,
@@ -71,11 +74,18 @@ final class CoordinatorLink implements AutoCloseable {
 
   void recordLeaderAnswer() {
     failureCount = 0;
+    consecutiveTimeoutCount = 0;
+  }
+
+  void setMaxReconnectDelay(Duration delay) {
+    maxReconnectDelay = delay;
   }
 
   /** Selects the replica for the next attempt after a retryable {@code failure}. */
   void recordFailure(PhasegateException failure) {
     failureCount++;
+    consecutiveTimeoutCount =
+        failure.getCode() == ErrorCode.TIMEOUT ? consecutiveTimeoutCount + 1 : 0;
     if (failure.getCode() != ErrorCode.OVERLOADED) {
       int hintedIndex = nodeIds.indexOf(failure.getFailure().getLeaderNodeId());
       leaderIndex = hintedIndex >= 0 ? hintedIndex : getNextIndex();
@@ -88,10 +98,31 @@ final class CoordinatorLink implements AutoCloseable {
 
   /** Returns a random delay whose upper bound doubles with each consecutive failure. */
   Duration drawBackoff() {
-    long boundNanos =
-        Math.min(
-            INITIAL_BACKOFF.toNanos() << Math.min(failureCount, 16),
-            Math.min(MAX_BACKOFF.toNanos(), attemptTimeout.toNanos()));
+    return drawDelay(getBackoffBoundNanos());
+  }
+
+  /**
+   * Like {@link #drawBackoff}, but consecutive timeouts raise the bound up to {@code
+   * maxReconnectDelay}. They mean a partition or an overloaded leader, and either would otherwise
+   * end with all members connecting at once.
+   */
+  Duration drawReconnectDelay() {
+    long boundNanos = getBackoffBoundNanos();
+    if (consecutiveTimeoutCount > 0) {
+      long doubledNanos =
+          (attemptTimeout.toNanos() << Math.min(consecutiveTimeoutCount, MAX_BACKOFF_EXPONENT)) / 4;
+      boundNanos = Math.max(boundNanos, Math.min(doubledNanos, maxReconnectDelay.toNanos()));
+    }
+    return drawDelay(boundNanos);
+  }
+
+  private long getBackoffBoundNanos() {
+    return Math.min(
+        INITIAL_BACKOFF.toNanos() << Math.min(failureCount, MAX_BACKOFF_EXPONENT),
+        Math.min(MAX_BACKOFF.toNanos(), attemptTimeout.toNanos()));
+  }
+
+  private Duration drawDelay(long boundNanos) {
     return Duration.ofNanos(Math.floorMod(environment.nextRandomLong(), boundNanos));
   }
 

@@ -215,6 +215,7 @@ public final class MemberSession {
 
   private void handleResponse(Directive response) {
     recordLeaderAnswer();
+    link.setMaxReconnectDelay(Duration.ofMillis(response.getMaxReconnectDelayMillis()));
     registered = true;
     refused = false;
     applyDirective(response);
@@ -231,7 +232,7 @@ public final class MemberSession {
     if (failure.isRetryable() || failure.getCode() == ErrorCode.INTERNAL) {
       link.recordFailure(failure);
       coordinatorUnavailable = link.isLeaderUnavailable();
-      scheduleCall(link.drawBackoff());
+      scheduleCall(link.drawReconnectDelay());
       return;
     }
     recordLeaderAnswer();

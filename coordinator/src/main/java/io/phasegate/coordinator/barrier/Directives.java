@@ -8,6 +8,7 @@ import io.phasegate.coordinator.state.Steps;
 import io.phasegate.coordinator.term.SessionTiming;
 import io.phasegate.membership.SessionMethods;
 import io.phasegate.protocol.Directive;
+import io.phasegate.protocol.Heartbeat;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +40,14 @@ public final class Directives {
   }
 
   /** Returns the response to a heartbeat, which repeats any push that was lost. */
-  public Directive createHeartbeatResponse(Connection connection) {
+  public Directive createHeartbeatResponse(Connection connection, Heartbeat heartbeat) {
     Directive.Builder directive =
         createDirective(connection.getMember().isNode(), isBehind(connection));
     if (connection.getMember().isNode()) {
       directive.addAllWatchedSessionIds(detector.getWatchedSessionIds());
+    } else if (heartbeat.getLatenciesCount() == 0) {
+      directive.setHeartbeatIntervalMillis(
+          (int) timing.getIdleHeartbeatInterval(connections.getConnections().size()).toMillis());
     }
     return directive.build();
   }
@@ -90,13 +94,13 @@ public final class Directives {
   }
 
   private Directive.Builder createDirective(boolean isNode, boolean includesState) {
+    int memberCount = connections.getConnections().size();
     Duration heartbeatInterval =
-        isNode
-            ? timing.getNodeHeartbeatInterval()
-            : timing.getHeartbeatInterval(connections.getConnections().size());
+        isNode ? timing.getNodeHeartbeatInterval() : timing.getHeartbeatInterval(memberCount);
     Directive.Builder directive =
         Directive.newBuilder()
             .setHeartbeatIntervalMillis((int) heartbeatInterval.toMillis())
+            .setMaxReconnectDelayMillis((int) timing.getMaxReconnectDelay(memberCount).toMillis())
             .setCompletedEpoch(steps.getCompletedState().getEpoch());
     if (isNode) {
       directive.setFence(steps.getFence()).setStartNumber(state.getStartNumber());

@@ -43,7 +43,7 @@ public final class ConnectionTable {
   public void addUnconnectedMember(Member member) {
     int memberCount = term.getState().getMembers().getMembers().size();
     detector.suspectMember(
-        addMember(member), timing.getHeartbeatInterval(memberCount).multipliedBy(2));
+        addMember(member), timing.getIdleHeartbeatInterval(memberCount).multipliedBy(2));
   }
 
   public void removeMember(Member member) {

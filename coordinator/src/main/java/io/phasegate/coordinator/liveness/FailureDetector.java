@@ -31,12 +31,17 @@ public final class FailureDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
   private static final int MAX_WATCHED_COUNT = 1024;
   private static final int MAX_BACKOFF_EXPONENT = 10;
+  private static final int MAX_PROBE_COUNT = 128;
+
+  /** Bounds the leader's connection attempts into a partitioned zone, whatever its size. */
+  private static final int MAX_UNREACHABLE_PROBE_COUNT = 8;
 
   private final LeaderTerm term;
   private final SessionTiming timing;
   private final VerdictRules rules;
   private final Prober prober;
-  private final ProbeQueue probeQueue = new ProbeQueue();
+  private final ProbeQueue probeQueue = new ProbeQueue(MAX_PROBE_COUNT);
+  private final ProbeQueue unreachableProbeQueue = new ProbeQueue(MAX_UNREACHABLE_PROBE_COUNT);
   private final OrchestratorHook hook;
   private final Map<Long, Suspicion> suspicions = new LinkedHashMap<>();
   private final Map<String, Set<Connection>> connectionsByHost = new HashMap<>();
@@ -131,7 +136,9 @@ public final class FailureDetector {
   }
 
   private void probeMember(Suspicion suspicion) {
-    probeQueue.addProbe(
+    ProbeQueue queue =
+        suspicion.probe instanceof ProbeResult.Unreachable ? unreachableProbeQueue : probeQueue;
+    queue.addProbe(
         () -> isCurrent(suspicion),
         () ->
             prober

@@ -11,12 +11,16 @@ import java.util.function.Supplier;
  * and needs its file descriptors for their connections. Confined to the coordinator's loop.
  */
 final class ProbeQueue {
-  static final int MAX_RUNNING_COUNT = 128;
 
   private record Probe(BooleanSupplier needed, Supplier<CompletableFuture<?>> task) {}
 
   private final Deque<Probe> waitingProbes = new ArrayDeque<>();
+  private final int maxRunningCount;
   private int runningCount;
+
+  ProbeQueue(int maxRunningCount) {
+    this.maxRunningCount = maxRunningCount;
+  }
 
   /**
    * Runs {@code task} in arrival order, unless it is no longer {@code needed} by then. Its future
@@ -28,7 +32,7 @@ final class ProbeQueue {
   }
 
   private void startProbes() {
-    while (runningCount < MAX_RUNNING_COUNT && !waitingProbes.isEmpty()) {
+    while (runningCount < maxRunningCount && !waitingProbes.isEmpty()) {
       Probe probe = waitingProbes.remove();
       if (probe.needed.getAsBoolean()) {
         runningCount++;

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class ProbeQueueTest {
   @Test
   void limitsRunningProbesAndSkipsMembersThatReconnectedWhileQueued() {
-    ProbeQueue queue = new ProbeQueue();
+    ProbeQueue queue = new ProbeQueue(128);
     Map<Integer, CompletableFuture<Void>> probesByMember = new HashMap<>();
     BitSet reconnectedMembers = new BitSet();
     IntStream.range(0, 20_000)
@@ -22,11 +22,11 @@ class ProbeQueueTest {
                     () -> !reconnectedMembers.get(member),
                     () ->
                         probesByMember.computeIfAbsent(member, key -> new CompletableFuture<>())));
-    assertThat(probesByMember).hasSize(ProbeQueue.MAX_RUNNING_COUNT);
+    assertThat(probesByMember).hasSize(128);
 
     reconnectedMembers.set(0, 19_000);
     probesByMember.get(0).complete(null);
 
-    assertThat(probesByMember).hasSize(ProbeQueue.MAX_RUNNING_COUNT + 1).containsKey(19_000);
+    assertThat(probesByMember).hasSize(129).containsKey(19_000);
   }
 }

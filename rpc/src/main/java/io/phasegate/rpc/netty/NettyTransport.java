@@ -24,6 +24,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
@@ -133,11 +134,19 @@ public final class NettyTransport implements Transport {
   @Override
   public Listener listen(Address address, RpcHandlers handlers) {
     AdmissionControl admissionControl = new AdmissionControl();
+    HandshakeLimiter handshakeLimiter = new HandshakeLimiter();
     return bindSocket(
         address,
+        listener -> {
+          if (credentials != null) {
+            listener.pipeline().addLast(handshakeLimiter);
+          }
+        },
         channel -> {
           if (credentials != null) {
-            channel.pipeline().addLast(credentials.createServerHandler(channel.alloc()));
+            SslHandler tls = credentials.createServerHandler(channel.alloc());
+            tls.handshakeFuture().addListener(unused -> handshakeLimiter.finishHandshake(channel));
+            channel.pipeline().addLast(tls);
           }
           channel
               .pipeline()
@@ -149,6 +158,7 @@ public final class NettyTransport implements Transport {
   public Listener listenForProbes(Address address, long sessionId) {
     return bindSocket(
         address,
+        listener -> {},
         channel ->
             channel
                 .writeAndFlush(Unpooled.copyLong(sessionId))
@@ -202,7 +212,8 @@ public final class NettyTransport implements Transport {
         .connect(address.host(), address.port());
   }
 
-  private Listener bindSocket(Address address, Consumer<Channel> initializer) {
+  private Listener bindSocket(
+      Address address, Consumer<Channel> listenerInitializer, Consumer<Channel> initializer) {
     if (credentials == null && !Loopback.isLoopback(address)) {
       throw new PhasegateException(
           ErrorCode.FAILED_PRECONDITION,
@@ -218,6 +229,13 @@ public final class NettyTransport implements Transport {
             // The kernel lowers the backlog to its own maximum.
             .option(ChannelOption.SO_BACKLOG, 65535)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel listener) {
+                    listenerInitializer.accept(listener);
+                  }
+                })
             .childHandler(createInitializer(initializer.andThen(sockets::add)))
             .bind(address.host(), address.port())
             .awaitUninterruptibly();
