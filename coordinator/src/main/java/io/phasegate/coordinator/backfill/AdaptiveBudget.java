@@ -47,7 +47,7 @@ final class AdaptiveBudget {
     concurrency = initialConcurrency;
     baselines
         .getP99MicrosMap()
-        .forEach((name, micros) -> getOperation(name).addBaselineWindow(micros));
+        .forEach((name, micros) -> getOperation(name).getBaseline().addWindow(micros));
   }
 
   double getConcurrency() {
@@ -98,12 +98,15 @@ final class AdaptiveBudget {
         concurrency <= CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY
             ? minimumWindowCount + 1
             : 0;
-    boolean isBaseline = idle || minimumWindowCount > WINDOWS_BEFORE_NEW_BASELINE;
+    boolean hasOtherCause = minimumWindowCount > WINDOWS_BEFORE_NEW_BASELINE;
+    if (hasOtherCause) {
+      operations.values().forEach(operation -> operation.getBaseline().discardEarlierPeriods());
+    }
     boolean nearTarget = false;
     boolean aboveBaseline = false;
     for (Map.Entry<String, OperationLatency> entry : operations.entrySet()) {
       OperationLatency operation = entry.getValue();
-      OperationLatency.Verdict verdict = operation.closeWindow(isBaseline);
+      OperationLatency.Verdict verdict = operation.closeWindow(idle || hasOtherCause);
       nearTarget |= verdict == OperationLatency.Verdict.NEAR_TARGET;
       aboveBaseline |= verdict == OperationLatency.Verdict.BELOW_TARGET;
       if (verdict == OperationLatency.Verdict.ABOVE_TARGET) {
@@ -112,7 +115,7 @@ final class AdaptiveBudget {
                 .formatted(
                     entry.getKey(),
                     operation.getP99Micros(),
-                    operation.getBaselineMicros(),
+                    operation.getBaseline().getMicros(),
                     operation.getLimitMicros());
       }
     }
@@ -139,7 +142,7 @@ final class AdaptiveBudget {
 
   LatencyBaselines getBaselines() {
     return LatencyBaselines.newBuilder()
-        .putAllP99Micros(collectMeasured(OperationLatency::getBaselineMicros))
+        .putAllP99Micros(collectMeasured(operation -> operation.getBaseline().getMicros()))
         .build();
   }
 
@@ -163,7 +166,7 @@ final class AdaptiveBudget {
     Map<String, Long> values = new TreeMap<>();
     operations.forEach(
         (name, operation) -> {
-          if (operation.hasBaseline()) {
+          if (operation.getBaseline().isMeasured()) {
             values.put(name, getter.apply(operation));
           }
         });

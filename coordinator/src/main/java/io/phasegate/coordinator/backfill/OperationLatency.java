@@ -1,14 +1,11 @@
 package io.phasegate.coordinator.backfill;
 
 import io.phasegate.protocol.LatencyReport;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import org.HdrHistogram.Histogram;
 
 /** The fleet's latency for one operation type, and its baseline from times with no backfill. */
 final class OperationLatency {
   private static final int MIN_SAMPLE_COUNT = 200;
-  private static final int BASELINE_WINDOW_COUNT = 20;
   private static final double LIMIT_RATIO = 1.2;
   private static final long LIMIT_MARGIN_MICROS = 1000;
 
@@ -16,7 +13,7 @@ final class OperationLatency {
   private static final double TARGET_SHARE_OF_HEADROOM = 0.7;
 
   private final Histogram window = new Histogram(Integer.MAX_VALUE, 2);
-  private final Deque<Long> baselineWindows = new ArrayDeque<>();
+  private final LatencyBaseline baseline = new LatencyBaseline();
   private long p99Micros;
   private boolean aboveTarget;
 
@@ -48,11 +45,12 @@ final class OperationLatency {
       return Verdict.UNKNOWN;
     }
     p99Micros = window.getValueAtPercentile(99);
-    if (isBaseline || !hasBaseline()) {
-      addBaselineWindow(p99Micros);
+    if (isBaseline || !baseline.isMeasured()) {
+      baseline.addWindow(p99Micros);
     }
-    long baseline = getBaselineMicros();
-    long target = baseline + (long) ((getLimitMicros() - baseline) * TARGET_SHARE_OF_HEADROOM);
+    long baselineMicros = baseline.getMicros();
+    long target =
+        baselineMicros + (long) ((getLimitMicros() - baselineMicros) * TARGET_SHARE_OF_HEADROOM);
     long slowCount = sampleCount - window.getCountBetweenValues(0, target);
     window.reset();
     double permittedCount = sampleCount * 0.01;
@@ -60,32 +58,20 @@ final class OperationLatency {
     boolean previouslyAboveTarget = aboveTarget;
     aboveTarget = slowCount > permittedCount + 2 * Math.sqrt(permittedCount);
     if (slowCount <= permittedCount) {
-      return p99Micros <= (baseline + target) / 2 ? Verdict.NEAR_BASELINE : Verdict.BELOW_TARGET;
+      return p99Micros <= (baselineMicros + target) / 2
+          ? Verdict.NEAR_BASELINE
+          : Verdict.BELOW_TARGET;
     }
     return aboveTarget && previouslyAboveTarget ? Verdict.ABOVE_TARGET : Verdict.NEAR_TARGET;
   }
 
-  void addBaselineWindow(long windowP99Micros) {
-    baselineWindows.add(windowP99Micros);
-    if (baselineWindows.size() > BASELINE_WINDOW_COUNT) {
-      baselineWindows.remove();
-    }
-  }
-
-  boolean hasBaseline() {
-    return !baselineWindows.isEmpty();
-  }
-
-  /**
-   * Returns the upper tercile of the windows: it ignores warm-up, yet includes recurring spikes.
-   */
-  long getBaselineMicros() {
-    return baselineWindows.stream().sorted().toList().get((baselineWindows.size() - 1) * 2 / 3);
+  LatencyBaseline getBaseline() {
+    return baseline;
   }
 
   long getLimitMicros() {
-    long baseline = getBaselineMicros();
-    return Math.max((long) (baseline * LIMIT_RATIO), baseline + LIMIT_MARGIN_MICROS);
+    long baselineMicros = baseline.getMicros();
+    return Math.max((long) (baselineMicros * LIMIT_RATIO), baselineMicros + LIMIT_MARGIN_MICROS);
   }
 
   /** Returns the p99 of the latest window, or 0 before the first. */

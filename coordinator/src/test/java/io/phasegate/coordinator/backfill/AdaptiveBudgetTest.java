@@ -53,6 +53,19 @@ class AdaptiveBudgetTest {
   }
 
   @Test
+  void keepsTheBaselineFromBeforeARolloutForFiveMinutes() {
+    IntStream.range(0, 30).forEach(window -> closeWindow(BASELINE_MICROS));
+    long baselineMicros = budget.getBaselines().getP99MicrosOrThrow("write");
+
+    IntStream.range(0, 240).forEach(window -> closeWindow(2 * BASELINE_MICROS));
+    assertThat(budget.getBaselines().getP99MicrosOrThrow("write")).isEqualTo(baselineMicros);
+
+    IntStream.range(0, 90).forEach(window -> closeWindow(2 * BASELINE_MICROS));
+    assertThat(budget.getBaselines().getP99MicrosOrThrow("write"))
+        .isGreaterThanOrEqualTo(2 * BASELINE_MICROS);
+  }
+
+  @Test
   void keepsTheBudgetAfterASingleSlowWindow() {
     runBackfill(1, concurrency -> 10 * BASELINE_MICROS);
 
