@@ -5,8 +5,7 @@ variables:
   writesPerSecond: 250000
 
 topology:
-  minBackfillConcurrency: 2
-  cache: {jvmOptions: [-Xmx2g, -XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
+  cache: {jvmOptions: [-Xmx3500m, -Xmn3g, -XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
 
 data:
   records: {logins: 5000000}
@@ -16,7 +15,7 @@ fleet:
     processes: 4
     sessionsPerProcess: 10
     warmup: 12s
-    jvmOptions: [-Xmx1500m]
+    jvmOptions: [-Xmx3g, -Xmn2400m]
     traffic:
       - {dataset: logins, operation: cache_write, ratePerSecond: $writesPerSecond}
       - {dataset: logins, operation: cache_read, ratePerSecond: 10000}

@@ -11,11 +11,8 @@ import io.phasegate.core.format.JsonCodec;
 import io.phasegate.core.store.Stores;
 import io.phasegate.store.cache.CacheNode;
 import io.phasegate.store.replicated.StoreNode;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +60,7 @@ public final class CheckCostBenchmark {
     patchMethods(StoreNode.class, "ShardReplica", "return false;", "isStale");
     patchMethods(CacheNode.class, "EntryOperations", "return true;", "isReadable");
     int pairCount = Integer.parseInt(arguments[1]);
-    try (TestCluster cluster = createCluster(Path.of(arguments[0])).startAllNodes();
+    try (TestCluster cluster = TestCluster.startReplicated(Path.of(arguments[0]));
         Phasegate client = cluster.connectClient("benchmark", FORMAT)) {
       new CheckCostBenchmark().measureOperations(client, pairCount);
     }
@@ -80,14 +77,6 @@ public final class CheckCostBenchmark {
               "if (" + CheckCostBenchmark.class.getName() + ".areChecksSkipped()) " + statement);
     }
     patched.toClass(packageMember);
-  }
-
-  private static TestCluster createCluster(Path directory) throws IOException {
-    StringBuilder settings = new StringBuilder("name: benchmark\ndataDirectory: data\n");
-    for (String kind : List.of("coordinator", "table", "queue", "cache")) {
-      settings.append("%s: {nodes: %s}%n".formatted(kind, TestCluster.formatNodes(kind, 3)));
-    }
-    return new TestCluster(Files.writeString(directory.resolve("cluster.yaml"), settings));
   }
 
   private void measureOperations(Phasegate client, int pairCount) {

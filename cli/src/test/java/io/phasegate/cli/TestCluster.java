@@ -72,6 +72,16 @@ final class TestCluster implements AutoCloseable {
     return new TestCluster(directory, 1, "").startAllNodes();
   }
 
+  /** Starts three nodes of each kind. */
+  static TestCluster startReplicated(Path directory) throws IOException, InterruptedException {
+    StringBuilder settings = new StringBuilder("name: benchmark\ndataDirectory: data\n");
+    for (String kind : List.of("coordinator", "table", "queue", "cache")) {
+      settings.append("%s: {nodes: %s}%n".formatted(kind, formatNodes(kind, 3)));
+    }
+    return new TestCluster(Files.writeString(directory.resolve("cluster.yaml"), settings))
+        .startAllNodes();
+  }
+
   TestCluster startAllNodes() throws InterruptedException {
     ClusterNode.listNodes(config).forEach(node -> startNode(node.getId()));
     for (Node node : nodes.values()) {

@@ -44,6 +44,8 @@ public final class Node implements AutoCloseable {
     int maxIoThreadCount =
         switch (node.kind()) {
           case TABLE, QUEUE -> 1;
+          // The cache also runs its commands on these threads.
+          case CACHE -> 8;
           default -> 4;
         };
     int ioThreadCount = Math.min(maxIoThreadCount, (environment.getProcessorCount() + 1) / 2);

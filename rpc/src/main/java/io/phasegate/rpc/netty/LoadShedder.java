@@ -23,8 +23,7 @@ final class LoadShedder {
       new FastThreadLocal<>() {
         @Override
         protected LoadShedder initialValue() {
-          return new LoadShedder(
-              () -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+          return new LoadShedder(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
         }
       };
 

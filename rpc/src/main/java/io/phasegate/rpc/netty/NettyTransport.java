@@ -34,7 +34,9 @@ import io.netty.util.internal.ThreadExecutorMap;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.StoreConfig;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.Listener;
 import io.phasegate.rpc.Loopback;
 import io.phasegate.rpc.ProbeResult;
@@ -47,11 +49,13 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The transport over TCP, with mutual TLS if it has credentials. */
@@ -69,6 +73,8 @@ public final class NettyTransport implements Transport {
   private static final boolean EPOLL = Epoll.isAvailable();
 
   private final EventLoopGroup eventLoops;
+  private final List<EventLoop> loopsByIndex;
+  private final IoThreadSelector threadSelector;
 
   /** Parses and handles bulk requests, which would delay every other request of an I/O thread. */
   private final EventExecutorGroup backgroundExecutors =
@@ -85,11 +91,14 @@ public final class NettyTransport implements Transport {
 
   /** Creates a transport whose {@code threadCount} I/O threads start on first use. */
   public NettyTransport(int threadCount, @Nullable TlsCredentials credentials) {
-    this(threadCount, credentials, Duration.ZERO);
+    this(threadCount, credentials, Duration.ZERO, null);
   }
 
   private NettyTransport(
-      int threadCount, @Nullable TlsCredentials credentials, Duration batchInterval) {
+      int threadCount,
+      @Nullable TlsCredentials credentials,
+      Duration batchInterval,
+      @Nullable StoreConfig cache) {
     this.credentials = credentials;
     this.eventLoops =
         new MultiThreadIoEventLoopGroup(
@@ -98,6 +107,8 @@ public final class NettyTransport implements Transport {
             EPOLL
                 ? EpollIoHandler.newFactory(0, () -> new CoalescingSelectStrategy(batchInterval))
                 : NioIoHandler.newFactory());
+    this.loopsByIndex = Stream.generate(eventLoops::next).limit(threadCount).toList();
+    this.threadSelector = new IoThreadSelector(threadCount, cache);
   }
 
   /** Creates a transport with the certificate of {@code role}, if {@code cluster} uses TLS. */
@@ -106,7 +117,8 @@ public final class NettyTransport implements Transport {
     return new NettyTransport(
         threadCount,
         tlsDirectory == null ? null : TlsCredentials.load(tlsDirectory, role),
-        role == Role.APPLICATION ? cluster.relay().batchInterval() : Duration.ZERO);
+        role == Role.APPLICATION ? cluster.relay().batchInterval() : Duration.ZERO,
+        role == Role.APPLICATION ? cluster.stores().get(StoreKind.CACHE) : null);
   }
 
   /** Creates a transport that accepts connections as a node, and connects as an application. */
@@ -118,7 +130,8 @@ public final class NettyTransport implements Transport {
             ? null
             : TlsCredentials.load(tlsDirectory, Role.NODE)
                 .withClientCertificate(TlsCredentials.load(tlsDirectory, Role.APPLICATION)),
-        cluster.relay().batchInterval());
+        cluster.relay().batchInterval(),
+        null);
   }
 
   /** Returns whether the current thread serves sockets, and so must not block. */
@@ -128,7 +141,8 @@ public final class NettyTransport implements Transport {
 
   @Override
   public RpcChannel openChannel(Address address, RpcHandlers pushHandlers) {
-    return new ReconnectingChannel(this, eventLoops.next(), address, pushHandlers);
+    return new ReconnectingChannel(
+        this, loopsByIndex.get(threadSelector.selectThreadIndex(address)), address, pushHandlers);
   }
 
   @Override
