@@ -1,5 +1,6 @@
 # The marketplace on machines with one core and 4 GiB. A machine has one store node, relay or
-# converter, or two web processes and five workers. Files that extend this one set the sizes.
+# converter, or two web processes and five workers. Host 0 has no instance. Files that extend this one
+# set the sizes.
 extends: [marketplace-cluster.yaml]
 
 variables:
@@ -56,16 +57,14 @@ timeline:
   - deploy: {release: v1-v2, targets: [worker, converter]}
   - deploy: {release: v1-v2, targets: web}
   - stage: baseline
-  - sleep: 20s
+  - sleep: 40s
 
-  # The speed change: all data, first under the adaptive budget and then without it.
+  # The speed change: all data, under the adaptive budget.
   - stage: change
   - start: {formats: $formats, version: 2}
   - sleep: 2s
   - stop: last
   - waitForPhase: {formats: $formats, phase: migrating}
-  - sleep: 40s
-  - throttle: {formats: $formats, unthrottled: true}
   - waitForPhase: {formats: $formats, phase: migrated, timeout: 20m}
   - contract: {formats: $formats}
   - waitForPhase: {formats: $formats, phase: stable}

@@ -1,4 +1,4 @@
-# 110 machines: 3 coordinator, 36 table, 3 queue, 9 cache, 18 relay, 30 application and 11 converter.
+# 105 machines: host 0, 3 coordinator, 36 table, 3 queue, 9 cache, 12 relay, 30 application and 11 converter.
 extends: [../common/one-core-machines.yaml]
 
 variables:
@@ -12,7 +12,7 @@ topology:
   table: {nodes: 36, shards: 36}
   queue: {nodes: 3, shards: 3}
   cache: {nodes: 9}
-  relay: {nodes: 18}
+  relay: {nodes: 12}
   relayGroups: 6
 
 data:

@@ -1,4 +1,4 @@
-# 1,000 machines: 3 coordinator, 360 table, 30 queue, 60 cache, 144 relay, 300 application and 103 converter.
+# 1,000 machines: host 0, 3 coordinator, 360 table, 30 queue, 90 cache, 126 relay, 300 application and 90 converter.
 extends: [../common/one-core-machines.yaml]
 
 variables:
@@ -11,8 +11,8 @@ variables:
 topology:
   table: {nodes: 360, shards: 360}
   queue: {nodes: 30, shards: 30}
-  cache: {nodes: 60}
-  relay: {nodes: 144}
+  cache: {nodes: 90}
+  relay: {nodes: 126}
   relayGroups: 6
   batchInterval: 30ms
 
@@ -22,4 +22,4 @@ data:
 fleet:
   web: {processes: 600}
   worker: {processes: 1500}
-  converter: {processes: 103}
+  converter: {processes: 90}

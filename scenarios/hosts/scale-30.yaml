@@ -1,4 +1,4 @@
-# 35 machines: 3 coordinator, 9 table, 3 queue, 3 cache, 6 relay, 8 application and 3 converter.
+# 36 machines: host 0, 3 coordinator, 9 table, 3 queue, 3 cache, 6 relay, 8 application and 3 converter.
 extends: [../common/one-core-machines.yaml]
 
 variables:
