@@ -9,6 +9,9 @@ jvmOptions:
   - -XX:+UseTransparentHugePages
   - -XX:+UseParallelGC
   - -XX:ParallelGCThreads=4
+  # Resizing the young generation would pause each new JVM for 60 ms (journal/cache-peak.md).
+  - -XX:-UseAdaptiveSizePolicy
+  - -XX:SurvivorRatio=16
   - -XX:InitialTenuringThreshold=1
   - -XX:MaxTenuringThreshold=1
   # Conversion and compilation yield to requests.
