@@ -8,6 +8,7 @@ import io.phasegate.rpc.Priority;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -130,17 +131,8 @@ final class Leader<R> {
 
   void handleTick() {
     feeds.values().forEach(FollowerFeed::sendDueHeartbeat);
-    String previousTargetId = targetLeaderId;
-    targetLeaderId = group.host().balancer().selectLeaderId(group, this::canLead);
-    boolean ready = targetLeaderId.equals(previousTargetId) && canLead(targetLeaderId);
+    advanceTransfer();
     commitIndexAtLastTick = group.log().getCommitIndex();
-    if (!ready || transferring) {
-      targetReadyTickCount = 0;
-    } else if (!isDraining() || proposalsInFlight == null) {
-      // Commands wait for the entry in flight in any case, so that time is not part of the drain.
-      targetReadyTickCount =
-          (targetReadyTickCount + 1) % (TRANSFER_DELAY_TICKS + TRANSFER_DRAIN_TICKS);
-    }
     transferIfDrained();
     serveRequests();
   }
@@ -161,9 +153,32 @@ final class Leader<R> {
     }
   }
 
+  private void advanceTransfer() {
+    if (isDraining()) {
+      // Commands wait for the entry in flight in any case, so that time is not part of the drain.
+      if (proposalsInFlight == null) {
+        targetReadyTickCount =
+            (targetReadyTickCount + 1) % (TRANSFER_DELAY_TICKS + TRANSFER_DRAIN_TICKS);
+      }
+      return;
+    }
+    LeadershipBalancer balancer = group.host().balancer();
+    Optional<String> fasterLeaderId = balancer.claimFasterLeader(group, this::canLead);
+    targetLeaderId = fasterLeaderId.orElse(group.getPreferredLeaderId());
+    if (fasterLeaderId.isPresent()) {
+      // The balancer has waited already, and a busy peer is rarely ready for the whole delay.
+      targetReadyTickCount = TRANSFER_DELAY_TICKS;
+    } else if (canLead(targetLeaderId) && !balancer.isAdopted(group.groupId())) {
+      targetReadyTickCount++;
+    } else {
+      targetReadyTickCount = 0;
+    }
+  }
+
   private boolean canLead(String nodeId) {
     FollowerFeed feed = feeds.get(nodeId);
     return feed != null
+        && !transferring
         && feed.isReady()
         && feed.getMatchIndex() >= commitIndexAtLastTick
         && !group.host().peerMonitor().isSuspected(nodeId);
@@ -204,6 +219,7 @@ final class Leader<R> {
   private void transferIfDrained() {
     if (isDraining()
         && proposalsInFlight == null
+        && canLead(targetLeaderId)
         && getFeed(targetLeaderId).getMatchIndex() == group.log().getLastIndex()) {
       targetReadyTickCount = 0;
       transferring = true;

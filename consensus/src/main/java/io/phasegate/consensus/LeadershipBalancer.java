@@ -5,9 +5,9 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,8 +34,6 @@ final class LeadershipBalancer {
   /** The samples without a bulk command after which a group returns to its preferred leader. */
   private static final int MAX_IDLE_SAMPLE_COUNT = 5;
 
-  private record Transfer(int groupId, String peerId) {}
-
   private final Map<String, NodeLoad> loadsByPeerId = new HashMap<>();
   private final Map<Integer, Long> bulkBytesByGroupId = new HashMap<>();
   private final Map<Integer, Integer> idleSampleCountsByAdoptedGroupId = new HashMap<>();
@@ -44,7 +42,6 @@ final class LeadershipBalancer {
   private double decayedBulkBytes;
   private double decayedUtilization;
   private int saturatedSampleCount;
-  private @Nullable Transfer transfer;
 
   synchronized NodeLoad getLoad() {
     return load;
@@ -62,6 +59,10 @@ final class LeadershipBalancer {
   /** Keeps a group that a peer transfers to this node, until its bulk commands end. */
   synchronized void adoptGroup(int groupId) {
     idleSampleCountsByAdoptedGroupId.put(groupId, 0);
+  }
+
+  synchronized boolean isAdopted(int groupId) {
+    return idleSampleCountsByAdoptedGroupId.containsKey(groupId);
   }
 
   /** Ends a {@link #SAMPLING_INTERVAL} in which the machine had {@code cpuUtilization}. */
@@ -87,29 +88,25 @@ final class LeadershipBalancer {
     idleSampleCountsByAdoptedGroupId.replaceAll(
         (groupId, count) -> bulkGroupIds.contains(groupId) ? 0 : count + 1);
     idleSampleCountsByAdoptedGroupId.values().removeIf(count -> count >= MAX_IDLE_SAMPLE_COUNT);
-    transfer = null;
   }
 
   /**
-   * Returns the node that should lead {@code group}, which this node leads now. At most one group
-   * leaves a saturated node before the loads are measured again.
+   * Returns the peer to which the caller should transfer {@code group} now, if there is one. No
+   * other group gets one until the loads have been measured again.
    *
    * @param canLead whether a peer is caught up and reachable
    */
-  synchronized String selectLeaderId(GroupContext group, Predicate<String> canLead) {
-    if (saturatedSampleCount >= MIN_SATURATED_SAMPLE_COUNT
-        && bulkGroupIds.contains(group.groupId())) {
-      group.getPeerIds().stream()
-          .filter(canLead.and(this::isFasterLeader))
-          .max(Comparator.comparingDouble(this::estimateGroupCapacity))
-          .ifPresent(peerId -> startTransfer(group, peerId));
+  synchronized Optional<String> claimFasterLeader(GroupContext group, Predicate<String> canLead) {
+    if (saturatedSampleCount < MIN_SATURATED_SAMPLE_COUNT
+        || !bulkGroupIds.contains(group.groupId())) {
+      return Optional.empty();
     }
-    if (transfer != null && transfer.groupId == group.groupId()) {
-      return transfer.peerId;
-    }
-    return idleSampleCountsByAdoptedGroupId.containsKey(group.groupId())
-        ? group.getNodeId()
-        : group.getPreferredLeaderId();
+    Optional<String> peerId =
+        group.getPeerIds().stream()
+            .filter(canLead.and(this::isFasterLeader))
+            .max(Comparator.comparingDouble(this::estimateGroupCapacity));
+    peerId.ifPresent(id -> recordTransfer(group, id));
+    return peerId;
   }
 
   private boolean isFasterLeader(String peerId) {
@@ -135,7 +132,7 @@ final class LeadershipBalancer {
     return loadsByPeerId.getOrDefault(peerId, NodeLoad.getDefaultInstance());
   }
 
-  private void startTransfer(GroupContext group, String peerId) {
+  private void recordTransfer(GroupContext group, String peerId) {
     LOGGER.info(
         "Transferring leadership of group={} from node={} with cpuPercent={} to node={} with cpuPercent={}",
         group.groupId(),
@@ -143,7 +140,6 @@ final class LeadershipBalancer {
         Math.round(100 * load.getCpuUtilization()),
         peerId,
         Math.round(100 * getPeerLoad(peerId).getCpuUtilization()));
-    transfer = new Transfer(group.groupId(), peerId);
     saturatedSampleCount = 0;
   }
 }

@@ -42,6 +42,18 @@ final class LeadershipBalancerTest {
     cluster.verifyGroups();
   }
 
+  @Test
+  void transfersGroupsAlthoughFollowersOftenLagByOneEntry() {
+    cluster.maxSyncDelay = Duration.ofMillis(400);
+    startLoad(0, Priority.BACKGROUND, 10, 1.0);
+    startLoad(1, Priority.BACKGROUND, 50, 0.6);
+    startLoad(2, Priority.BACKGROUND, 50, 0.6);
+
+    cluster.runForSeconds(40);
+
+    assertThat(listLedGroupIds(0)).isEmpty();
+  }
+
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "peers are slower,                  BACKGROUND, 1.0,  3, 0.6, 2",

@@ -65,6 +65,10 @@ final class RelayGroup implements AutoCloseable {
     return response;
   }
 
+  void execute(Runnable task) {
+    currentChannel.execute(task);
+  }
+
   void addDisconnectListener(Runnable listener) {
     disconnectListeners.add(listener);
   }

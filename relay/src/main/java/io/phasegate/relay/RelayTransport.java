@@ -134,6 +134,11 @@ public final class RelayTransport extends ForwardingTransport {
     }
 
     @Override
+    public void execute(Runnable task) {
+      group.execute(task);
+    }
+
+    @Override
     public void addDisconnectListener(Runnable listener) {
       group.addDisconnectListener(listener);
     }
