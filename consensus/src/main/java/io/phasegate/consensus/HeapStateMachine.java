@@ -5,6 +5,7 @@ import io.phasegate.core.runtime.Disk;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,9 +49,12 @@ public final class HeapStateMachine<R> implements StateMachine<R> {
   }
 
   @Override
-  public List<R> applyEntry(long index, List<ByteString> commands) {
+  public void applyEntry(long index, List<ByteString> commands, Consumer<R> resultConsumer) {
     appliedIndex = index;
-    return commands.stream().map(command -> state.applyCommand(index, command)).toList();
+    commands.stream()
+        .map(command -> state.applyCommand(index, command))
+        .toList()
+        .forEach(resultConsumer);
   }
 
   @Override

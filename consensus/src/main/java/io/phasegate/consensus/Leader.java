@@ -35,6 +35,7 @@ final class Leader<R> {
   private List<ReadQueue.Read<?>> readsInFlight = List.of();
   private @Nullable CompletableFuture<Void> nextBarrier;
   private @Nullable CompletableFuture<Void> barrierInFlight;
+  private int completedProposalCount;
   private boolean established;
   private boolean appendScheduled;
   private boolean transferring;
@@ -99,21 +100,33 @@ final class Leader<R> {
   }
 
   /**
-   * Delivers the results of the entry in flight, which is the only uncommitted one of this term.
+   * Delivers the next result of the entry in flight, which is the only uncommitted one of this
+   * term. A foreground command so does not wait for a conversion later in its entry.
    */
-  void completeEntry(List<R> results) {
+  void completeCommand(R result) {
+    CommandQueue.Proposal<R> proposal =
+        requireNonNull(proposalsInFlight).get(completedProposalCount++);
+    proposal.complete(result);
+    if (proposal.priority() == Priority.BACKGROUND) {
+      group.host().balancer().recordBulkCommand(group.groupId(), proposal.command().size());
+    }
+  }
+
+  /** Ends the entry in flight, whose results have all been delivered. */
+  void completeEntry() {
     List<CommandQueue.Proposal<R>> proposals = requireNonNull(proposalsInFlight);
+    if (completedProposalCount != proposals.size()) {
+      throw new IllegalStateException(
+          "resultCount="
+              + completedProposalCount
+              + " differs from commandCount="
+              + proposals.size());
+    }
     CompletableFuture<Void> barrier = barrierInFlight;
     proposalsInFlight = null;
+    completedProposalCount = 0;
     barrierInFlight = null;
     established = true;
-    for (int index = 0; index < proposals.size(); index++) {
-      CommandQueue.Proposal<R> proposal = proposals.get(index);
-      proposal.complete(results.get(index));
-      if (proposal.priority() == Priority.BACKGROUND) {
-        group.host().balancer().recordBulkCommand(group.groupId(), proposal.command().size());
-      }
-    }
     if (barrier != null) {
       barrier.complete(null);
     }
@@ -142,7 +155,9 @@ final class Leader<R> {
     stopped = true;
     if (proposalsInFlight != null) {
       PhasegateException unknownOutcome = refusal.withUnknownOutcome();
-      proposalsInFlight.forEach(proposal -> proposal.fail(unknownOutcome));
+      proposalsInFlight.stream()
+          .skip(completedProposalCount)
+          .forEach(proposal -> proposal.fail(unknownOutcome));
     }
     ReadQueue.refuseReads(readsInFlight, refusal);
     if (nextBarrier != null) {

@@ -18,7 +18,6 @@ import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.protocol.LeaderProbeResponse;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.RpcChannel;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -146,7 +145,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
   /** Applies the committed entries, one per task so that other groups run, then starts recovery. */
   void replayLog() {
     if (applier.getAppliedIndex() < log.getCommitIndex()) {
-      applier.applyEntry(applier.getAppliedIndex() + 1);
+      applier.applyEntry(applier.getAppliedIndex() + 1, result -> {});
       executeTask(this::replayLog);
     } else {
       recovery.surveyPeers();
@@ -294,9 +293,10 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
             executeTask(this::applyCommittedEntries);
             return;
           }
-          List<R> results = applyCommittedEntries();
+          applyEntriesThrough(index - 1);
+          applier.applyEntry(index, leader::completeCommand);
           caughtUp = true;
-          leader.completeEntry(results);
+          leader.completeEntry();
           setServing(true);
         });
   }
@@ -325,15 +325,17 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
     }
   }
 
-  /** Returns the results of the last entry. */
-  private List<R> applyCommittedEntries() {
-    List<R> results = List.of();
+  private void applyCommittedEntries() {
+    applyEntriesThrough(log.getCommitIndex());
+  }
+
+  /** Applies committed entries whose results no caller on this node awaits. */
+  private void applyEntriesThrough(long index) {
     // Before the engine starts, replayLog applies them.
-    while (engine != null && applier.getAppliedIndex() < log.getCommitIndex()) {
-      results = applier.applyEntry(applier.getAppliedIndex() + 1);
+    while (engine != null && applier.getAppliedIndex() < index) {
+      applier.applyEntry(applier.getAppliedIndex() + 1, result -> {});
     }
-    log.evictEntries(leader == null ? log.getCommitIndex() : leader.getReplicatedIndex());
-    return results;
+    log.evictEntries(leader == null ? index : Math.min(index, leader.getReplicatedIndex()));
   }
 
   private void serveRequests() {

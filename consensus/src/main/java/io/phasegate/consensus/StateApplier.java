@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,22 +69,16 @@ final class StateApplier<R> {
   }
 
   /** Applies the committed entry at {@code index}, unless the state already contains it. */
-  List<R> applyEntry(long index) {
+  void applyEntry(long index, Consumer<R> resultConsumer) {
     if (index <= appliedIndex) {
-      return List.of();
+      return;
     }
     appliedIndex = index;
     List<ByteString> commands = log.readEntry(index).getCommandsList();
-    if (commands.isEmpty()) {
-      return List.of();
+    if (!commands.isEmpty()) {
+      stateMachine.applyEntry(index, commands, resultConsumer);
+      stateMachineIndex = index;
     }
-    List<R> results = stateMachine.applyEntry(index, commands);
-    if (results.size() != commands.size()) {
-      throw new IllegalStateException(
-          "resultCount=" + results.size() + " differs from commandCount=" + commands.size());
-    }
-    stateMachineIndex = index;
-    return results;
   }
 
   /** Starts a flush if the unflushed entries are many, or old enough to delay compaction. */

@@ -3,6 +3,7 @@ package io.phasegate.consensus;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The replicated state of one group, with results of type {@code R}. It stores the index of its
@@ -17,10 +18,11 @@ public interface StateMachine<R> {
   long loadAppliedIndex();
 
   /**
-   * Applies one committed entry atomically, on the group's loop, and returns one result for each
-   * command. Must be deterministic; a refusal is a result. Indexes ascend, with gaps.
+   * Applies one committed entry atomically, on the group's loop, and passes the result of each
+   * command to {@code resultConsumer}, in order, as soon as it is known. Must be deterministic; a
+   * refusal is a result. Indexes ascend, with gaps.
    */
-  List<R> applyEntry(long index, List<ByteString> commands);
+  void applyEntry(long index, List<ByteString> commands, Consumer<R> resultConsumer);
 
   /**
    * Called on the group's loop. Returns a task that makes at least the entries applied so far

@@ -21,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -30,6 +29,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -181,8 +181,8 @@ public final class ReplicationBenchmark {
     }
 
     @Override
-    public List<Empty> applyEntry(long index, List<ByteString> commands) {
-      return Collections.nCopies(commands.size(), Empty.getDefaultInstance());
+    public void applyEntry(long index, List<ByteString> commands, Consumer<Empty> resultConsumer) {
+      commands.forEach(command -> resultConsumer.accept(Empty.getDefaultInstance()));
     }
 
     @Override

@@ -21,6 +21,7 @@ import io.phasegate.store.driver.Messages;
 import io.phasegate.store.driver.StoreMethods;
 import io.phasegate.store.replicated.storage.BufferedStorage;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -133,7 +134,9 @@ final class ConversionWarmUp {
   private MessageLite applyCommand(RpcMethod<?, ?> method, MessageLite request) {
     ByteString command =
         ShardCommands.encodeCommand(method.id(), ShardCommands.wrapPackedRequest(request), 0);
-    return shard.applyEntry(++lastIndex, List.of(command)).get(0).join();
+    List<MessageLite> responses = new ArrayList<>();
+    shard.applyEntry(++lastIndex, List.of(command), result -> responses.add(result.join()));
+    return responses.get(0);
   }
 
   private void changeRecords(Consumer<VersionedRecords> change) {

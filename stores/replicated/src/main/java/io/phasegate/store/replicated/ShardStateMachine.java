@@ -10,10 +10,10 @@ import io.phasegate.store.replicated.protocol.ShardCommand;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,12 +60,15 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
   }
 
   @Override
-  public List<CompletableFuture<MessageLite>> applyEntry(long index, List<ByteString> commands) {
-    List<CompletableFuture<MessageLite>> results = new ArrayList<>(commands.size());
+  public void applyEntry(
+      long index,
+      List<ByteString> commands,
+      Consumer<CompletableFuture<MessageLite>> resultConsumer) {
     int replayedCount = state.getProgress().getPartialCommandCount();
-    for (ByteString command : commands) {
-      results.add(
-          results.size() < replayedCount
+    for (int commandIndex = 0; commandIndex < commands.size(); commandIndex++) {
+      ByteString command = commands.get(commandIndex);
+      resultConsumer.accept(
+          commandIndex < replayedCount
               ? CompletableFuture.failedFuture(
                   PhasegateException.createUnknownOutcome(
                       ErrorCode.UNAVAILABLE,
@@ -73,7 +76,6 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
               : applyCommand(
                   Messages.parseMessage(ShardCommand.parser(), command), index, commands.size()));
     }
-    return results;
   }
 
   @Override

@@ -20,6 +20,7 @@ import io.phasegate.store.replicated.storage.Mutation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,20 @@ class ShardStateMachineTest {
   private long lastIndex;
 
   @Test
+  void deliversEachResultBeforeItAppliesTheNextCommand() {
+    ShardStateMachine stateMachine =
+        createStateMachine((transaction, request) -> incrementCounter(transaction));
+    List<Long> countersAtDelivery = new ArrayList<>();
+
+    stateMachine.applyEntry(
+        1,
+        Collections.nCopies(3, encodeCommand(Empty.getDefaultInstance())),
+        result -> countersAtDelivery.add(getCounter(stateMachine)));
+
+    assertThat(countersAtDelivery).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
   void replaysOnlyUnappliedCommandsOfInterruptedEntry() {
     List<ByteString> entry = Collections.nCopies(3, encodeCommand(Empty.getDefaultInstance()));
     ShardStateMachine interrupted =
@@ -44,13 +59,13 @@ class ShardStateMachineTest {
               }
               return incrementCounter(transaction);
             });
-    assertThatThrownBy(() -> interrupted.applyEntry(5, entry))
+    assertThatThrownBy(() -> interrupted.applyEntry(5, entry, result -> {}))
         .isInstanceOf(UncheckedIOException.class);
 
     ShardStateMachine restarted =
         createStateMachine((transaction, request) -> incrementCounter(transaction));
     assertThat(restarted.loadAppliedIndex()).isZero();
-    restarted.applyEntry(5, entry);
+    restarted.applyEntry(5, entry, result -> {});
     assertThat(restarted.loadAppliedIndex()).isEqualTo(5);
     assertThat(getCounter(restarted)).isEqualTo(3);
   }
@@ -120,7 +135,9 @@ class ShardStateMachineTest {
 
   private CompletableFuture<MessageLite> applyRequest(
       ShardStateMachine stateMachine, MessageLite request) {
-    return stateMachine.applyEntry(++lastIndex, List.of(encodeCommand(request))).get(0);
+    List<CompletableFuture<MessageLite>> results = new ArrayList<>();
+    stateMachine.applyEntry(++lastIndex, List.of(encodeCommand(request)), results::add);
+    return results.get(0);
   }
 
   private static ByteString encodeCommand(MessageLite request) {
