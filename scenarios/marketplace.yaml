@@ -12,7 +12,7 @@ variables:
 topology:
   table: {shards: 6, jvmOptions: [-Xmx4g, -Xmn2g]}
   queue: {shards: 3}
-  cache: {jvmOptions: [-XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
+  cache: {jvmOptions: [-Xmx3500m, -Xmn3g, -XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
 
 data:
   records: {listings: 30000000, logins: 5000000, orders: 5000000}

@@ -15,8 +15,7 @@ jvmOptions:
   - -XX:InitialTenuringThreshold=1
   - -XX:MaxTenuringThreshold=1
   # Conversion and compilation yield to requests.
-  - -XX:ThreadPriorityPolicy=1
-  - -XX:CompilerThreadPriority=5
+  - -Dphasegate.idleScheduling=true
   # A periodic safepoint would stop every thread until a descheduled one runs again.
   - -XX:+UnlockDiagnosticVMOptions
   - -XX:GuaranteedSafepointInterval=0

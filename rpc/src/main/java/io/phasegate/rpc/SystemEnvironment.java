@@ -14,6 +14,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,11 +22,13 @@ import org.slf4j.LoggerFactory;
 /** The operating system's clocks and threads. All threads are daemon threads. */
 public final class SystemEnvironment implements Environment, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SystemEnvironment.class);
+  private static final String THREAD_NAME_PREFIX = "phasegate-";
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
   private static final ThreadLocal<@Nullable Pool> CURRENT_POOL = new ThreadLocal<>();
 
   static {
     ClassPreloader.initializeClasses();
+    IdleScheduling.applyToThreads(Pattern.compile("C[12] Compiler.*"));
   }
 
   private final SecureRandom secureRandom = new SecureRandom();
@@ -69,20 +72,24 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   @Override
   public WorkerPool createWorkerPool(String name, int threadCount) {
-    return createPool(name, threadCount, Thread.NORM_PRIORITY);
+    return createPool(name, threadCount, createThreadFactory(name));
   }
 
   @Override
   public WorkerPool createBackgroundPool(String name, int threadCount) {
-    return createPool(name, threadCount, Thread.MIN_PRIORITY);
+    return createPool(name, threadCount, new BackgroundThreadFactory(THREAD_NAME_PREFIX + name));
   }
 
-  private static WorkerPool createPool(String name, int threadCount, int threadPriority) {
+  private static ThreadFactory createThreadFactory(String name) {
+    return new DefaultThreadFactory(THREAD_NAME_PREFIX + name, /* daemon= */ true);
+  }
+
+  private static WorkerPool createPool(String name, int threadCount, ThreadFactory factory) {
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
             threadCount, threadCount, 5, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
     executor.allowCoreThreadTimeOut(true);
-    return new Pool(name, executor, threadPriority);
+    return new Pool(name, executor, factory);
   }
 
   @Override
@@ -105,10 +112,9 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     private final String name;
     private final ThreadPoolExecutor executor;
 
-    Pool(String name, ThreadPoolExecutor executor, int threadPriority) {
+    Pool(String name, ThreadPoolExecutor executor, ThreadFactory factory) {
       this.name = name;
       this.executor = executor;
-      ThreadFactory factory = new DefaultThreadFactory("phasegate-" + name, true, threadPriority);
       executor.setThreadFactory(
           worker ->
               factory.newThread(
@@ -154,7 +160,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     private final ScheduledThreadPoolExecutor scheduler;
 
     Loop(String name, ScheduledThreadPoolExecutor scheduler) {
-      super(name, scheduler, Thread.NORM_PRIORITY);
+      super(name, scheduler, createThreadFactory(name));
       this.scheduler = scheduler;
     }
 

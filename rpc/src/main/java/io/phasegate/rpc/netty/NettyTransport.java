@@ -37,6 +37,8 @@ import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.BackgroundThreadFactory;
+import io.phasegate.rpc.IdleScheduling;
 import io.phasegate.rpc.Listener;
 import io.phasegate.rpc.Loopback;
 import io.phasegate.rpc.ProbeResult;
@@ -79,8 +81,7 @@ public final class NettyTransport implements Transport {
   /** Parses and handles bulk requests, which would delay every other request of an I/O thread. */
   private final EventExecutorGroup backgroundExecutors =
       new DefaultEventExecutorGroup(
-          BACKGROUND_THREAD_COUNT,
-          new DefaultThreadFactory("phasegate-io-background", true, Thread.MIN_PRIORITY));
+          BACKGROUND_THREAD_COUNT, new BackgroundThreadFactory("phasegate-io-background"));
 
   private final @Nullable TlsCredentials credentials;
 
@@ -109,6 +110,10 @@ public final class NettyTransport implements Transport {
                 : NioIoHandler.newFactory());
     this.loopsByIndex = Stream.generate(eventLoops::next).limit(threadCount).toList();
     this.threadSelector = new IoThreadSelector(threadCount, cache);
+    if (IdleScheduling.ENABLED) {
+      // An I/O thread that a background thread started would inherit its policy.
+      loopsByIndex.forEach(loop -> loop.execute(() -> {}));
+    }
   }
 
   /** Creates a transport with the certificate of {@code role}, if {@code cluster} uses TLS. */
