@@ -8,7 +8,8 @@ public enum OperationType {
   TABLE_WRITE,
   CACHE_READ,
   CACHE_WRITE,
-  QUEUE_ENQUEUE;
+  QUEUE_ENQUEUE,
+  HANDLER_STEP;
 
   /** Returns the name in metrics and heartbeats, such as {@code table-read}. */
   public String getLabel() {

@@ -2,6 +2,7 @@ package io.phasegate.client.queue;
 
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.operation.OperationRunner;
+import io.phasegate.client.operation.OperationType;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Futures;
@@ -49,6 +50,13 @@ final class Step<R> {
 
   /** Returns the result of the run that committed, if it stored one of the result format. */
   CompletableFuture<Optional<R>> run(Function<Transaction, CompletableFuture<R>> body) {
+    return runner
+        .getMetrics()
+        .measureLatency(OperationType.HANDLER_STEP, () -> runUnlessCommitted(body));
+  }
+
+  private CompletableFuture<Optional<R>> runUnlessCommitted(
+      Function<Transaction, CompletableFuture<R>> body) {
     if (!delivery.isRedelivery()) {
       return runBody(body);
     }

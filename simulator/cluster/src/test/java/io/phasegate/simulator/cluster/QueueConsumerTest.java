@@ -8,6 +8,8 @@ import io.phasegate.client.queue.MessageBatch;
 import io.phasegate.client.queue.QueueConsumer;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.protocol.Heartbeat;
+import io.phasegate.protocol.LatencyReport;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,6 +69,30 @@ class QueueConsumerTest extends QueueFixture {
     simulation.getNetwork().healPartitions();
 
     assertThat(simulation.awaitResult(later)).isInstanceOf(WriteResult.Acknowledged.class);
+  }
+
+  @Test
+  void reportsStepLatencyToCoordinator() {
+    List<LatencyReport> reports = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              if (call.request() instanceof Heartbeat heartbeat) {
+                reports.addAll(heartbeat.getLatenciesList());
+              }
+            });
+    worker.enqueuePayments(List.of(PAYMENT));
+
+    worker.handleNextMessage(
+        worker.payments,
+        OPTIONS,
+        message ->
+            message.runOnceAsync(
+                "alice", transaction -> worker.addToBalance(transaction, "alice", 1)));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(reports).extracting(LatencyReport::getOperation).contains("handler-step");
   }
 
   @Test
