@@ -105,7 +105,9 @@ final class Leader implements MembershipListener, AutoCloseable {
     if (request.getAdmittedByShard()) {
       barrier.requestShardSweep();
     }
-    return directives.createRegistrationResponse(connections.recordContact(sessionId, peer));
+    Connection connection = connections.recordContact(sessionId, peer);
+    directives.pushWarmUpRound(connection);
+    return directives.createRegistrationResponse(connection);
   }
 
   Directive handleHeartbeat(Peer peer, Heartbeat heartbeat) {

@@ -32,6 +32,24 @@ class CoordinatorOutageTest extends FleetFixture {
     // A new leader has no proposal, and must not withdraw the one that committed.
     COORDINATOR_HOSTS.forEach(this::startCoordinator);
     waitForStatus(status -> status.getBlockersCount() == 0);
+    assertShardRefusesOldBuildBeforeFence();
+  }
+
+  @Test
+  @Tag("B3")
+  void shardRefusesOldBuildWhileSwitchIsProposedOverUnfencedExpand() {
+    dropPushesAfterFirstRound(newApplication.process);
+    executeCommand(createStart(FORMAT, 2));
+    waitForStatus(status -> status.getCommittedState().getEpoch() > status.getFenceEpoch());
+    killCoordinators();
+    assertThatThrownBy(() -> startFromShard(OLD_BUILD)).hasMessageContaining("NOT_ADMITTED");
+
+    COORDINATOR_HOSTS.forEach(this::startCoordinator);
+    simulation.runFor(SESSION_TIMEOUT);
+    assertShardRefusesOldBuildBeforeFence();
+  }
+
+  private void assertShardRefusesOldBuildBeforeFence() {
     assertThat(table.getControlState(2).getFence().getFormatsOrThrow(FORMAT).getLiveVersionsList())
         .containsExactly(1);
     assertThatThrownBy(() -> startFromShard(OLD_BUILD)).hasMessageContaining("NOT_ADMITTED");

@@ -16,6 +16,7 @@ import io.phasegate.membership.NodeMember;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.AdminResult;
 import io.phasegate.protocol.ChangeStatus;
+import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.FleetStatus;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.ServiceBuild;
@@ -97,6 +98,20 @@ abstract class FleetFixture {
         identity ->
             CompletableFuture.completedFuture(terminatedHosts.contains(identity.getHost())));
     context.transport().listen(context.node().address(), context.handlers());
+  }
+
+  void dropPushesAfterFirstRound(SimulatedProcess process) {
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              if (call.receiver().equals(process)
+                  && call.request() instanceof Directive directive
+                  && directive.hasRound()) {
+                COORDINATOR_HOSTS.forEach(
+                    host -> simulation.getNetwork().dropTraffic(host, process.getHost()));
+              }
+            });
   }
 
   void killCoordinators() {

@@ -9,7 +9,6 @@ import io.phasegate.core.config.Address;
 import io.phasegate.membership.SessionMethods;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.Blocker;
-import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.EvictMembers;
@@ -37,20 +36,6 @@ class VerdictTest extends FleetFixture {
       simulation.getNetwork().rejectTraffic(coordinatorHost, host);
       simulation.getNetwork().rejectTraffic(host, coordinatorHost);
     }
-  }
-
-  private void dropPushesAfterFirstRound(SimulatedProcess process) {
-    simulation
-        .getNetwork()
-        .addCallObserver(
-            call -> {
-              if (call.receiver().equals(process)
-                  && call.request() instanceof Directive directive
-                  && directive.hasRound()) {
-                COORDINATOR_HOSTS.forEach(
-                    host -> simulation.getNetwork().dropTraffic(host, process.getHost()));
-              }
-            });
   }
 
   private void assertStartBlocked(String expectedHost, String expectedReason) {
@@ -223,6 +208,20 @@ class VerdictTest extends FleetFixture {
     executeCommand(createRollback(FORMAT));
     waitForPhase(Phase.ROLLED_BACK);
     startApplication("old", OLD_BUILD);
+  }
+
+  @Test
+  void partitionWhileSwitchIsProposedBlocksFenceOfExpandButNotRollback() {
+    dropPushesAfterFirstRound(applications.get(1).process);
+    executeCommand(createStart(FORMAT, 2));
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.getNetwork().partitionHosts(List.of("web-1"), COORDINATOR_HOSTS);
+    assertBlocked("web-1", "UNREACHABLE");
+    assertThat(getStatus().getFenceEpoch()).isLessThan(applications.get(0).state.getEpoch());
+    assertThat(applications.get(0).state.getFormatsOrThrow(FORMAT).getWriteVersion()).isEqualTo(1);
+
+    executeCommand(createRollback(FORMAT));
+    waitForPhase(Phase.ROLLED_BACK);
   }
 
   @Test

@@ -202,7 +202,7 @@ public final class MemberSession {
   }
 
   private CompletableFuture<Directive> sendHeartbeat() {
-    // At its registration, the process had no link to check.
+
     barrier.warmUpPeerCheck();
     Heartbeat.Builder heartbeat = barrier.createReport().toBuilder();
     listener.addStatistics(heartbeat);

@@ -19,9 +19,8 @@ import java.util.function.Supplier;
  * share an instance, and so send one check per link and round. Thread-safe.
  */
 public final class PeerChecker {
-  /** Its ID is below that of every round of a leader. */
   private static final ConfirmRound WARM_UP_ROUND =
-      ConfirmRound.newBuilder().setId(1).setPeerTimeoutMillis(100).build();
+      ConfirmRound.newBuilder().setPeerTimeoutMillis(100).build();
 
   /** Finds the channel to an address, unless one round need not check that link. */
   @FunctionalInterface
@@ -31,6 +30,7 @@ public final class PeerChecker {
 
   private final List<NodeConfig> nodes;
   private final Supplier<ChannelFinder> finderFactory;
+  private volatile boolean hasCheckedLink;
   private long checkedRoundId;
   private CompletableFuture<List<String>> result = CompletableFuture.completedFuture(List.of());
 
@@ -40,9 +40,13 @@ public final class PeerChecker {
     this.finderFactory = finderFactory;
   }
 
-  /** Runs a check unless one has run, so that the first round does not wait for class loading. */
+  /**
+   * Checks links unless one was checked, so that the first round does not wait for class loading.
+   */
   void warmUp(Environment environment, CacheReplicaMap replicaMap) {
-    findUnreachableNodes(environment, WARM_UP_ROUND, replicaMap);
+    if (!hasCheckedLink) {
+      checkLinks(environment, WARM_UP_ROUND, replicaMap);
+    }
   }
 
   /** Returns the IDs of the nodes that answer no check sent after {@code round} began. */
@@ -50,16 +54,13 @@ public final class PeerChecker {
       Environment environment, ConfirmRound round, CacheReplicaMap replicaMap) {
     if (round.getId() > checkedRoundId) {
       checkedRoundId = round.getId();
-      result =
-          LinkCheck.findUnreachableNodes(
-              environment,
-              selectChannels(round, replicaMap),
-              Duration.ofMillis(round.getPeerTimeoutMillis()));
+      result = checkLinks(environment, round, replicaMap);
     }
     return result;
   }
 
-  private Map<String, RpcChannel> selectChannels(ConfirmRound round, CacheReplicaMap replicaMap) {
+  private CompletableFuture<List<String>> checkLinks(
+      Environment environment, ConfirmRound round, CacheReplicaMap replicaMap) {
     ChannelFinder finder = finderFactory.get();
     Map<String, RpcChannel> channelsByNodeId = new LinkedHashMap<>();
     for (NodeConfig node : nodes) {
@@ -71,6 +72,10 @@ public final class PeerChecker {
           .findChannel(replacement == null ? node.address() : Address.parse(replacement))
           .ifPresent(channel -> channelsByNodeId.put(node.id(), channel));
     }
-    return channelsByNodeId;
+    if (!channelsByNodeId.isEmpty()) {
+      hasCheckedLink = true;
+    }
+    return LinkCheck.findUnreachableNodes(
+        environment, channelsByNodeId, Duration.ofMillis(round.getPeerTimeoutMillis()));
   }
 }

@@ -46,6 +46,8 @@ public final class Node implements AutoCloseable {
           case TABLE, QUEUE -> 1;
           // The cache also runs its commands on these threads.
           case CACHE -> 8;
+          // A step is limited by the leader's writes to every member's socket.
+          case COORDINATOR -> 8;
           default -> 4;
         };
     int ioThreadCount = Math.min(maxIoThreadCount, (environment.getProcessorCount() + 1) / 2);

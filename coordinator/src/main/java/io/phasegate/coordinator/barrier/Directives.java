@@ -7,6 +7,7 @@ import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.state.Steps;
 import io.phasegate.coordinator.term.SessionTiming;
 import io.phasegate.membership.SessionMethods;
+import io.phasegate.protocol.ConfirmRound;
 import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.Heartbeat;
 import java.time.Duration;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells members the barrier's current state, in responses and in pushes. */
 public final class Directives {
+  /** Below the ID of every round that a proposal awaits. */
+  private static final long WARM_UP_ROUND_ID = 1;
+
   private final CoordinatorState state;
   private final Steps steps;
   private final ConnectionTable connections;
@@ -37,6 +41,22 @@ public final class Directives {
 
   public Directive createRegistrationResponse(Connection connection) {
     return createDirective(connection.getMember().isNode(), /* includesState= */ true).build();
+  }
+
+  /**
+   * Pushes a round that nothing awaits. A JVM's first push loads classes and so discards the
+   * compiled code of all its connections, which must not happen under load
+   * (journal/switch-delay.md).
+   */
+  public void pushWarmUpRound(Connection connection) {
+    connection.push(
+        SessionMethods.DIRECT,
+        Directive.newBuilder()
+            .setRound(
+                ConfirmRound.newBuilder()
+                    .setId(WARM_UP_ROUND_ID)
+                    .setPeerTimeoutMillis((int) timing.getTickInterval().toMillis()))
+            .build());
   }
 
   /** Returns the response to a heartbeat, which repeats any push that was lost. */

@@ -26,6 +26,7 @@ public final class MemberRegistry {
   private static final int MAX_BUILD_COUNT = 10_000;
 
   private final Map<Long, Member> members = new LinkedHashMap<>();
+  private final Map<Long, Member> nodes = new LinkedHashMap<>();
   private final Map<ServiceBuild, Set<Long>> sessionIdsByBuild = new LinkedHashMap<>();
   private final Map<String, ServiceBuild> rememberedBuilds = new TreeMap<>();
   private final Set<String> knownNodeIds;
@@ -54,6 +55,10 @@ public final class MemberRegistry {
 
   public Collection<Member> getMembers() {
     return Collections.unmodifiableCollection(members.values());
+  }
+
+  public int countApplicationSessions() {
+    return members.size() - nodes.size();
   }
 
   public Set<ServiceBuild> getRunningBuilds() {
@@ -91,9 +96,7 @@ public final class MemberRegistry {
   /** Returns the nodes that were evicted or shut down, and have not registered since. */
   public Set<String> findExcludedNodeIds() {
     Set<String> nodeIds = new LinkedHashSet<>(knownNodeIds);
-    members.values().stream()
-        .filter(Member::isNode)
-        .forEach(node -> nodeIds.remove(node.identity().getInstance()));
+    nodes.values().forEach(node -> nodeIds.remove(node.identity().getInstance()));
     return nodeIds;
   }
 
@@ -131,6 +134,7 @@ public final class MemberRegistry {
   void removeMember(Member member) {
     ServiceBuild build = member.build();
     members.remove(member.getSessionId());
+    nodes.remove(member.getSessionId());
     Set<Long> sessionIds = Objects.requireNonNull(sessionIdsByBuild.get(build));
     sessionIds.remove(member.getSessionId());
     if (sessionIds.isEmpty()) {
@@ -184,6 +188,7 @@ public final class MemberRegistry {
     sessionIds.add(member.getSessionId());
     rememberedBuilds.remove(build.getService());
     if (member.isNode()) {
+      nodes.put(member.getSessionId(), member);
       markNodeKnown(identity.getInstance());
     }
     return member;

@@ -65,8 +65,7 @@ public final class StatusReporter {
             .setCommittedState(steps.getCommittedState())
             .setFenceEpoch(steps.getFence().getEpoch())
             .setCompletedEpoch(steps.getCompletedState().getEpoch())
-            .setSessionCount(
-                (int) members.getMembers().stream().filter(member -> !member.isNode()).count())
+            .setSessionCount(members.countApplicationSessions())
             .addAllBlockers(verdictBlockers)
             .setLastConfirmRoundMicros(
                 TimeUnit.MICROSECONDS.convert(barrier.getLastRoundDuration()))

@@ -1,4 +1,4 @@
-# The switch delay with 19,500 sessions. The leader has a socket for each, and this is about the most
+# The switch delay with 19,700 sessions. The leader has a socket for each, and this is about the most
 # that a limit of 20,000 open files allows.
 extends: [barrier-latency.yaml]
 
@@ -10,7 +10,7 @@ topology:
   network: namespaces
 
 fleet:
-  web: {processes: 10, sessionsPerProcess: 1950, sendingSessionsPerProcess: 21}
+  web: {processes: 10, sessionsPerProcess: 1970, sendingSessionsPerProcess: 21}
 
 expectedMinimums:
-  sessionCount: 19500
+  sessionCount: 19700
