@@ -38,6 +38,7 @@ public final class HotRowBenchmark {
   private static final int CLIENT_COUNT = 8;
   private static final int READS_PER_SECOND = 20_000;
   private static final int DURATION_SECONDS = 5;
+  private static final int MAX_PENDING_COUNT = 1000;
 
   private final List<Phasegate> clients = new ArrayList<>();
   private final LongAdder tableReadCount = new LongAdder();
@@ -90,6 +91,9 @@ public final class HotRowBenchmark {
     for (int index = 0; index < READS_PER_SECOND * DURATION_SECONDS; index++) {
       LockSupport.parkNanos(
           startNanos + index * 1_000_000_000L / READS_PER_SECOND - System.nanoTime());
+      if (operations.size() >= MAX_PENDING_COUNT) {
+        operations.get(operations.size() - MAX_PENDING_COUNT).join();
+      }
       operations.add(readRow(caches.get(index % CLIENT_COUNT)));
       if (index % (READS_PER_SECOND / writesPerSecond) == 0) {
         operations.add(writeRow(clients.get(writeCount++ % CLIENT_COUNT)));

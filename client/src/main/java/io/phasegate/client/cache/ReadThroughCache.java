@@ -108,8 +108,7 @@ public final class ReadThroughCache<T> {
     }
     if (readCount < MAX_READ_COUNT
         && absentRowHashes.get(getSlot(rowKey)) != rowKey.hashCode()
-        && replies.countReplies(reply -> !reply.getTableBacked() && !reply.getFillInProgress())
-            == 0) {
+        && !isFillNeeded(replies)) {
       return Futures.createDelay(
               runner.getEnvironment(), FIRST_FILL_WAIT.multipliedBy(1L << (readCount - 1)))
           .thenCompose(unused -> readEntry(attempt, rowKey, readCount + 1));
@@ -117,14 +116,17 @@ public final class ReadThroughCache<T> {
     return readRow(attempt, rowKey, replies.getGroup());
   }
 
+  /** Returns whether a replica lacks the entry and expects no other reader to fill it. */
+  private static boolean isFillNeeded(Replies replies) {
+    return replies.countReplies(reply -> !reply.getTableBacked() && !reply.getFillInProgress()) > 0;
+  }
+
   /**
-   * Starts a fill if a replica lacks the entry, and returns whether it did. The fill reads the
-   * table, because a copy from another replica could restore an invalidated entry.
+   * Starts a fill if one is needed, and returns whether it did. The fill reads the table, because a
+   * copy from another replica could restore an invalidated entry.
    */
   private boolean refillReplicas(Attempt attempt, String rowKey, Replies replies) {
-    boolean isDue =
-        replies.countReplies(reply -> !reply.getTableBacked()) > 0
-            && quorum.refillLimiter.tryAcquire();
+    boolean isDue = isFillNeeded(replies) && quorum.refillLimiter.tryAcquire();
     if (isDue) {
       readRow(attempt, rowKey, replies.getGroup());
     }

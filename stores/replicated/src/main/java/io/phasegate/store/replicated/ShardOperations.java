@@ -244,7 +244,7 @@ public final class ShardOperations {
       // The result is an earlier attempt's response or a refusal. Neither needs a log entry, so a
       // stale process cannot occupy the disks.
       ShardStateMachine.CommandHandler handler = requireNonNull(commandHandlers.get(method.id()));
-      return replica.read(
+      return replica.readOutcomeOfStaleWrite(
           transaction ->
               (R)
                   handler.applyRequest(

@@ -20,11 +20,34 @@ record ShardReplica(
     ShardStateMachine stateMachine,
     RaftGroup<CompletableFuture<MessageLite>> group) {
   <T> CompletableFuture<T> read(Function<ShardTransaction, T> query) {
-    return group.readLinearizable(
-        () ->
-            callStorage(
-                () ->
-                    query.apply(stateMachine.beginTransaction(environment.getWallClockMillis()))));
+    return group.readLinearizable(() -> runQuery(query));
+  }
+
+  /**
+   * Like {@link #read}, for a write that {@link #isStale}. The leader's STALE_EPOCH needs no
+   * majority: its applied state has the fence, and so every attempt that preceded the fence.
+   */
+  <T> CompletableFuture<T> readOutcomeOfStaleWrite(Function<ShardTransaction, T> query) {
+    return CompletableFuture.runAsync(() -> throwIfRefusedAsStale(query), group.getLoop())
+        .thenCompose(unused -> read(query));
+  }
+
+  private void throwIfRefusedAsStale(Function<ShardTransaction, ?> query) {
+    try {
+      if (group.isLeader()) {
+        runQuery(query);
+      }
+    } catch (PhasegateException e) {
+      // Any other failure may come from the outdated state of a deposed leader.
+      if (e.getCode() == ErrorCode.STALE_EPOCH) {
+        throw e;
+      }
+    }
+  }
+
+  private <T> T runQuery(Function<ShardTransaction, T> query) {
+    return callStorage(
+        () -> query.apply(stateMachine.beginTransaction(environment.getWallClockMillis())));
   }
 
   int getLagMillis() {

@@ -26,6 +26,7 @@ import io.phasegate.simulator.SimulatedNetwork;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +58,19 @@ class TableFaultTest extends SimulatedTableFixture {
     table.getReplicas("a").forEach(table.cluster::startNode);
     assertFailure(table.driver.commit(delayed), ErrorCode.STALE_EPOCH);
     assertThat(countRecords()).isEmpty();
+  }
+
+  @Test
+  void refusesStaleWriteWithoutRoundTripToFollowers() {
+    table = SimulatedTable.startInMemory(1);
+    raiseFence(2, 1, 1);
+    awaitResult(commit(2, createPut("a", OLD_ROW)));
+    List<String> hosts = table.getReplicas("a").stream().map(NodeConfig::id).toList();
+    SimulatedNetwork network = table.simulation.getNetwork();
+    network.partitionHosts(hosts.subList(0, 1), hosts.subList(1, 3));
+    network.partitionHosts(hosts.subList(1, 2), hosts.subList(2, 3));
+
+    assertFailure(commit(1, createPut("a", OLD_ROW)), ErrorCode.STALE_EPOCH);
   }
 
   @Test
