@@ -87,3 +87,8 @@ removed the burst after each pause of the sender; with it and the JVM options of
 
 A diagnostic run of 498dce3, whose stale sender reused one producer for each shard, had ratios of 1.26 for table reads and
 1.09 to 1.17 for the other operations. The scenario itself is unchanged.
+
+Two costs of a stale write are now gone. The built-in queue refuses a stale `openProducer`, whose header is optional so that earlier
+log entries replay unchanged. With that alone, one run had a ratio of 1.64, on a host where p99 drifted threefold within the run. And a
+leader refuses from its applied state, where it had first confirmed its term with a follower.
+[cache-peak.md](cache-peak.md#a-step-under-overload) has the later runs of `cache-overload`.

@@ -23,3 +23,16 @@ share of misses therefore rose with the table's latency, which a backfill raises
 - The longer wait would slow every read of a hot key that has no row, so a handle remembers the last 64 such keys.
 - Rejected by reasoning: sharing one table read among the readers of a process does nothing for 2,100 processes, and parking reads on the
   replicas fails when each replica picks another reader to fill.
+
+## On real sockets
+
+`HotRowBenchmark DIRECTORY`, in the tests of `cli`, reads one row 20,000 times a second from eight clients, and checks each revision.
+Table reads per write, one run each:
+
+| Variant | Copy: 100 writes/s | 500 | Derived entry: 100 | 500 |
+|---|---|---|---|---|
+| Any hit that a replica lacks starts a refill | 0 | 0 | 5.98 | 2.37 |
+| Not if that replica expects another reader's fill (b621318) | 0 | 0 | 2.36 | 1.59 |
+
+On saturated cores the first variant had 39 for the derived entry at 100 writes a second, probably because a table read outlasted
+the readers' 4.5 ms of waiting. That limit remains.
