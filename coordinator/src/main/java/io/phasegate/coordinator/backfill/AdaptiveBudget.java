@@ -13,32 +13,40 @@ import java.util.function.Function;
  * every second.
  */
 final class AdaptiveBudget {
-  static final double INITIAL_CONCURRENCY = 0.2;
+  static final double INITIAL_CONCURRENCY = 0.5;
   static final double MAX_CONCURRENCY = CoordinatorConfig.MAX_BACKFILL_CONCURRENCY;
 
-  private static final double SLOW_START_FACTOR = 1.5;
-  private static final double INCREASE_FACTOR = 1.15;
-  private static final double DECREASE_FACTOR = 0.7;
+  /** The logarithm of the budget's growth in a window with no slow operation. */
+  private static final double GAIN = 0.12;
+
+  /** The gain is multiplied by the length of a series of windows far below the target. */
+  private static final int MAX_GAIN_MULTIPLIER = 4;
+
+  /** A collector pause or a slow fsync spoils a whole window at any budget. */
+  private static final double MIN_FACTOR = 0.75;
+
+  /** Reports arrive late, so the first windows of a backfill show the latency of the switch. */
+  private static final int IGNORED_WINDOW_COUNT = 2;
+
+  private static final double NEGLIGIBLE_CONCURRENCY = 0.05;
   private static final int MAX_STORE_LAG_MILLIS = 1000;
   private static final int MAX_OPERATION_TYPES = 64;
 
   /** Longer than a heartbeat interval, so that a gap between reports is not taken for no load. */
   private static final int WINDOWS_WITHOUT_LOAD = 3;
 
-  /** Latency that stays high for this long at the minimum budget has another cause. */
-  private static final int WINDOWS_BEFORE_NEW_BASELINE = 10;
-
   private final Map<String, OperationLatency> operations = new TreeMap<>();
   private final double minConcurrency;
   private final double initialConcurrency;
   private double concurrency;
   private String throttleReason = "";
-  private boolean slowStart = true;
+  private int gainMultiplier = MAX_GAIN_MULTIPLIER;
   private boolean active;
   private boolean previouslyActive;
-  private boolean justDecreased;
+  private int activeWindowCount;
   private int emptyWindowCount;
-  private int minimumWindowCount;
+  private int negligibleWindowCount;
+  private long sampleCount;
   private int storeLagMillis;
 
   AdaptiveBudget(LatencyBaselines baselines, double minConcurrency) {
@@ -47,7 +55,7 @@ final class AdaptiveBudget {
     concurrency = initialConcurrency;
     baselines
         .getP99MicrosMap()
-        .forEach((name, micros) -> getOperation(name).getBaseline().addWindow(micros));
+        .forEach((name, micros) -> getOperation(name).getBaseline().restoreMicros(micros));
   }
 
   double getConcurrency() {
@@ -58,7 +66,7 @@ final class AdaptiveBudget {
     if (concurrency == MAX_CONCURRENCY) {
       return "";
     }
-    return slowStart
+    return gainMultiplier == MAX_GAIN_MULTIPLIER
         ? "the budget is rising while the foreground p99 stays within its limit"
         : throttleReason;
   }
@@ -67,7 +75,7 @@ final class AdaptiveBudget {
     if (report.getBucketCountsCount() > 0
         && (operations.size() < MAX_OPERATION_TYPES
             || operations.containsKey(report.getOperation()))) {
-      getOperation(report.getOperation()).recordReport(report);
+      sampleCount += getOperation(report.getOperation()).recordReport(report);
       emptyWindowCount = 0;
     }
   }
@@ -88,52 +96,24 @@ final class AdaptiveBudget {
   void closeWindow() {
     // Reports arrive up to one window late, so the window after a backfill is no baseline either.
     boolean idle = !active && !previouslyActive;
-    boolean loaded = emptyWindowCount < WINDOWS_WITHOUT_LOAD;
-    String overload =
-        storeLagMillis > MAX_STORE_LAG_MILLIS
-            ? "storeLagMillis=" + storeLagMillis + " exceeded limitMillis=" + MAX_STORE_LAG_MILLIS
-            : "";
-    // A raised minimum can itself cause the latency, which must then not become the baseline.
-    minimumWindowCount =
-        concurrency <= CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY
-            ? minimumWindowCount + 1
-            : 0;
-    boolean hasOtherCause = minimumWindowCount > WINDOWS_BEFORE_NEW_BASELINE;
-    if (hasOtherCause) {
-      operations.values().forEach(operation -> operation.getBaseline().discardEarlierPeriods());
-    }
-    boolean nearTarget = false;
-    boolean aboveBaseline = false;
-    for (Map.Entry<String, OperationLatency> entry : operations.entrySet()) {
-      OperationLatency operation = entry.getValue();
-      OperationLatency.Verdict verdict = operation.closeWindow(idle || hasOtherCause);
-      nearTarget |= verdict == OperationLatency.Verdict.NEAR_TARGET;
-      aboveBaseline |= verdict == OperationLatency.Verdict.BELOW_TARGET;
-      if (verdict == OperationLatency.Verdict.ABOVE_TARGET) {
-        overload =
-            "operation=%s reached p99Micros=%d with baselineMicros=%d and limitMicros=%d"
-                .formatted(
-                    entry.getKey(),
-                    operation.getP99Micros(),
-                    operation.getBaseline().getMicros(),
-                    operation.getLimitMicros());
-      }
+    activeWindowCount = idle ? 0 : activeWindowCount + 1;
+    negligibleWindowCount = concurrency <= NEGLIGIBLE_CONCURRENCY ? negligibleWindowCount + 1 : 0;
+    double targetRatio = closeOperationWindows(idle || negligibleWindowCount > 0);
+    if (negligibleWindowCount > LatencyBaseline.WINDOWS_PER_PERIOD) {
+      // The latency has another cause, so the earlier baseline is out of reach.
+      operations.values().forEach(operation -> operation.getBaseline().keepLatestPeriods(1));
     }
     if (idle) {
-      concurrency = loaded ? initialConcurrency : MAX_CONCURRENCY;
-      slowStart = true;
-      justDecreased = false;
-    } else if (!overload.isEmpty()) {
-      decreaseConcurrency(overload);
-    } else {
-      justDecreased = false;
-      if (!nearTarget) {
-        concurrency =
-            Math.min(
-                MAX_CONCURRENCY,
-                concurrency * (slowStart || !aboveBaseline ? SLOW_START_FACTOR : INCREASE_FACTOR));
-      }
+      concurrency = emptyWindowCount < WINDOWS_WITHOUT_LOAD ? initialConcurrency : MAX_CONCURRENCY;
+      gainMultiplier = MAX_GAIN_MULTIPLIER;
+    } else if (storeLagMillis > MAX_STORE_LAG_MILLIS) {
+      throttleReason =
+          "storeLagMillis=" + storeLagMillis + " exceeded limitMillis=" + MAX_STORE_LAG_MILLIS;
+      adjustConcurrency(Double.POSITIVE_INFINITY);
+    } else if (activeWindowCount > IGNORED_WINDOW_COUNT) {
+      adjustConcurrency(targetRatio);
     }
+    sampleCount = 0;
     emptyWindowCount = Math.min(emptyWindowCount + 1, WINDOWS_WITHOUT_LOAD);
     previouslyActive = active;
     active = false;
@@ -150,16 +130,34 @@ final class AdaptiveBudget {
     return collectMeasured(OperationLatency::getP99Micros);
   }
 
-  /** The window after a decrease still has samples from before it, and so causes no second one. */
-  private void decreaseConcurrency(String reason) {
-    if (!justDecreased) {
-      concurrency =
-          Math.max(
-              minConcurrency, concurrency * DECREASE_FACTOR / (slowStart ? SLOW_START_FACTOR : 1));
+  /** Returns the highest target ratio of any operation type, and names that type as the reason. */
+  private double closeOperationWindows(boolean isBaseline) {
+    double maxTargetRatio = 0;
+    for (Map.Entry<String, OperationLatency> entry : operations.entrySet()) {
+      OperationLatency operation = entry.getValue();
+      double targetRatio = operation.closeWindow(isBaseline, sampleCount);
+      if (targetRatio > maxTargetRatio) {
+        maxTargetRatio = targetRatio;
+        throttleReason =
+            "operation=%s reached p99Micros=%d with baselineMicros=%d and limitMicros=%d"
+                .formatted(
+                    entry.getKey(),
+                    operation.getP99Micros(),
+                    operation.getBaseline().getMicros(),
+                    operation.getLimitMicros());
+      }
     }
-    justDecreased = !justDecreased;
-    slowStart = false;
-    throttleReason = reason;
+    return maxTargetRatio;
+  }
+
+  /** An integral controller: the budget settles where the mean of {@code targetRatio} is 1. */
+  private void adjustConcurrency(double targetRatio) {
+    gainMultiplier =
+        targetRatio < 0.5
+            ? Math.min(gainMultiplier + 1, MAX_GAIN_MULTIPLIER)
+            : Math.max(1, gainMultiplier / 2);
+    double factor = Math.max(MIN_FACTOR, Math.exp(GAIN * gainMultiplier * (1 - targetRatio)));
+    concurrency = Math.max(minConcurrency, Math.min(MAX_CONCURRENCY, concurrency * factor));
   }
 
   private Map<String, Long> collectMeasured(Function<OperationLatency, Long> getter) {

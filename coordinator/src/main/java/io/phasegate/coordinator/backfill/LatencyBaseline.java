@@ -2,47 +2,68 @@ package io.phasegate.coordinator.backfill;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.HdrHistogram.Histogram;
 
 /**
- * The p99 of one operation type with no backfill. It is that of the fastest recent period, because
- * the latest period is in the rollout, which has already raised the latency.
+ * The p99 of one operation type with no backfill. It is that of the fastest recent period with a
+ * comparable load, because the latest period is in the rollout, which already raises the latency.
  */
 final class LatencyBaseline {
-  private static final int WINDOWS_PER_PERIOD = 20;
+  static final int WINDOWS_PER_PERIOD = 10;
 
-  /** Periods overlap: each window ends one. */
-  private static final int PERIOD_COUNT = 300;
+  private static final int MAX_PERIOD_COUNT = 30;
+  private static final double MIN_COMPARABLE_LOAD_RATIO = 0.7;
 
-  private final Deque<Long> windowMicros = new ArrayDeque<>();
-  private final Deque<Long> periodMicros = new ArrayDeque<>();
+  /** {@code load} counts the fleet's operations of all types. */
+  private record Period(long p99Micros, long load) {}
 
-  void addWindow(long p99Micros) {
-    if (windowMicros.size() == WINDOWS_PER_PERIOD) {
-      periodMicros.add(computeLatestPeriodMicros());
-      windowMicros.remove();
+  private final Deque<Period> periods = new ArrayDeque<>();
+  private final Histogram openPeriod = new Histogram(Integer.MAX_VALUE, 2);
+  private int openWindowCount;
+  private long openLoad;
+
+  void addWindow(Histogram window, long load) {
+    openPeriod.add(window);
+    openLoad += load;
+    if (++openWindowCount == WINDOWS_PER_PERIOD) {
+      closePeriod();
     }
-    if (periodMicros.size() > PERIOD_COUNT) {
-      periodMicros.remove();
-    }
-    windowMicros.add(p99Micros);
   }
 
-  void discardEarlierPeriods() {
-    periodMicros.clear();
+  /** Ends the open period. An incomplete one counts only if there is no other. */
+  void closePeriod() {
+    if (openWindowCount == WINDOWS_PER_PERIOD || periods.isEmpty()) {
+      periods.add(new Period(openPeriod.getValueAtPercentile(99), openLoad));
+      keepLatestPeriods(MAX_PERIOD_COUNT);
+    }
+    openPeriod.reset();
+    openWindowCount = 0;
+    openLoad = 0;
+  }
+
+  /** Adopts the baseline that an earlier leader measured. */
+  void restoreMicros(long p99Micros) {
+    periods.add(new Period(p99Micros, Long.MAX_VALUE));
+  }
+
+  void keepLatestPeriods(int periodCount) {
+    while (periods.size() > periodCount) {
+      periods.remove();
+    }
   }
 
   boolean isMeasured() {
-    return !windowMicros.isEmpty();
+    return openWindowCount > 0 || !periods.isEmpty();
   }
 
   long getMicros() {
-    return periodMicros.stream().reduce(computeLatestPeriodMicros(), Math::min);
-  }
-
-  /**
-   * Returns the upper tercile of the windows: it ignores warm-up, yet includes recurring spikes.
-   */
-  private long computeLatestPeriodMicros() {
-    return windowMicros.stream().sorted().toList().get((windowMicros.size() - 1) * 2 / 3);
+    return periods.stream()
+        .filter(
+            period ->
+                (double) period.load()
+                    >= MIN_COMPARABLE_LOAD_RATIO * (double) periods.getLast().load())
+        .mapToLong(Period::p99Micros)
+        .min()
+        .orElseGet(() -> openPeriod.getValueAtPercentile(99));
   }
 }

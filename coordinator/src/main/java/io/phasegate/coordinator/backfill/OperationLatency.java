@@ -3,32 +3,25 @@ package io.phasegate.coordinator.backfill;
 import io.phasegate.protocol.LatencyReport;
 import org.HdrHistogram.Histogram;
 
-/** The fleet's latency for one operation type, and its baseline from times with no backfill. */
+/** The fleet's latency for one operation type, compared with its limit. */
 final class OperationLatency {
   private static final int MIN_SAMPLE_COUNT = 200;
   private static final double LIMIT_RATIO = 1.2;
   private static final long LIMIT_MARGIN_MICROS = 1000;
 
-  /** The budget oscillates around its target, so the target lies below the limit. */
-  private static final double TARGET_SHARE_OF_HEADROOM = 0.7;
+  /** A p99 is within its limit if at most 1% of the operations exceed that limit. */
+  private static final double TARGET_SLOW_SHARE = 0.0075;
+
+  /** Without this second target, a narrow distribution would cross its limit with no warning. */
+  private static final double TARGET_SHARE_OF_HEADROOM = 0.85;
 
   private final Histogram window = new Histogram(Integer.MAX_VALUE, 2);
   private final LatencyBaseline baseline = new LatencyBaseline();
   private long p99Micros;
-  private boolean aboveTarget;
 
-  enum Verdict {
-    /** Too few samples for a p99. */
-    UNKNOWN,
-    /** Nearer to the baseline than to the target. */
-    NEAR_BASELINE,
-    BELOW_TARGET,
-    /** Above the target by no more than sampling noise, or for a single window. */
-    NEAR_TARGET,
-    ABOVE_TARGET
-  }
-
-  void recordReport(LatencyReport report) {
+  /** Returns the number of samples in {@code report}. */
+  long recordReport(LatencyReport report) {
+    long previousCount = window.getTotalCount();
     for (int index = 0;
         index < Math.min(report.getBucketMicrosCount(), report.getBucketCountsCount());
         index++) {
@@ -36,33 +29,27 @@ final class OperationLatency {
           Math.min(Integer.toUnsignedLong(report.getBucketMicros(index)), Integer.MAX_VALUE),
           Integer.toUnsignedLong(report.getBucketCounts(index)));
     }
+    return window.getTotalCount() - previousCount;
   }
 
-  /** Ends the window unless it has too few samples. A first window always becomes the baseline. */
-  Verdict closeWindow(boolean isBaseline) {
+  /**
+   * Ends the window, and returns its latency as a ratio to the target. A window with too few
+   * samples stays open, and gives 0. A first window always counts towards the baseline.
+   */
+  double closeWindow(boolean isBaseline, long fleetSampleCount) {
     long sampleCount = window.getTotalCount();
     if (sampleCount < MIN_SAMPLE_COUNT) {
-      return Verdict.UNKNOWN;
+      return 0;
     }
     p99Micros = window.getValueAtPercentile(99);
     if (isBaseline || !baseline.isMeasured()) {
-      baseline.addWindow(p99Micros);
+      baseline.addWindow(window, fleetSampleCount);
+    } else {
+      baseline.closePeriod();
     }
-    long baselineMicros = baseline.getMicros();
-    long target =
-        baselineMicros + (long) ((getLimitMicros() - baselineMicros) * TARGET_SHARE_OF_HEADROOM);
-    long slowCount = sampleCount - window.getCountBetweenValues(0, target);
+    double targetRatio = computeTargetRatio();
     window.reset();
-    double permittedCount = sampleCount * 0.01;
-    // A collector pause or a slow fsync raises one window at any budget.
-    boolean previouslyAboveTarget = aboveTarget;
-    aboveTarget = slowCount > permittedCount + 2 * Math.sqrt(permittedCount);
-    if (slowCount <= permittedCount) {
-      return p99Micros <= (baselineMicros + target) / 2
-          ? Verdict.NEAR_BASELINE
-          : Verdict.BELOW_TARGET;
-    }
-    return aboveTarget && previouslyAboveTarget ? Verdict.ABOVE_TARGET : Verdict.NEAR_TARGET;
+    return targetRatio;
   }
 
   LatencyBaseline getBaseline() {
@@ -77,5 +64,15 @@ final class OperationLatency {
   /** Returns the p99 of the latest window, or 0 before the first. */
   long getP99Micros() {
     return p99Micros;
+  }
+
+  private double computeTargetRatio() {
+    long baselineMicros = baseline.getMicros();
+    long limitMicros = getLimitMicros();
+    double slowShare = 1 - window.getPercentileAtOrBelowValue(limitMicros) / 100;
+    double headroomShare =
+        (double) (Math.min(p99Micros, limitMicros) - baselineMicros)
+            / (double) (limitMicros - baselineMicros);
+    return Math.max(slowShare / TARGET_SLOW_SHARE, headroomShare / TARGET_SHARE_OF_HEADROOM);
   }
 }

@@ -66,10 +66,22 @@ class AdaptiveBudgetTest {
   }
 
   @Test
-  void keepsTheBudgetAfterASingleSlowWindow() {
-    runBackfill(1, concurrency -> 10 * BASELINE_MICROS);
+  void ignoresTheLatencyOfTheSwitch() {
+    runBackfill(2, concurrency -> 10 * BASELINE_MICROS);
 
     assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
+  }
+
+  @Test
+  void ignoresABaselineFromAMuchLowerLoad() {
+    IntStream.range(0, 15).forEach(window -> closeWindow(BASELINE_MICROS));
+    for (int window = 0; window < 10; window++) {
+      recordLatency(2 * BASELINE_MICROS);
+      closeWindow(2 * BASELINE_MICROS);
+    }
+
+    assertThat(budget.getBaselines().getP99MicrosOrThrow("write"))
+        .isGreaterThanOrEqualTo(2 * BASELINE_MICROS);
   }
 
   @Test
@@ -114,12 +126,16 @@ class AdaptiveBudgetTest {
   }
 
   private void closeWindow(int p99Micros) {
+    recordLatency(p99Micros);
+    budget.closeWindow();
+  }
+
+  private void recordLatency(int p99Micros) {
     budget.recordLatency(
         LatencyReport.newBuilder()
             .setOperation("write")
             .addAllBucketMicros(List.of(500, p99Micros))
             .addAllBucketCounts(List.of(950, 50))
             .build());
-    budget.closeWindow();
   }
 }
