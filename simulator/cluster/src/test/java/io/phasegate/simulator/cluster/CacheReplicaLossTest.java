@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,11 +38,7 @@ class CacheReplicaLossTest extends AccountFixture {
 
   @Test
   void returnsLaterEntryWhenOneReplicaMissedItAndAnotherIsPaused() {
-    Cache<AccountV1> writer = startCache("writer", OLD_BUILD);
-    Cache<AccountV1> reader = startCache("reader", OLD_BUILD);
-    setEntry(writer, FIRST);
-    simulation.getNetwork().dropTraffic("writer", "cache-3");
-    setEntry(writer, SECOND);
+    Cache<AccountV1> reader = replaceEntryOnTwoReplicas(writer -> setEntry(writer, SECOND));
 
     cluster.getNode("cache-1").getProcess().pause();
 
@@ -50,11 +47,9 @@ class CacheReplicaLossTest extends AccountFixture {
 
   @Test
   void missesWhenOneReplicaMissedDeleteAndAnotherIsPaused() {
-    Cache<AccountV1> writer = startCache("writer", OLD_BUILD);
-    Cache<AccountV1> reader = startCache("reader", OLD_BUILD);
-    setEntry(writer, FIRST);
-    simulation.getNetwork().dropTraffic("writer", "cache-3");
-    simulation.awaitResult(writer.deleteAsync("key")).getOrThrow();
+    Cache<AccountV1> reader =
+        replaceEntryOnTwoReplicas(
+            writer -> simulation.awaitResult(writer.deleteAsync("key")).getOrThrow());
 
     cluster.getNode("cache-1").getProcess().pause();
 
@@ -63,11 +58,7 @@ class CacheReplicaLossTest extends AccountFixture {
 
   @Test
   void doesNotReturnReplacedEntryWhenItsSuccessorIsLostInRestart() {
-    Cache<AccountV1> writer = startCache("writer", OLD_BUILD);
-    Cache<AccountV1> reader = startCache("reader", OLD_BUILD);
-    setEntry(writer, FIRST);
-    simulation.getNetwork().dropTraffic("writer", "cache-3");
-    setEntry(writer, SECOND);
+    Cache<AccountV1> reader = replaceEntryOnTwoReplicas(writer -> setEntry(writer, SECOND));
 
     restartNode("cache-1");
     cluster.getNode("cache-2").getProcess().kill();
@@ -172,6 +163,16 @@ class CacheReplicaLossTest extends AccountFixture {
                 .filter(read -> simulation.awaitResult(read).getOrThrow().isEmpty())
                 .count())
         .isZero();
+  }
+
+  /** Sets FIRST on all replicas, runs {@code write} without cache-3, and returns a reader. */
+  private Cache<AccountV1> replaceEntryOnTwoReplicas(Consumer<Cache<AccountV1>> write) {
+    Cache<AccountV1> writer = startCache("writer", OLD_BUILD);
+    Cache<AccountV1> reader = startCache("reader", OLD_BUILD);
+    setEntry(writer, FIRST);
+    simulation.getNetwork().dropTraffic("writer", "cache-3");
+    write.accept(writer);
+    return reader;
   }
 
   private void restartNode(String nodeId) {

@@ -4,12 +4,12 @@ import io.phasegate.core.store.TableStore;
 import io.phasegate.store.conformance.TableConformance;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
 class RocksTableConformanceTest extends TableConformance {
-  private SimulatedTable table;
+  @AutoClose private SimulatedTable table;
 
   SimulatedTable startTable(Path directory) {
     return SimulatedTable.startOnRocksDb(directory);
@@ -18,11 +18,6 @@ class RocksTableConformanceTest extends TableConformance {
   @BeforeEach
   void setUp(@TempDir Path directory) {
     table = startTable(directory);
-  }
-
-  @AfterEach
-  void tearDown() {
-    table.close();
   }
 
   @Override

@@ -3,16 +3,11 @@ package io.phasegate.store.table;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.store.conformance.FencedStoreFixture;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 
 /** Runs the store helpers on the {@code table} that a test starts, and closes it afterwards. */
 abstract class SimulatedTableFixture extends FencedStoreFixture {
-  SimulatedTable table;
-
-  @AfterEach
-  void tearDown() {
-    table.close();
-  }
+  @AutoClose SimulatedTable table;
 
   @Override
   protected TableStore getStore() {
