@@ -11,7 +11,7 @@ jvmOptions: [-XX:+UseSerialGC]
 topology:
   network: hosts
   coordinator: {jvmOptions: [-Xmx2g, -Xms2g, -Xmn256m]}
-  table: {jvmOptions: [-Xmx1500m, -Xms1500m, -Xmn256m]}
+  table: {jvmOptions: [-Xmx1500m, -Xms1500m, -Xmn256m, -XX:ThreadPriorityPolicy=1]}
   queue: {jvmOptions: [-Xmx1500m, -Xms1500m, -Xmn256m]}
   cache: {jvmOptions: [-Xmx2800m, -Xms2800m, -Xmn64m]}
   relay: {jvmOptions: [-Xmx2g, -Xms2g, -Xmn256m]}
@@ -91,6 +91,7 @@ timeline:
   - waitForPhase: {formats: [order], phase: migrated, timeout: 5m}
   - contract: {formats: [order]}
   - waitForPhase: {formats: [order], phase: stable}
+  - sleepUntil: 15m # About ten minutes after the pause.
   - startStaleWrites: paused
   - resume: paused
   - sleep: 20s
