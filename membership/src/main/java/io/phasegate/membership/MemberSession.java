@@ -202,7 +202,6 @@ public final class MemberSession {
   }
 
   private CompletableFuture<Directive> sendHeartbeat() {
-
     barrier.warmUpPeerCheck();
     Heartbeat.Builder heartbeat = barrier.createReport().toBuilder();
     listener.addStatistics(heartbeat);
