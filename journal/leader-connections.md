@@ -17,6 +17,9 @@ One run each, with TLS, on 32 shared cores at a load average of 33 to 48.
 | Leader's cores, busiest 2 s with steps | 3.4 | 3.1 |
 | From killing the leader to the next switch | Not tried | 19 s, with no error |
 
+On an otherwise idle machine, one run of `barrier-latency-19700` on 7e082b3 had a median of 393 ms over 30 changes. The first took
+1,190 ms, and no other more than 635 ms.
+
 The earlier failures of this scenario did not recur with enough cores. The leader spends 36% of its time in `send`, 9% in TLS and 8% in
 `recv`. Its loop, the one thread that cannot be multiplied, stays below half a core, except for 0.9 after the failover.
 The failover is limited by the handshakes, about 1,300 a second.

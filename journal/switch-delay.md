@@ -63,6 +63,9 @@ The first 20 changes of `barrier-latency`, one run each, at a load average of ab
 | Heartbeats and reports reach the leader's loop in batches; fewer idle heartbeats | 84 | 234 | 130 |
 | Eight I/O threads on the leader instead of four | 77 | 193 | 113 |
 
+All 100 changes on 7e082b3, in one run at a load average of 11, had a median of 69 ms, a p99 of 122 ms and a maximum of 246 ms.
+The maximum is the first change, whose code is not yet compiled.
+
 ## Foreground requests during a step
 
 In a shortened `marketplace`, the longest cache write took 55 ms during the first round and 73 ms at the switch, against 4 ms before.
