@@ -10,8 +10,8 @@ variables:
   messagesPerSecond: 700
 
 topology:
-  table: {shards: 6, jvmOptions: [-Xmx4g, -Xmn2g]}
-  queue: {shards: 3}
+  table: {shards: 6, jvmOptions: [-Xmx7g, -Xmn6g, -XX:CICompilerCount=2]}
+  queue: {shards: 3, jvmOptions: [-Xmx3g, -Xmn2g, -XX:CICompilerCount=2]}
   cache: {jvmOptions: [-Xmx3500m, -Xmn3g, -XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
 
 data:
@@ -39,7 +39,7 @@ fleet:
       - {dataset: orders, operation: consume, ratePerSecond: $messagesPerSecond}
   converter:
     backfillThreadsPerProcess: 12
-    jvmOptions: [-Xmx3g, -Xmn2g, -XX:+UseParallelGC, -XX:ParallelGCThreads=4]
+    jvmOptions: [-Xmx3g, -Xmn2g, -XX:+UseParallelGC, -XX:ParallelGCThreads=4, -XX:CICompilerCount=3]
 
 timeline:
   - load: {release: v1, threads: $bulkThreads, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}

@@ -13,21 +13,22 @@ import java.util.function.Function;
  * every second.
  */
 final class AdaptiveBudget {
-  static final double INITIAL_CONCURRENCY = 0.5;
+  static final double INITIAL_CONCURRENCY = 0.3;
   static final double MAX_CONCURRENCY = CoordinatorConfig.MAX_BACKFILL_CONCURRENCY;
 
   /** The logarithm of the budget's growth in a window with no slow operation. */
-  private static final double GAIN = 0.12;
+  private static final double GAIN = 0.2;
 
   /** The gain is multiplied by the length of a series of windows far below the target. */
-  private static final int MAX_GAIN_MULTIPLIER = 4;
+  private static final int MAX_GAIN_MULTIPLIER = 3;
 
   /** A collector pause or a slow fsync spoils a whole window at any budget. */
-  private static final double MIN_FACTOR = 0.75;
+  private static final double MIN_FACTOR = 0.8;
 
   /** Reports arrive late, so the first windows of a backfill show the latency of the switch. */
-  private static final int IGNORED_WINDOW_COUNT = 2;
+  private static final int IGNORED_WINDOW_COUNT = 3;
 
+  private static final double MIN_SHARD_SHARE = 0.25;
   private static final double NEGLIGIBLE_CONCURRENCY = 0.05;
   private static final int MAX_STORE_LAG_MILLIS = 1000;
   private static final int MAX_OPERATION_TYPES = 64;
@@ -60,6 +61,18 @@ final class AdaptiveBudget {
 
   double getConcurrency() {
     return concurrency;
+  }
+
+  /**
+   * Returns the budget of a shard that has {@code remainingShare} as many records left as the shard
+   * with the most. A store with little work then does not use up the latency headroom that the
+   * largest one needs.
+   */
+  double getShardConcurrency(double remainingShare) {
+    return concurrency == MAX_CONCURRENCY
+        ? concurrency
+        : Math.max(
+            minConcurrency, concurrency * Math.min(1, Math.max(MIN_SHARD_SHARE, remainingShare)));
   }
 
   String getThrottleReason() {

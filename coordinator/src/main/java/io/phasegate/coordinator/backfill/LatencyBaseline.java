@@ -5,8 +5,9 @@ import java.util.Deque;
 import org.HdrHistogram.Histogram;
 
 /**
- * The p99 of one operation type with no backfill. It is that of the fastest recent period with a
- * comparable load, because the latest period is in the rollout, which already raises the latency.
+ * The p99 of one operation type with no backfill. It is the lowest quintile of the recent periods
+ * with a comparable load, because the latest ones are in the rollout, which already raises the
+ * latency.
  */
 final class LatencyBaseline {
   static final int WINDOWS_PER_PERIOD = 10;
@@ -57,13 +58,17 @@ final class LatencyBaseline {
   }
 
   long getMicros() {
-    return periods.stream()
-        .filter(
-            period ->
-                (double) period.load()
-                    >= MIN_COMPARABLE_LOAD_RATIO * (double) periods.getLast().load())
-        .mapToLong(Period::p99Micros)
-        .min()
-        .orElseGet(() -> openPeriod.getValueAtPercentile(99));
+    long[] sortedMicros =
+        periods.stream()
+            .filter(
+                period ->
+                    (double) period.load()
+                        >= MIN_COMPARABLE_LOAD_RATIO * (double) periods.getLast().load())
+            .mapToLong(Period::p99Micros)
+            .sorted()
+            .toArray();
+    return sortedMicros.length == 0
+        ? openPeriod.getValueAtPercentile(99)
+        : sortedMicros[sortedMicros.length / 5];
   }
 }

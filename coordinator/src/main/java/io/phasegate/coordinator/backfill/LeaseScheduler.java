@@ -39,6 +39,9 @@ final class LeaseScheduler {
   /** The shards that may have a range to lease. Groups and their shards are served round robin. */
   private final Map<ShardGroup, Set<ShardJob>> candidates = new LinkedHashMap<>();
 
+  /** The most records that any shard with a lease has left. */
+  private long maxRemainingCount;
+
   /** Shards that the same workers can serve. */
   private record ShardGroup(FormatJob job, StoreKind store) {}
 
@@ -92,6 +95,11 @@ final class LeaseScheduler {
   /** Expires silent leases, offers every available range, and splits ranges for idle workers. */
   void rebalanceLeases(Collection<FormatJob> jobs) {
     returnLeases(lease -> context.getNowNanos() - lease.expiryNanos >= 0);
+    maxRemainingCount =
+        leases.values().stream()
+            .mapToLong(lease -> lease.shard.getRemainingCount())
+            .max()
+            .orElse(0);
     jobs.forEach(job -> job.getShards().forEach(this::addCandidate));
     grantLeases();
     Duration minAge =
@@ -224,7 +232,9 @@ final class LeaseScheduler {
     LeaseTerms terms =
         LeaseSizing.createTerms(
                 context.getStore(shard.id.store()),
-                getBudget(shard.job),
+                getBudget(
+                    shard.job,
+                    (double) shard.getRemainingCount() / (double) Math.max(1, maxRemainingCount)),
                 shardLeaseCounts.getOrDefault(shard.id, 1),
                 leases.size())
             .setEnd(lease.remainingRange.getEnd())
@@ -238,13 +248,16 @@ final class LeaseScheduler {
     return terms;
   }
 
-  private double getBudget(FormatJob job) {
-    return job.getPolicy().unthrottled() ? AdaptiveBudget.MAX_CONCURRENCY : budget.getConcurrency();
+  private double getBudget(FormatJob job, double remainingShare) {
+    return job.getPolicy().unthrottled()
+        ? AdaptiveBudget.MAX_CONCURRENCY
+        : budget.getShardConcurrency(remainingShare);
   }
 
   private int getLeaseLimit(ShardJob shard) {
     return shard.job.isRunnable()
-        ? LeaseSizing.getLeaseLimit(context.getStore(shard.id.store()), getBudget(shard.job))
+        ? LeaseSizing.getLeaseLimit(
+            context.getStore(shard.id.store()), getBudget(shard.job, /* remainingShare= */ 1))
         : 0;
   }
 

@@ -10,7 +10,7 @@ final class OperationLatency {
   private static final long LIMIT_MARGIN_MICROS = 1000;
 
   /** A p99 is within its limit if at most 1% of the operations exceed that limit. */
-  private static final double TARGET_SLOW_SHARE = 0.0075;
+  private static final double TARGET_SLOW_SHARE = 0.009;
 
   /** Without this second target, a narrow distribution would cross its limit with no warning. */
   private static final double TARGET_SHARE_OF_HEADROOM = 0.85;

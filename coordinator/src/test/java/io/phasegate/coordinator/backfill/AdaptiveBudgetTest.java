@@ -53,14 +53,14 @@ class AdaptiveBudgetTest {
   }
 
   @Test
-  void keepsTheBaselineFromBeforeARolloutForFiveMinutes() {
+  void keepsTheBaselineFromBeforeAShortRollout() {
     IntStream.range(0, 30).forEach(window -> closeWindow(BASELINE_MICROS));
     long baselineMicros = budget.getBaselines().getP99MicrosOrThrow("write");
 
-    IntStream.range(0, 240).forEach(window -> closeWindow(2 * BASELINE_MICROS));
+    IntStream.range(0, 90).forEach(window -> closeWindow(2 * BASELINE_MICROS));
     assertThat(budget.getBaselines().getP99MicrosOrThrow("write")).isEqualTo(baselineMicros);
 
-    IntStream.range(0, 90).forEach(window -> closeWindow(2 * BASELINE_MICROS));
+    IntStream.range(0, 240).forEach(window -> closeWindow(2 * BASELINE_MICROS));
     assertThat(budget.getBaselines().getP99MicrosOrThrow("write"))
         .isGreaterThanOrEqualTo(2 * BASELINE_MICROS);
   }
@@ -98,6 +98,13 @@ class AdaptiveBudgetTest {
     budget = new AdaptiveBudget(budget.getBaselines(), MIN_CONCURRENCY);
     runBackfill(5, concurrency -> 2 * BASELINE_MICROS);
     assertThat(budget.getConcurrency()).isLessThan(AdaptiveBudget.INITIAL_CONCURRENCY);
+  }
+
+  @Test
+  void givesASmallerBudgetToAShardWithFewerRecordsLeft() {
+    assertThat(budget.getShardConcurrency(1)).isEqualTo(budget.getConcurrency());
+    assertThat(budget.getShardConcurrency(0.5)).isEqualTo(budget.getConcurrency() / 2);
+    assertThat(budget.getShardConcurrency(0)).isEqualTo(budget.getConcurrency() / 4);
   }
 
   @Test
