@@ -35,6 +35,18 @@ The rows are cumulative. The first two run a change of 2 million entries. The ot
   shrank through pauses of 10 to 28 ms. With `-XX:-UseAdaptiveSizePolicy` the pauses after the warm-up take 1.3 to 5 ms. `cache-peak`
   also has larger young generations now. Both change the measurement, not the product.
 
+## Result
+
+The load is sustained with the default budget, but **the latency limits are still missed**. Read / write p99 in ms:
+
+| Run | Baseline | Rollout | Migrating | After | Upgrade |
+|---|---|---|---|---|---|
+| b621318, the whole scenario on an otherwise idle machine, whose host took 111 s | 1.92 / 2.29 | 293 / 315 | 3.04 / 3.21 | 1.43 / 1.94 | 17.8 s |
+| 7e082b3, 500,000 entries, until the switch; the host took 41 s | 2.00 / 2.54 | 3.10 / 3.85 | | | |
+
+The first run's stall in the rollout is unexplained, and three other rollouts had no request above 81 ms. In the second run p99 rose
+while a new JVM mapped its heap, and while five senders offered 312,000 writes a second.
+
 ## Why a write's p99 is above a read's
 
 A write takes a second round if its key was written since the sender's last response. That is 14 to 21% of `marketplace`'s writes,
