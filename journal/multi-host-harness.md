@@ -16,12 +16,13 @@ from each.
 | Verification of a billion rows | Every key that the traffic wrote, and one in 1,000 of the others | Every row: point reads would take longer than the conversion. A loss of a few untouched rows can go unseen |
 
 A process counts as unhealthy from the moment the timeline begins to wait for its fault, which was up to
-33 s before the fault in these runs.
+a minute before the fault in these runs.
 
 ## Mistakes
 
 - The first fault run set the throttle before `rollback`, which resets it. The rollback ended before the
   machine was replaced, and the run failed its own expectation, with no violation. The second was spoiled
-  by healing a partition too early. The third, with the same load, is `reports/machine-faults.json`.
+  by healing a partition too early. The third, with the same load, passed. `reports/machine-faults.json` is a
+  repetition on 58447cb, which passed in its first run.
 - `extends` merges maps, so overriding a variable that held an action produced two actions in one item.
   That cost two minutes of the 1,000-machine cluster. The build now loads those files.

@@ -58,3 +58,22 @@ ticks. That is why both are off by default.
   quorum of that shard needed it, and 116,173 operations failed. A group must carry its load with one relay less.
   With three relays per group, the limit above and longer retries of shed cache requests, 110 machines passed the same faults. That run had a quarter of the
   rows and a network with permanent links, so it does not isolate any of the three.
+
+## Spreading a failover
+
+Sizing each group for one relay less wastes half of a group of two. Choosing by load does not help when there is one survivor. So any relay now forwards
+to any store node, and a group with fewer than nine relays borrows fallbacks from the others. A larger group borrows none, so the links of a large cluster do not grow.
+
+| 12 relays in 6 groups, one killed | Median relay CPU | Busiest relay | Errors |
+|---|---|---|---|
+| Within the group (104 machines) | 49 to 54% | 97 to 99% | 116,173 |
+| Over eight relays (105 machines) | 52 to 59% | 63 to 65%; 81% with a stale writer | 0 |
+
+Both runs had the same load and faults, but other code changed between them. Two costs: a borrowed relay can carry two replicas of a shard, and under a zone
+partition the calls to the lost zone go to relays that cannot deliver them. The median relay was at 58% for the first 10 s of that partition.
+
+- Candidates were tried one at a time, 4 s each. With eight that could outlast an operation, so the next now starts after 750 ms.
+- Peer checks shared a node's 1,024 call permits with foreground calls, the likely cause of the failed round on 1,000 machines. Each priority now has its own.
+- A relayed channel did not run tasks on its I/O thread, so each cache command was a batch of its own. One local run after the fix showed no clear change.
+
+`relay-faults.yaml` passed at full size on 1e6618e, with 430,244 operations.

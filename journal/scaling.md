@@ -13,7 +13,7 @@ the conversion, and the runs used about 200 a second for each application machin
 ## 12 machines
 
 No violation in either run that was checked. A node on one saturated core needed about a minute to replay its log and
-catch up after a power loss. Clocks were moved by +1 h (queue and cache), -2 h (table), +10 min (the coordinator's
+catch up after a power loss. Clocks were moved by +1 h (queue and cache), -2 h (table; -50 min in the repetition), +10 min (the coordinator's
 leader) and -30 min (applications). One table disk was limited to 300 operations a second while another replica was replaced.
 
 ## 32 machines
@@ -122,3 +122,31 @@ A 5 s CPU test ranked the machines, and the fastest became table nodes. Cache no
 - **The P8 count is inflated, by an unknown amount.** `heal` records the earliest and the latest end of a partition. A runner that gives up in between records only the
   earliest, so its applications count as healthy while they are still cut off. That zone has 1,055,350 errors, and the others 15,155 and 6,475. Not fixed.
 - Each host reports only ten examples, so the samples favour the first errors.
+
+## The third series: 105 machines
+
+It took 40 core-hours, which did not allow another 1,000-machine run. **The scenarios are easier than those that failed:** the first change keeps the adaptive budget,
+as the target requires, and `scale-1000.yaml`, which has not run in this form, has 90 cache nodes for fewer relays and converters. `scale-100.yaml` has the failed run's
+nodes, load and second change, which is still unthrottled. It adds a machine for host 0, a baseline of 40 s for 20, and a lower priority for scans.
+
+| Finding | Change | Evidence |
+|---|---|---|
+| An unfinished `heal` ended the partition | Its start is an event of its own | `OperationCheckTest` |
+| Runners stopped their nodes after 60 s without host 0 | They wait until the scenario's timeout. The silence still fails the run, so a long `heal` cannot excuse errors unnoticed | `ProgressClientTest` |
+| Host 0 also had the coordinator's leader | Host 0 may have no instance | The partition healed on 21 and 105 machines, as it had on 110. **Why that machine stayed unreachable on 1,000 is still unknown** |
+| Examples were the first ten errors | The example nearest in time to its predecessor is dropped | `FindingsTest` |
+| Stragglers | `leadership-balancing.md` | The tail fell from 30% to 15% of the time |
+| A killed relay saturated its group | `relay-tier.md` | No error on 105 machines |
+| Cache CPU doubled after the switch | Conversion on a read no longer bypasses the relays (6ff5866) | 11% before and 14% during an 81 s conversion on 21 machines; 17 and 19% on 105. These means would hide a short peak |
+
+A wrong guess about host 0 was TCP's retransmission backoff, since only existing connections had failed. But the transport closes such a connection after 6 s.
+
+Two trials on 21 machines, with 6 table nodes and 15 million rows, came first. Neither had a violation, and the first had all the faults.
+
+- **The handlers' p99 rose from 132 to 201 ms,** while every other type met its limit. Steps reported no latency, so the budget could not see them. In the second trial they did, scans had
+  a lower priority, and every type met its limit. Its baseline was higher too, so neither change is isolated.
+- **The budget took 121 ms for the baseline of cache writes,** where the harness measured 219 ms, and converted 5,000 rows/s for 30 s until it adopted a new one. The likely cause
+  is that it uses its fastest recent period, which was in the load's ramp. That did not recur on 105 machines, with a later controller.
+
+On 105 machines the budget held about 800,000 rows/s, against 1,450,000 unthrottled in the second series. Table reads and writes limited it. The table reads inside handlers and cache misses
+often exceeded the budget's own limit, with 95 to 130 ms against 91 ms; the harness measures those only as part of the calling operation.
