@@ -111,3 +111,11 @@ Seed 27958 broke P5, in a change from version 1 to 3. A table-backed entry of ve
 contract. Version 2 was below the oldest live version, so its residual was dropped before the conversion passed through it, and
 the cached copy lost a field. The row was intact. Such residuals now stay until the conversion consumes them;
 `SkippedVersionTest` covers it.
+
+## Relays
+
+30% of the seeds have 3 to 6 relays, which get the same faults as nodes. A node then sees a relay as each request's sender, which would
+have disabled the P1 and P6 checks, so `RelayedCalls` joins the two hops. With relays in every seed, all 13 safeguard tests still find their violation.
+
+No seed failed: 0 to 1,999 just before 1e6618e, 20,000 to 23,999 on aa9217a with relays in every seed, and 30,000 to 32,999 on 2381b4b.
+P8 is not checked for a node that one of the reachable relays cannot reach, because a process keeps a relay that answers it.
