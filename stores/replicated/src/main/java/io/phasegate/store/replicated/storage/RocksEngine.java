@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -37,7 +38,12 @@ public final class RocksEngine implements StorageEngine {
   private static final int DEFAULT_MEMORY_MEBIBYTES = 512;
   private static final int MIN_MEMORY_MEBIBYTES = 32;
   private static final int MAX_BACKGROUND_JOB_COUNT = 6;
-  private static final long WRITEBACK_BYTES = 256 << 10;
+  private static final long WRITEBACK_BYTES = 64 << 10;
+
+  /** Differs between processes, so that a shard's replicas do not all flush at the same time. */
+  private static final long MEMTABLE_BYTES =
+      ThreadLocalRandom.current().nextLong(12 * MEBIBYTE, 18 * MEBIBYTE);
+
   private static final long DELETED_BYTES_PER_SECOND = 256 * MEBIBYTE;
 
   static {
@@ -170,7 +176,7 @@ public final class RocksEngine implements StorageEngine {
   private static ColumnFamilyOptions createFamilyOptions(BlockBasedTableConfig tableConfig) {
     return new ColumnFamilyOptions()
         .setTableFormatConfig(tableConfig)
-        .setWriteBufferSize(16 * MEBIBYTE)
+        .setWriteBufferSize(MEMTABLE_BYTES)
         .setMaxWriteBufferNumber(4);
   }
 
