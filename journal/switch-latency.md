@@ -62,3 +62,6 @@ foreground less, since the target rate is twice today's.
 changes. One suspect is that a generator now has an I/O thread for each 25,000 operations a second instead of each 15,000.
 A run with the old ratio was stopped before its report. In it each cache node used 1.5 cores with no backfill, so the other
 suspect is the cut from four I/O threads to two on cache nodes. Both changes are in 77f9379.
+
+The cause was [neither](cache-peak.md) alone. The work on p99 continues in [idle scheduling](idle-scheduling.md) and
+[the budget's controller](budget-controller.md).
