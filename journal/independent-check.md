@@ -145,3 +145,50 @@ Still not checked by the audit: the lists under "Not checked" above, overload, a
 One test failed. On 364e0df, `small/chained-changes` had 5,258 P8 errors with no fault injected; P1 to P7 held. The printed examples
 are `NOT_LEADER` after about 20 s, and every store's p99 was 17 to 44 s during the rollout. It shared six cores with the simulator's
 tests, at a load average near 190. CPU starvation is the probable cause, but was not established, and the node logs were not kept.
+
+## Repeat after the overlapped switch
+
+A third model, which wrote none of the code, read the production diff from 7325e22 to b195ad3. It then moved the node's JVM options
+into one file, which nobody else has reviewed. The reading found no bug in a cluster of one build.
+
+It found one hazard for mixed builds. A queue replica of 5bf98ff ignores the new header of `openProducer`, so it would assign an ID
+where its peers refuse a stale request. After an election, two producers could share an ID, and deduplication would drop messages.
+This was not reproduced. The changelog now gives an upgrade order; nothing enforces it, because both builds have wire version 2.
+
+| New promise | Check |
+|---|---|
+| A switch commits only after its expand completes, with its own confirmations | The audit's P4 and P7 checks; the simulator's P6 and P7 checks of each commit |
+| Cache writes with equal orders keep their real-time order | `CacheContentionTest`, which is new. 600 repetitions passed. If a second round does not raise its order, 2 of the 20 in the build fail |
+| A leadership transfer changes no guarantee | Random runs do not reach it, so a temporary patch made each store leader transfer on 4% of its ticks. Elections rose from 11 to 32 per seed |
+| A process leaves a failed relay for another group's | `--relays`; `relay-faults` |
+| Data of 5bf98ff opens whole | `--upgrade-from` |
+
+The audits of 2381b4b shared 32 cores with three scenarios, at a load average of up to 93. No run failed or was repeated.
+
+| Commit | Run | Calls | Result |
+|---|---|---|---|
+| a5fb828 | Simulator seeds 200,000 to 202,999 | | Passed |
+| a5fb828 with that patch | Seeds 300,000 to 300,999 | | Passed |
+| a8de733 | Audit with `--upgrade-from` 5bf98ff | 40,360 | Passed |
+| 2381b4b | Audit | 51,719 | Passed |
+| 2381b4b | Audit with `--relays` | 42,714 | Passed |
+| 2381b4b | Audit with `--upgrade-from` a6a52c4 | 38,433 | Passed |
+| 2381b4b | Audit with `--upgrade-from` 5bf98ff | 37,406 | Passed |
+| 2381b4b | Seeds 400,000 to 405,999 | | Passed |
+
+[scenario-results.md](scenario-results.md) has the scenarios. None of these runs enables `phasegate.idleScheduling`, and the audit's
+upgrade stops every process, so it never mixes builds.
+
+| Changed test or limit | Verdict |
+|---|---|
+| The scenario checker ends a partition only after its heal (c6514f2) | As strict in a run that finishes. In an aborted run, which fails anyway, cut-off processes stay exempt from P8 |
+| A host continues while host 0 is silent (c6514f2) | As strict: the silence still fails the run |
+| The simulator's P6 and P8 rules for relays (1e6618e) | Unchanged for the 70% of seeds without relays. In the others, a link is cut only if every path is, and one relay's cut link excuses that node |
+| The relayed peer check cuts all relays instead of one group (944fb0d) | As strict: one group is no longer a partition, and both hops are still asserted |
+| Four barrier tests with a hung operation now hold the switch (b48ac79) | Their assertions are unchanged. Three have a new variant with the overlap; the one that registers a new format has none |
+| P6's documented window | Weaker: a link that fails after its second check lets an expand and its switch complete. The checkers' windows are unchanged |
+| A cache write with an unknown outcome | Weaker: clocks now also order it against a later write that a replica answered late. `docs/cache.md` says so |
+| `AdaptiveBudgetTest` | It follows the new controller, and no longer asserts that one slow window leaves the budget unchanged |
+| `BarrierBenchmark` stops at a session's switch, not at the step's completion | Its figures are not comparable with earlier ones |
+| `cache-peak` has no raised minimum budget, and larger heaps (ad4cfa0) | Easier, so its figures are not comparable either |
+| The scaling scenarios have no unthrottled stage, and the largest has 90 cache nodes instead of 60 (09634a9) | **Easier than the runs that failed.** The 1,000-machine failure stands, as `docs/benchmarks.md` says |

@@ -18,6 +18,21 @@ No run in this table broke any of P1 to P8.
 | `cache-overload` | 7ecad72 | 2.1 million | **Failed** its limits on the steps' duration. Runs on 6 cores also had P8 timeouts; see backpressure.md |
 | `stale-sender`, on a machine of its own | d1fbfb0 | 6.0 million | **Failed** its p99 limit; see backpressure.md |
 
+## Repeat on 2381b4b
+
+Up to four scenarios or audits ran at once, at a load average of up to 93. Each passed in its first run, with no application error.
+The other scenarios of the first table are not part of this repeat.
+
+| Scenario | Operations | Faults |
+|---|---|---|
+| `random-faults`, 21 new seeds: 21 to 29, 31 to 35, 41 to 44 and 51 to 53 | 21.8 million | 787 |
+| `partitions` | 2.0 million | 19 |
+| `membership-churn` | 0.7 million | 6 |
+| `paused-process` | 0.8 million | 1; 0 of 59,659 stale writes accepted |
+| `relay-faults` | 0.5 million | 3 |
+| `rollback` | 3.0 million | 0 |
+| `chained-changes` | 1.5 million | 0 |
+
 ## Failures
 
 **Too few stale writes.** Both `paused-process` scenarios require 50,000 stale writes to reach the stores. Three runs had
