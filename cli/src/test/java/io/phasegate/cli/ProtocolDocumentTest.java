@@ -114,7 +114,7 @@ class ProtocolDocumentTest {
 
   @Test
   void givesFrameVectors() throws IOException {
-    String request = "0201022a0000000700000000";
+    String request = "0301022a0000000700000000";
     RpcHandlers handlers = new RpcHandlers();
     handlers.register(
         CacheMethods.GET_FENCE,
