@@ -42,5 +42,6 @@ None was measured alone.
 
 - The batches' own cost on the shards' loops looked like the cause. At 140,000 rows/s, applying them was 3.4% of a table node's CPU time, and foreground lookups in pages 16%.
 - Deoptimization at the switch was no longer a cause: no process lost more than five fully compiled methods.
-- `conversion-rate`'s slow periods were blamed on the disk. With heaps in memory that the host had already backed, two runs held 1.3 to 2.0 million rows/s
-  after their first 2 s. This virtual machine backs new memory at only about 400 MB/s, which is the more likely limit. Both causes were not separated.
+- `conversion-rate`'s slow periods looked like the cost of new memory, which this virtual machine backs at only about 400 MB/s. With heaps in reserved
+  huge pages, two runs held 1.3 to 2.0 million rows/s after their first 2 s. But four later runs of one commit with the same heaps fell from 1,065,000 to 545,000
+  within an hour, so the host's disk and load decide it.
