@@ -75,7 +75,9 @@ public final class StoreNode implements NodeService {
   public static NodeService start(NodeContext context, StoreKind kind, ShardLogic logic) {
     StorageEngine engine =
         new RocksEngine(
-            context.cluster().getStore(kind), context.environment().getProcessorCount());
+            context.cluster().getStore(kind),
+            context.environment().getProcessorCount(),
+            context.environment().nextRandomLong());
     Disk disk = new SystemDisk();
     StoreNode node = start(context, kind, logic, disk, engine, RaftOptions.DEFAULT);
     if (!WARM_UP_STARTED.getAndSet(true)) {

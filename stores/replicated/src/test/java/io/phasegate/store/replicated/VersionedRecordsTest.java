@@ -68,7 +68,8 @@ class VersionedRecordsTest {
     StoreConfig store =
         new StoreConfig(
             StoreConfig.BUILT_IN, 1, 1, List.of(), JsonNodeFactory.instance.objectNode());
-    try (StorageEngine engine = seed % 4 == 0 ? new RocksEngine(store, 2) : MemoryStorage::new;
+    try (StorageEngine engine =
+            seed % 4 == 0 ? new RocksEngine(store, 2, seed) : MemoryStorage::new;
         KeyValueStorage storage =
             new BufferedStorage(engine.openStorage(new SystemDisk(), directory.resolve("shard")))) {
       openShard(storage);

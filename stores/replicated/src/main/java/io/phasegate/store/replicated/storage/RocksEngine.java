@@ -13,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -39,10 +38,7 @@ public final class RocksEngine implements StorageEngine {
   private static final int MIN_MEMORY_MEBIBYTES = 32;
   private static final int MAX_BACKGROUND_JOB_COUNT = 6;
   private static final long WRITEBACK_BYTES = 64 << 10;
-
-  /** Differs between processes, so that a shard's replicas do not all flush at the same time. */
-  private static final long MEMTABLE_BYTES =
-      ThreadLocalRandom.current().nextLong(12 * MEBIBYTE, 18 * MEBIBYTE);
+  private static final long MIN_MEMTABLE_BYTES = 12 * MEBIBYTE;
 
   private static final long DELETED_BYTES_PER_SECOND = 256 * MEBIBYTE;
 
@@ -58,8 +54,12 @@ public final class RocksEngine implements StorageEngine {
   private final ColumnFamilyOptions defaultFamily;
   private final ColumnFamilyOptions bulkFamily;
 
-  /** Creates an engine with the option {@code memoryMebibytes} of {@code store}. */
-  public RocksEngine(StoreConfig store, int processorCount) {
+  /**
+   * Creates an engine with the option {@code memoryMebibytes} of {@code store}. {@code seed} varies
+   * the memtable size, so that the replicas of a shard do not all flush at once.
+   */
+  public RocksEngine(StoreConfig store, int processorCount, long seed) {
+    long memtableBytes = MIN_MEMTABLE_BYTES + Math.floorMod(seed, MIN_MEMTABLE_BYTES / 2);
     long memoryBytes = parseMemoryMebibytes(store.options().path("memoryMebibytes")) * MEBIBYTE;
 
     // A block enters the protected half on its second use, so a scan cannot evict hot rows.
@@ -89,6 +89,7 @@ public final class RocksEngine implements StorageEngine {
             .setKeepLogFileNum(2);
     defaultFamily =
         createFamilyOptions(
+                memtableBytes,
                 createTableConfig(8 << 10)
                     .setFilterPolicy(filter)
                     .setPartitionFilters(true)
@@ -104,7 +105,8 @@ public final class RocksEngine implements StorageEngine {
     // Blob garbage collection stays off, because it would rewrite live pages in every compaction. A
     // blob file is deleted with its last page, at the latest by the next conversion.
     bulkFamily =
-        createFamilyOptions(createTableConfig(1 << 10).setIndexType(IndexType.kBinarySearch))
+        createFamilyOptions(
+                memtableBytes, createTableConfig(1 << 10).setIndexType(IndexType.kBinarySearch))
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setEnableBlobFiles(true)
             .setMinBlobSize(1)
@@ -173,10 +175,11 @@ public final class RocksEngine implements StorageEngine {
         .setCacheIndexAndFilterBlocks(true);
   }
 
-  private static ColumnFamilyOptions createFamilyOptions(BlockBasedTableConfig tableConfig) {
+  private static ColumnFamilyOptions createFamilyOptions(
+      long memtableBytes, BlockBasedTableConfig tableConfig) {
     return new ColumnFamilyOptions()
         .setTableFormatConfig(tableConfig)
-        .setWriteBufferSize(MEMTABLE_BYTES)
+        .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(4);
   }
 

@@ -28,7 +28,8 @@ class KeyValueStorageTest {
   @TempDir Path directory;
 
   private static RocksEngine createRocksEngine(ObjectNode options) {
-    return new RocksEngine(new StoreConfig(StoreConfig.BUILT_IN, 1, 1, List.of(), options), 2);
+    return new RocksEngine(
+        new StoreConfig(StoreConfig.BUILT_IN, 1, 1, List.of(), options), 2, /* seed= */ 0);
   }
 
   private static byte[] createKey(int index) {
