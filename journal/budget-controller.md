@@ -59,3 +59,11 @@ a shard filled their memtables at the same instant. A script synced 30 KB beside
 
 Flushes now use 64 KiB writes, and each process picks its memtable size between 12 and 18 MiB. A fixed rate limit would do more, but would cap an unthrottled
 conversion at about 500,000 rows/s. A limit that follows the write rate was not built.
+
+## Result
+
+At full size, the table write p99 while migrating fell from 1.36 to 1.18 times its baseline, and the cache read p99 is within its limit. The upgrade became slower:
+165 to 231 s against 130 to 210 s. Enqueues and handlers are still up to 8% above their limit, so a target of 0.9% leaves too little margin.
+
+One of the three rollouts stalled the web processes for 0.5 s, and one of `cache-peak` for longer. Both had idle scheduling, so a starved compiler
+thread in a new JVM is a suspect, as is the host backing that JVM's heap. Neither was tested.
