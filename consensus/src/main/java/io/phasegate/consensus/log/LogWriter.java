@@ -25,6 +25,7 @@ final class LogWriter implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(5);
   private static final int WRITE_THRESHOLD_BYTES = 256 << 10;
+  private static final int PAGE_BYTES = 4096;
 
   /**
    * Zeros written after a small batch, so that the next fsyncs allocate no block and change no file
@@ -158,13 +159,18 @@ final class LogWriter implements AutoCloseable {
         buffer.clear();
         offset = append.location().offset();
       }
-      int requiredCapacity = buffer.position() + append.location().length();
+      int requiredCapacity = buffer.position() + append.location().length() + PAGE_BYTES;
       if (requiredCapacity > buffer.capacity()) {
         buffer = ByteBuffer.allocateDirect(2 * requiredCapacity).put(buffer.flip());
       }
       RecordFormat.encodeRecord(append.record(), start.segment(), start.offset(), buffer);
     }
     int endOffset = offset + buffer.position();
+    int pageEndOffset = endOffset + Math.floorMod(-endOffset, PAGE_BYTES);
+    if (pageEndOffset <= paddedLength) {
+      // The kernel would first read a partly written page of a recycled file that it has evicted.
+      buffer.put(PADDING.slice(0, pageEndOffset - endOffset));
+    }
     file.write(offset, buffer.flip());
     if (endOffset >= paddedLength && endOffset - start.offset() < PADDING.capacity() / 8) {
       paddedLength = Math.max(endOffset, Math.min(endOffset + PADDING.capacity(), segmentBytes));

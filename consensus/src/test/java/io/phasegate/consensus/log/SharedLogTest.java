@@ -110,6 +110,23 @@ final class SharedLogTest {
   }
 
   @Test
+  void overwritesWholePagesOfRecycledFile() {
+    List<Entry> entries = new ArrayList<>(writeEntries());
+    disk.replaceFile(DIRECTORY.resolve("spare"), ByteString.copyFromUtf8("?".repeat(8192)));
+    SharedLog sharedLog = openLog();
+    GroupLog log = sharedLog.openGroup(1, Runnable::run);
+    int recycledSegment = sharedLog.getLastSegment() + 1;
+
+    while (sharedLog.getLastSegment() < recycledSegment) {
+      entries.add(appendEntry(log, entries.size() + 1, 1));
+    }
+
+    ByteString contents = disk.readFile(new SegmentFiles(disk, DIRECTORY).getPath(recycledSegment));
+    assertThat(contents.substring(4095, 4097).toStringUtf8()).isEqualTo("\0?");
+    assertThat(readEntries(openLog().openGroup(1, Runnable::run))).isEqualTo(entries);
+  }
+
+  @Test
   void bootstrapKeepsExistingLog() {
     List<Entry> entries = writeEntries();
 
