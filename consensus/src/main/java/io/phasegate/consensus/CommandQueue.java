@@ -87,7 +87,7 @@ final class CommandQueue<R> {
     List<Proposal<R>> batch = new ArrayList<>();
     int byteCount = 0;
     for (Queue<Proposal<R>> queue : queues.values()) {
-      while (!queue.isEmpty() && byteCount < getTargetBytes(batch)) {
+      while (!queue.isEmpty() && byteCount < getTargetBytes(batch, queue.element().priority())) {
         Proposal<R> proposal = queue.remove();
         batch.add(proposal);
         byteCount += proposal.command().size();
@@ -123,11 +123,20 @@ final class CommandQueue<R> {
     proposals.forEach(proposal -> proposal.fail(refusal));
   }
 
-  /** Keeps an entry with foreground commands short. */
-  private int getTargetBytes(List<Proposal<R>> batch) {
-    return endsWithBackgroundCommand(batch) && batch.get(0).priority() != Priority.BACKGROUND
-        ? TARGET_BACKGROUND_BYTES
-        : TARGET_ENTRY_BYTES;
+  /**
+   * Keeps an entry with foreground commands short. A background command skips one such entry, whose
+   * commands have been deferred already. Those of the next entry have only just arrived.
+   */
+  private int getTargetBytes(List<Proposal<R>> batch, Priority nextPriority) {
+    if (nextPriority != Priority.BACKGROUND
+        || batch.isEmpty()
+        || batch.get(0).priority() == Priority.BACKGROUND) {
+      return TARGET_ENTRY_BYTES;
+    }
+    if (starvedEntryCount == 0) {
+      return 0;
+    }
+    return endsWithBackgroundCommand(batch) ? TARGET_BACKGROUND_BYTES : TARGET_ENTRY_BYTES;
   }
 
   private static int getMaxDeferredCount(Priority priority) {

@@ -14,6 +14,7 @@ import java.util.concurrent.Semaphore;
  * @param backgroundPool runs flushes and snapshot I/O
  * @param snapshotChannels connections of their own, so that chunks do not delay appends
  * @param downloadPermits limits the concurrent snapshot downloads
+ * @param releaseOffsetNanos the result of {@link EntryPacer#computeOffsetNanos}
  */
 record HostResources(
     Environment environment,
@@ -28,7 +29,8 @@ record HostResources(
     ChannelPool snapshotChannels,
     Semaphore downloadPermits,
     PendingBytes pendingBytes,
-    CommandOverlap commandOverlap) {
+    CommandOverlap commandOverlap,
+    long releaseOffsetNanos) {
   private static final String DIRECTORY_NAME = "raft";
 
   static Path getLogDirectory(Path dataDirectory) {

@@ -71,7 +71,8 @@ final class ReplicaHost implements RaftHost {
             new ChannelPool(transport),
             new Semaphore(MAX_CONCURRENT_DOWNLOADS),
             new PendingBytes("node=" + nodeId, MAX_PENDING_BYTES, null),
-            new CommandOverlap());
+            new CommandOverlap(),
+            EntryPacer.computeOffsetNanos(context.cluster(), context.node()));
     compactor = new LogCompactor(host, replicas.values());
     disk.deleteRecursively(host.getTransferDirectory());
     disk.createDirectories(host.getTransferDirectory());

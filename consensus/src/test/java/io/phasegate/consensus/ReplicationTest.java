@@ -118,6 +118,17 @@ final class ReplicationTest {
   }
 
   @Test
+  void commitsBackgroundCommandInTheEntryAfterWaitingForegroundCommands() {
+    CompletableFuture<Long> background =
+        proposeCommand(8, Priority.BACKGROUND).thenApply(unused -> simulation.getNowNanos());
+    CompletableFuture<Long> foreground =
+        proposeCommand(8, Priority.FOREGROUND).thenApply(unused -> simulation.getNowNanos());
+
+    assertThat(simulation.awaitResult(background))
+        .isGreaterThan(simulation.awaitResult(foreground));
+  }
+
+  @Test
   void doesNotDeferSequentialWriter() {
     cluster.maxSyncDelay = Duration.ofNanos(1000);
     long startNanos = simulation.getNowNanos();
