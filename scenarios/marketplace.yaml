@@ -39,7 +39,7 @@ fleet:
       - {dataset: orders, operation: consume, ratePerSecond: $messagesPerSecond}
   converter:
     backfillThreadsPerProcess: 12
-    jvmOptions: [-Xmx3g, -Xmn2g, -XX:+UseParallelGC, -XX:ParallelGCThreads=4, -XX:CICompilerCount=3]
+    jvmOptions: [-Xmx3g, -Xmn2g, -XX:CICompilerCount=3, -Dphasegate.idleScheduling.allThreads=true]
 
 timeline:
   - load: {release: v1, threads: $bulkThreads, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}

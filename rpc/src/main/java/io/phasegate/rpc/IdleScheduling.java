@@ -25,6 +25,15 @@ public final class IdleScheduling {
   public static final boolean ENABLED =
       Boolean.getBoolean("phasegate.idleScheduling") && Platform.isLinux();
 
+  /**
+   * Extends the policy to the I/O and collector threads, which lowers the write p99 of nodes on the
+   * same machine by about 0.2 ms. Off by default, because it would delay the process's own
+   * requests. Turn it on in a process that only runs backfills
+   * (journal/foreground-interference.md).
+   */
+  private static final boolean ALL_THREADS =
+      Boolean.getBoolean("phasegate.idleScheduling.allThreads");
+
   private static final Logger LOGGER = LoggerFactory.getLogger(IdleScheduling.class);
   private static final int SCHED_IDLE = 5;
   private static final int CURRENT_THREAD_ID = 0;
@@ -46,6 +55,10 @@ public final class IdleScheduling {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot list the threads of this process: " + e, e);
     }
+  }
+
+  static void applyToJvmThreads() {
+    applyToThreads(Pattern.compile(ALL_THREADS ? ".+" : "C[12] Compiler.*"));
   }
 
   static void applyToCurrentThread() {

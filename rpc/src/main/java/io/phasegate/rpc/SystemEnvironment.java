@@ -14,7 +14,6 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +27,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   static {
     ClassPreloader.initializeClasses();
-    IdleScheduling.applyToThreads(Pattern.compile("C[12] Compiler.*"));
+    IdleScheduling.applyToJvmThreads();
   }
 
   private final SecureRandom secureRandom = new SecureRandom();

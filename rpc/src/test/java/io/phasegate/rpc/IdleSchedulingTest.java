@@ -18,19 +18,29 @@ import org.junit.jupiter.api.condition.OS;
 class IdleSchedulingTest {
   @Test
   void changesOnlyBackgroundAndCompilerThreads() throws Exception {
-    assertThat(runPolicyPrinter(true)).containsExactly("worker=0", "background=5", "compiler=5");
+    assertThat(runPolicyPrinter(true, false))
+        .containsExactly("worker=0", "background=5", "compiler=5");
   }
 
   @Test
   void changesNoThreadUnlessEnabled() throws Exception {
-    assertThat(runPolicyPrinter(false)).containsExactly("worker=0", "background=0", "compiler=0");
+    assertThat(runPolicyPrinter(false, true))
+        .containsExactly("worker=0", "background=0", "compiler=0");
   }
 
-  private static List<String> runPolicyPrinter(boolean enabled) throws IOException {
+  @Test
+  void changesEveryThreadWithAllThreads() throws Exception {
+    assertThat(runPolicyPrinter(true, true))
+        .containsExactly("worker=5", "background=5", "compiler=5");
+  }
+
+  private static List<String> runPolicyPrinter(boolean enabled, boolean allThreads)
+      throws IOException {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Dphasegate.idleScheduling=" + enabled,
+                "-Dphasegate.idleScheduling.allThreads=" + allThreads,
                 "-cp",
                 System.getProperty("java.class.path"),
                 PolicyPrinter.class.getName())

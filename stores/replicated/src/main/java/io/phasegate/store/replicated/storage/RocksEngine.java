@@ -8,11 +8,13 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Disk;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.rpc.IdleScheduling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -41,6 +43,7 @@ public final class RocksEngine implements StorageEngine {
   private static final long MIN_MEMTABLE_BYTES = 12 * MEBIBYTE;
 
   private static final long DELETED_BYTES_PER_SECOND = 256 * MEBIBYTE;
+  private static final Pattern BACKGROUND_THREAD_NAME = Pattern.compile("rocksdb:.*");
 
   static {
     loadNativeLibrary();
@@ -117,13 +120,17 @@ public final class RocksEngine implements StorageEngine {
 
   @Override
   public KeyValueStorage openStorage(Disk disk, Path directory) {
-    return new RocksStorage(
-        disk,
-        directory,
-        options,
-        List.of(
-            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, defaultFamily),
-            new ColumnFamilyDescriptor("bulk".getBytes(UTF_8), bulkFamily)));
+    KeyValueStorage storage =
+        new RocksStorage(
+            disk,
+            directory,
+            options,
+            List.of(
+                new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, defaultFamily),
+                new ColumnFamilyDescriptor("bulk".getBytes(UTF_8), bulkFamily)));
+    // RocksDB starts its flush and compaction threads when it opens a database.
+    IdleScheduling.applyToThreads(BACKGROUND_THREAD_NAME);
+    return storage;
   }
 
   @Override
