@@ -59,10 +59,6 @@ final class AdaptiveBudget {
         .forEach((name, micros) -> getOperation(name).getBaseline().restoreMicros(micros));
   }
 
-  double getConcurrency() {
-    return concurrency;
-  }
-
   /**
    * Returns the budget of a shard that has {@code remainingShare} as many records left as the shard
    * with the most. A store with little work then does not use up the latency headroom that the

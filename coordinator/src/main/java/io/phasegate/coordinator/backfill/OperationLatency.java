@@ -10,7 +10,15 @@ final class OperationLatency {
   private static final long LIMIT_MARGIN_MICROS = 1000;
 
   /** A p99 is within its limit if at most 1% of the operations exceed that limit. */
-  private static final double TARGET_SLOW_SHARE = 0.009;
+  private static final double TARGET_SLOW_SHARE = 0.0085;
+
+  /** The target is this much lower at most while it compensates for earlier windows. */
+  private static final double MAX_COMPENSATION_SHARE = 0.003;
+
+  private static final int COMPENSATION_WINDOW_COUNT = 30;
+
+  /** Bounds the time for which one stall lowers the target. */
+  private static final double MAX_EXCESS_SLOW_SHARE = 60 * MAX_COMPENSATION_SHARE;
 
   /** Without this second target, a narrow distribution would cross its limit with no warning. */
   private static final double TARGET_SHARE_OF_HEADROOM = 0.85;
@@ -18,6 +26,9 @@ final class OperationLatency {
   private final Histogram window = new Histogram(Integer.MAX_VALUE, 2);
   private final LatencyBaseline baseline = new LatencyBaseline();
   private long p99Micros;
+
+  /** The sum, over the backfill's windows, of the share of slow operations above the target. */
+  private double excessSlowShare;
 
   /** Returns the number of samples in {@code report}. */
   long recordReport(LatencyReport report) {
@@ -47,7 +58,14 @@ final class OperationLatency {
     } else {
       baseline.closePeriod();
     }
-    double targetRatio = computeTargetRatio();
+    double slowShare = 1 - window.getPercentileAtOrBelowValue(getLimitMicros()) / 100;
+    double targetRatio = computeTargetRatio(slowShare);
+    excessSlowShare =
+        isBaseline
+            ? 0
+            : Math.max(
+                0,
+                Math.min(MAX_EXCESS_SLOW_SHARE, excessSlowShare + slowShare - TARGET_SLOW_SHARE));
     window.reset();
     return targetRatio;
   }
@@ -66,13 +84,19 @@ final class OperationLatency {
     return p99Micros;
   }
 
-  private double computeTargetRatio() {
+  /**
+   * The limit applies to a whole backfill, so the slow operations of a stall lower the later
+   * target.
+   */
+  private double computeTargetRatio(double slowShare) {
     long baselineMicros = baseline.getMicros();
     long limitMicros = getLimitMicros();
-    double slowShare = 1 - window.getPercentileAtOrBelowValue(limitMicros) / 100;
+    double targetSlowShare =
+        TARGET_SLOW_SHARE
+            - Math.min(MAX_COMPENSATION_SHARE, excessSlowShare / COMPENSATION_WINDOW_COUNT);
     double headroomShare =
         (double) (Math.min(p99Micros, limitMicros) - baselineMicros)
             / (double) (limitMicros - baselineMicros);
-    return Math.max(slowShare / TARGET_SLOW_SHARE, headroomShare / TARGET_SHARE_OF_HEADROOM);
+    return Math.max(slowShare / targetSlowShare, headroomShare / TARGET_SHARE_OF_HEADROOM);
   }
 }

@@ -38,9 +38,9 @@ class AdaptiveBudgetTest {
   @Test
   void keepsAMinimumUnderOverloadAndRecovers() {
     runBackfill(20, concurrency -> 10 * BASELINE_MICROS);
-    assertThat(budget.getConcurrency()).isEqualTo(MIN_CONCURRENCY);
+    assertThat(budget.getShardConcurrency(1)).isEqualTo(MIN_CONCURRENCY);
     runBackfill(15, concurrency -> BASELINE_MICROS);
-    assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
+    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
   }
 
   @Test
@@ -49,7 +49,7 @@ class AdaptiveBudgetTest {
 
     assertThat(budget.getBaselines().getP99MicrosOrThrow("write"))
         .isGreaterThanOrEqualTo(10 * BASELINE_MICROS);
-    assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
+    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
   }
 
   @Test
@@ -69,7 +69,7 @@ class AdaptiveBudgetTest {
   void ignoresTheLatencyOfTheSwitch() {
     runBackfill(2, concurrency -> 10 * BASELINE_MICROS);
 
-    assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
+    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
   }
 
   @Test
@@ -90,42 +90,41 @@ class AdaptiveBudgetTest {
 
     runBackfill(60, concurrency -> 10 * BASELINE_MICROS);
 
-    assertThat(budget.getConcurrency()).isEqualTo(2);
+    assertThat(budget.getShardConcurrency(1)).isEqualTo(2);
   }
 
   @Test
   void keepsTheBaselineAcrossALeaderChange() {
     budget = new AdaptiveBudget(budget.getBaselines(), MIN_CONCURRENCY);
     runBackfill(5, concurrency -> 2 * BASELINE_MICROS);
-    assertThat(budget.getConcurrency()).isLessThan(AdaptiveBudget.INITIAL_CONCURRENCY);
+    assertThat(budget.getShardConcurrency(1)).isLessThan(AdaptiveBudget.INITIAL_CONCURRENCY);
   }
 
   @Test
   void givesASmallerBudgetToAShardWithFewerRecordsLeft() {
-    assertThat(budget.getShardConcurrency(1)).isEqualTo(budget.getConcurrency());
-    assertThat(budget.getShardConcurrency(0.5)).isEqualTo(budget.getConcurrency() / 2);
-    assertThat(budget.getShardConcurrency(0)).isEqualTo(budget.getConcurrency() / 4);
+    assertThat(budget.getShardConcurrency(0.5)).isEqualTo(budget.getShardConcurrency(1) / 2);
+    assertThat(budget.getShardConcurrency(0)).isEqualTo(budget.getShardConcurrency(1) / 4);
   }
 
   @Test
   void decreasesWhileAStoreLags() {
     budget.recordStoreLag(5000);
     runBackfill(1, concurrency -> BASELINE_MICROS);
-    assertThat(budget.getConcurrency()).isLessThan(AdaptiveBudget.INITIAL_CONCURRENCY);
+    assertThat(budget.getShardConcurrency(1)).isLessThan(AdaptiveBudget.INITIAL_CONCURRENCY);
     assertThat(budget.getThrottleReason()).contains("storeLagMillis=5000");
   }
 
   @Test
   void startsAtTheMaximumWithoutForegroundLoad() {
-    assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
+    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
     IntStream.range(0, 5).forEach(window -> budget.closeWindow());
-    assertThat(budget.getConcurrency()).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
+    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
   }
 
   private List<Integer> runBackfill(int windowCount, DoubleToIntFunction latencyModel) {
     List<Integer> latencies = new ArrayList<>();
     for (int window = 0; window < windowCount; window++) {
-      latencies.add(latencyModel.applyAsInt(budget.getConcurrency()));
+      latencies.add(latencyModel.applyAsInt(budget.getShardConcurrency(1)));
       budget.recordActivity();
       closeWindow(latencies.get(window));
     }
