@@ -5,15 +5,17 @@ import java.util.Deque;
 import org.HdrHistogram.Histogram;
 
 /**
- * The p99 of one operation type with no backfill. It is the lowest quintile of the recent periods
- * with a comparable load, because the latest ones are in the rollout, which already raises the
- * latency.
+ * The p99 of one operation type with no backfill. It is among the lowest of the recent periods with
+ * a comparable load, because the latest ones are in the rollout, which already raises the latency.
  */
 final class LatencyBaseline {
   static final int WINDOWS_PER_PERIOD = 10;
 
   private static final int MAX_PERIOD_COUNT = 30;
   private static final double MIN_COMPARABLE_LOAD_RATIO = 0.7;
+
+  /** The lowest period is ignored once for each this many periods. */
+  private static final int PERIODS_PER_OUTLIER = 15;
 
   /** {@code load} counts the fleet's operations of all types. */
   private record Period(long p99Micros, long load) {}
@@ -69,6 +71,6 @@ final class LatencyBaseline {
             .toArray();
     return sortedMicros.length == 0
         ? openPeriod.getValueAtPercentile(99)
-        : sortedMicros[sortedMicros.length / 5];
+        : sortedMicros[sortedMicros.length / PERIODS_PER_OUTLIER];
   }
 }

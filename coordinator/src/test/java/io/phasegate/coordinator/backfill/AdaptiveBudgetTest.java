@@ -66,6 +66,14 @@ class AdaptiveBudgetTest {
   }
 
   @Test
+  void usesTheOnlyPeriodFromBeforeTheRollout() {
+    IntStream.range(0, 5).forEach(window -> closeWindow(BASELINE_MICROS));
+    IntStream.range(0, 90).forEach(window -> closeWindow(2 * BASELINE_MICROS));
+
+    assertThat(budget.getBaselines().getP99MicrosOrThrow("write")).isLessThan(2 * BASELINE_MICROS);
+  }
+
+  @Test
   void ignoresTheLatencyOfTheSwitch() {
     runBackfill(2, concurrency -> 10 * BASELINE_MICROS);
 
