@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryLog {
   private static final long NO_ADDRESS = -1;
+  private static final int INITIAL_INDEX_CAPACITY = 8;
+  private static final double MAX_LOAD_FACTOR = 0.75;
   private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(ChunkPool.MAX_CHUNK_BYTES);
 
   /** The bytes of a chunk, and how many of them belong to live entries. */
@@ -57,14 +59,21 @@ final class EntryLog {
   private final Long2ObjectHashMap<Chunk> chunks = new Long2ObjectHashMap<>();
 
   /** Key hash to chunk number and offset. */
-  private final Long2LongHashMap addresses = new Long2LongHashMap(NO_ADDRESS);
+  private final Long2LongHashMap addresses;
 
   private long lastChunkNumber = -1;
   private long allocatedBytes;
   private long liveBytes;
 
-  EntryLog(ChunkPool pool) {
+  /**
+   * Creates the log of one segment. Segments fill evenly, so with one load factor all their indexes
+   * would double at once, on every replica. The factors therefore span a whole doubling.
+   */
+  EntryLog(ChunkPool pool, int segmentIndex) {
+    double loadFactor =
+        MAX_LOAD_FACTOR / Math.pow(2, (double) segmentIndex / ReplicaMemory.SEGMENT_COUNT);
     this.pool = pool;
+    this.addresses = new Long2LongHashMap(INITIAL_INDEX_CAPACITY, (float) loadFactor, NO_ADDRESS);
   }
 
   long getAllocatedBytes() {

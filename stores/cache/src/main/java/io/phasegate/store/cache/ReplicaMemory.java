@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** The segments and the token counter of one incarnation of a replica. Thread-safe. */
 final class ReplicaMemory {
@@ -24,8 +24,8 @@ final class ReplicaMemory {
     this.incarnation = environment.nextRandomLong() | 1;
     ChunkPool chunkPool = new ChunkPool(maxBytes / SEGMENT_COUNT);
     this.segments =
-        Stream.generate(() -> new Segment(maxBytes / SEGMENT_COUNT, chunkPool))
-            .limit(SEGMENT_COUNT)
+        IntStream.range(0, SEGMENT_COUNT)
+            .mapToObj(index -> new Segment(index, maxBytes / SEGMENT_COUNT, chunkPool))
             .toList();
   }
 

@@ -37,10 +37,10 @@ final class Segment {
 
   private long allocatedBytesAfterCompaction;
 
-  Segment(long maxBytes, ChunkPool chunkPool) {
+  Segment(int segmentIndex, long maxBytes, ChunkPool chunkPool) {
     this.maxBytes = maxBytes;
     this.removedOrders = new RemovedOrders((int) (1 + maxBytes / BYTES_PER_REMOVAL_SLOT));
-    this.log = new EntryLog(chunkPool);
+    this.log = new EntryLog(chunkPool, segmentIndex);
   }
 
   static int getSegmentIndex(EntryKey key) {

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SegmentTest {
   @Test
   void scansOnlyChunkOfEntriesThatChangedVersion() {
-    Segment segment = new Segment(8_000_000, new ChunkPool(8_000_000));
+    Segment segment = new Segment(0, 8_000_000, new ChunkPool(8_000_000));
     IntStream.range(0, 10_000).forEach(index -> storeEntry(segment, "key-" + index, 1));
     IntStream.range(0, 20).forEach(index -> storeEntry(segment, "key-" + index * 500, 2));
 
@@ -33,7 +33,7 @@ class SegmentTest {
   @CsvSource({"8000000, false", "200000, true"})
   void matchesMapUnderRandomWritesOfMixedSizes(long maxBytes, boolean evicts) {
     Random random = new Random(1);
-    Segment segment = new Segment(maxBytes, new ChunkPool(maxBytes));
+    Segment segment = new Segment(0, maxBytes, new ChunkPool(maxBytes));
     Map<EntryKey, Envelope> expected = new HashMap<>();
     int evictionCount = 0;
     for (int operation = 1; operation <= 200_000; operation++) {
