@@ -5,7 +5,7 @@ variables:
   writesPerSecond: 250000
 
 topology:
-  cache: {jvmOptions: [-Xmx3500m, -Xmn3g, -XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
+  cache: {jvmOptions: [-Xmx4g, -Xmn3g, -XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
 
 data:
   records: {logins: 5000000}

@@ -12,7 +12,7 @@ variables:
 topology:
   table: {shards: 6, jvmOptions: [-Xmx7g, -Xmn6g, -XX:CICompilerCount=2]}
   queue: {shards: 3, jvmOptions: [-Xmx3g, -Xmn2g, -XX:CICompilerCount=2]}
-  cache: {jvmOptions: [-Xmx3500m, -Xmn3g, -XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
+  cache: {jvmOptions: [-Xmx4g, -Xmn3g, -XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
 
 data:
   records: {listings: 30000000, logins: 5000000, orders: 5000000}
