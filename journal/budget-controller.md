@@ -66,4 +66,4 @@ At full size, the table write p99 while migrating fell from 1.36 to 1.18 times i
 165 to 231 s against 130 to 210 s. Enqueues and handlers are still up to 8% above their limit, so a target of 0.9% leaves too little margin.
 
 One of the three rollouts stalled the web processes for 0.5 s, and one of `cache-peak` for longer. Both had idle scheduling, so a starved compiler
-thread in a new JVM is a suspect, as is the host backing that JVM's heap. Neither was tested.
+thread in a new JVM is a suspect, as is the host backing that JVM's heap. Neither was tested then; [the cause](foreground-interference.md#the-stall-in-the-rollout) in `marketplace` was another.

@@ -28,7 +28,7 @@ This kernel is set to pack threads onto few virtual cores, so the gain may be sm
 threads had it too. It is off by default. On a machine that other work saturated, a converter paused for up to 841 ms in its collections
 and the backfill nearly stopped at times.
 
-RocksDB's threads keep the normal policy. Two runs with `SCHED_IDLE` for them, one also with 64 KiB writes in place of 256 KiB, showed no gain that
+RocksDB's threads kept the normal policy [at first](foreground-interference.md). Two runs with `SCHED_IDLE` for them, one also with 64 KiB writes in place of 256 KiB, showed no gain that
 could be attributed to the policy.
 
 ## Smaller changes
