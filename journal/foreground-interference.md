@@ -66,6 +66,8 @@ A raised the cache write p99 from 2.4 to 2.8 ms in that run, which still used co
 | D, with that budget | 399,000 | 9.6 | 8.6 | 10.5 | |
 | No conversion | | 7.6 | 6.8 | 8.5 | |
 
+D halves the bulk commands that a shard can commit while every entry has foreground commands. At 400,000 records/s that was not yet the limit.
+
 Wrong guess: pacing the flushes was the next gain. They overlap many slow writes, but a paced flush runs for longer, and p99 did not move.
 
 At 350,000 records/s, an entry with a conversion batch took a median of 2.3 ms to commit and 1.0 ms to apply. One without took 1.9 and 0.3 ms.

@@ -124,8 +124,9 @@ final class CommandQueue<R> {
   }
 
   /**
-   * Keeps an entry with foreground commands short. A background command skips one such entry, whose
-   * commands have been deferred already. Those of the next entry have only just arrived.
+   * Keeps an entry with foreground commands short. The next background command skips one such
+   * entry, whose commands have been deferred already. Those of the following entry have only just
+   * arrived.
    */
   private int getTargetBytes(List<Proposal<R>> batch, Priority nextPriority) {
     if (nextPriority != Priority.BACKGROUND

@@ -17,7 +17,7 @@ final class OperationLatency {
 
   private static final int COMPENSATION_WINDOW_COUNT = 30;
 
-  /** Bounds the time for which one stall lowers the target. */
+  /** Bounds the slow operations that later windows must compensate for. */
   private static final double MAX_EXCESS_SLOW_SHARE = 60 * MAX_COMPENSATION_SHARE;
 
   /** Without this second target, a narrow distribution would cross its limit with no warning. */
