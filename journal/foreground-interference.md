@@ -86,6 +86,7 @@ all 512 segments doubled their indexes within 20 s. That filled the old generati
 within 3 s. It took 1.3 to 2 s there, on a host with slow memory.
 
 The segments' load factors now span a doubling, so the indexes grow steadily. The benchmarks' cache nodes also have 4 GiB of heap in place of 3.4. The two were not measured apart.
+With both, one run had no full collection, and pauses of 3 to 4 ms in the rollout. Its table write p99 there was 16 ms, against 950 and 1,081 ms in the two runs before it.
 `cache-peak` adds no entries, so this does not explain its one stall.
 
 ## The budget
@@ -109,3 +110,4 @@ One more run of 2802e2c, on an overloaded host, took about 130 s and read all da
 - The disk stalls every write for about 50 ms once or twice a minute on some hosts. In the 203 s run, slow writes held the budget near its minimum for 30 s.
 - Each compaction of a shard's page keys rewrites all of them, about 75 ms of CPU time for every second flush.
 - The log and the flushes write through the page cache. Where the host backs new memory slowly, each of those threads writes only 45 MB/s. Direct I/O was not tried.
+  `conversion-rate` there ran at 0.70 times `baseline`'s rate. Returning RocksDB's threads to the normal policy during a run changed nothing.
