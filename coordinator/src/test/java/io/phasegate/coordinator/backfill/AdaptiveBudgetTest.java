@@ -110,6 +110,7 @@ class AdaptiveBudgetTest {
 
   @Test
   void givesASmallerBudgetToAShardWithFewerRecordsLeft() {
+    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
     assertThat(budget.getShardConcurrency(0.5)).isEqualTo(budget.getShardConcurrency(1) / 2);
     assertThat(budget.getShardConcurrency(0)).isEqualTo(budget.getShardConcurrency(1) / 4);
   }
