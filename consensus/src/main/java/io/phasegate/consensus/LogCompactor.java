@@ -1,6 +1,7 @@
 package io.phasegate.consensus;
 
 import io.phasegate.consensus.log.SharedLog;
+import io.phasegate.core.runtime.WorkerPool;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -8,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Deletes the oldest segments of the shared log once every group has released them. */
-final class LogCompactor {
+final class LogCompactor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogCompactor.class);
 
   /** How many times its usual size the log may reach for the sake of followers that catch up. */
@@ -18,9 +19,16 @@ final class LogCompactor {
   private final Collection<Replica<?>> replicas;
   private final AtomicBoolean running = new AtomicBoolean();
 
+  /**
+   * In the background pool, each deletion would wait for all queued flushes, and the log would
+   * grow.
+   */
+  private final WorkerPool deletionPool;
+
   LogCompactor(HostResources host, Collection<Replica<?>> replicas) {
     this.host = host;
     this.replicas = replicas;
+    this.deletionPool = host.environment().createWorkerPool("raft-compactor", 1);
   }
 
   /** Starts to delete the segments beyond the retained ones, unless already doing so. */
@@ -28,6 +36,11 @@ final class LogCompactor {
     if (running.compareAndSet(false, true)) {
       deleteNextSegment();
     }
+  }
+
+  @Override
+  public void close() {
+    deletionPool.close();
   }
 
   private void deleteNextSegment() {
@@ -56,7 +69,7 @@ final class LogCompactor {
                 running.set(false);
               }
             },
-            host.backgroundPool())
+            deletionPool)
         .whenComplete(
             (unused, error) -> {
               if (error != null) {

@@ -128,6 +128,7 @@ final class ReplicaHost implements RaftHost {
     host.peerMonitor().close();
     loops.forEach(EventLoop::close);
     host.backgroundPool().close();
+    compactor.close();
     host.sharedLog().close();
     channels.close();
     host.snapshotChannels().close();

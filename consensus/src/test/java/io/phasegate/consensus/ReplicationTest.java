@@ -124,8 +124,13 @@ final class ReplicationTest {
     CompletableFuture<Long> foreground =
         proposeCommand(8, Priority.FOREGROUND).thenApply(unused -> simulation.getNowNanos());
 
+    simulation.runFor(Duration.ofNanos(100_000));
+    CompletableFuture<Long> laterForeground =
+        proposeCommand(8, Priority.FOREGROUND).thenApply(unused -> simulation.getNowNanos());
+
     assertThat(simulation.awaitResult(background))
-        .isGreaterThan(simulation.awaitResult(foreground));
+        .isGreaterThan(simulation.awaitResult(foreground))
+        .isEqualTo(simulation.awaitResult(laterForeground));
   }
 
   @Test
@@ -271,6 +276,18 @@ final class ReplicationTest {
           .hasSizeBetween(1, 4);
       assertThat(cluster.disks.get(node).listNames(directory.resolve("transfers"))).isEmpty();
     }
+  }
+
+  @Test
+  void deletesSegmentsWithoutWaitingForQueuedFlushes() {
+    Path logDirectory = HostResources.getLogDirectory(cluster.getDataDirectory(0));
+    cluster.backgroundDelay = Duration.ofSeconds(1);
+    cluster.commitValues(2000);
+    assertThat(cluster.disks.get(0).listNames(logDirectory)).hasSizeGreaterThan(10);
+
+    cluster.runForSeconds(3);
+
+    assertThat(cluster.disks.get(0).listNames(logDirectory)).hasSizeLessThanOrEqualTo(5);
   }
 
   @Test

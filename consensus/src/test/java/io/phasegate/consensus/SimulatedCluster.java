@@ -41,6 +41,7 @@ final class SimulatedCluster {
   final Map<Integer, SimulatedProcess> processes = new TreeMap<>();
   final Set<Integer> nodesWithHungDisk = new TreeSet<>();
   Duration maxSyncDelay = Duration.ofMillis(4);
+  Duration backgroundDelay = Duration.ZERO;
   private final RaftOptions options;
 
   /** Bootstraps and starts every node, and waits until the preferred leaders lead. */
@@ -77,7 +78,8 @@ final class SimulatedCluster {
     for (int index : indexes) {
       if (!nodes.containsKey(index)) {
         SimulatedProcess process = simulation.startProcess("host" + index);
-        Environment environment = new SlowLogEnvironment(process, () -> drawSyncDelay(index));
+        Environment environment =
+            new SlowDiskEnvironment(process, () -> drawSyncDelay(index), () -> backgroundDelay);
         NodeContext context =
             TestNode.createContext(
                 TestNode.createCluster(configs, DATA_DIRECTORY),

@@ -8,8 +8,12 @@ import io.phasegate.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.function.Supplier;
 
-/** Delays each batch of the log writer, so that a crash can fall between a write and its fsync. */
-record SlowLogEnvironment(SimulatedProcess process, Supplier<Duration> syncDelay)
+/**
+ * Delays each batch of the log writer, so that a crash can fall between a write and its fsync. Also
+ * delays each task of the background pool, as the flushes before it would.
+ */
+record SlowDiskEnvironment(
+    SimulatedProcess process, Supplier<Duration> syncDelay, Supplier<Duration> backgroundDelay)
     implements Environment {
   @Override
   public EventLoop createEventLoop(String name) {
@@ -44,7 +48,8 @@ record SlowLogEnvironment(SimulatedProcess process, Supplier<Duration> syncDelay
 
   @Override
   public WorkerPool createWorkerPool(String name, int threadCount) {
-    return process.createWorkerPool(name, threadCount);
+    WorkerPool pool = process.createWorkerPool(name, threadCount);
+    return name.equals("raft-background") ? new DelayedPool(process, pool, backgroundDelay) : pool;
   }
 
   @Override
@@ -55,6 +60,25 @@ record SlowLogEnvironment(SimulatedProcess process, Supplier<Duration> syncDelay
   @Override
   public int getProcessorCount() {
     return process.getProcessorCount();
+  }
+
+  private record DelayedPool(
+      SimulatedProcess process, WorkerPool pool, Supplier<Duration> taskDelay)
+      implements WorkerPool {
+    @Override
+    public void execute(Runnable task) {
+      Duration delay = taskDelay.get();
+      if (delay.isZero()) {
+        pool.execute(task);
+      } else {
+        process.schedule(delay, () -> pool.execute(task));
+      }
+    }
+
+    @Override
+    public void close() {
+      pool.close();
+    }
   }
 
   private record DelayedLoop(EventLoop loop, Supplier<Duration> taskDelay) implements EventLoop {
