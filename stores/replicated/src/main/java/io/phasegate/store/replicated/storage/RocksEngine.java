@@ -53,6 +53,7 @@ public final class RocksEngine implements StorageEngine {
   private final WriteBufferManager writeBufferManager;
   private final BloomFilter filter;
   private final SstFileManager fileManager;
+  private final FlushThreadPool flushThreads;
   private final DBOptions options;
   private final ColumnFamilyOptions defaultFamily;
   private final ColumnFamilyOptions bulkFamily;
@@ -70,6 +71,7 @@ public final class RocksEngine implements StorageEngine {
     writeBufferManager = new WriteBufferManager(memoryBytes / 2, blockCache);
     filter = new BloomFilter(10);
     fileManager = createFileManager();
+    flushThreads = new FlushThreadPool(processorCount);
     options =
         new DBOptions()
             .setCreateIfMissing(true)
@@ -79,7 +81,7 @@ public final class RocksEngine implements StorageEngine {
             .setWriteBufferManager(writeBufferManager)
             // With one writer, the memtable starts each insertion at the previous one's position.
             .setAllowConcurrentMemtableWrite(false)
-            // One flush thread and a short queue of writes keep the log's fsync from waiting long.
+            // Few flush threads and a short queue of writes keep the log's fsync from waiting long.
             .setMaxBackgroundJobs(
                 Math.max(2, Math.min(MAX_BACKGROUND_JOB_COUNT, processorCount / 2)))
             .setWritableFileMaxBufferSize(WRITEBACK_BYTES)
@@ -125,6 +127,7 @@ public final class RocksEngine implements StorageEngine {
             disk,
             directory,
             options,
+            flushThreads,
             List.of(
                 new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, defaultFamily),
                 new ColumnFamilyDescriptor("bulk".getBytes(UTF_8), bulkFamily)));

@@ -42,6 +42,7 @@ final class RocksStorage implements KeyValueStorage {
   private final Disk disk;
   private final Path directory;
   private final DBOptions options;
+  private final FlushThreadPool flushThreads;
   private final List<ColumnFamilyDescriptor> familyDescriptors;
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
@@ -61,11 +62,13 @@ final class RocksStorage implements KeyValueStorage {
       Disk disk,
       Path directory,
       DBOptions options,
+      FlushThreadPool flushThreads,
       List<ColumnFamilyDescriptor> familyDescriptors) {
     this.familyDescriptors = familyDescriptors;
     this.disk = disk;
     this.directory = directory;
     this.options = options;
+    this.flushThreads = flushThreads;
     disk.deleteRecursively(getSiblingDirectory("replaced"));
     this.database = openDatabase();
   }
@@ -103,6 +106,7 @@ final class RocksStorage implements KeyValueStorage {
             handle.write(writeOptions, batch);
           }
         });
+    flushThreads.resizeForBacklog();
     if (mutations.stream().anyMatch(mutation -> KeyValueStorage.isBulkKey(mutation.key()))) {
       bulkCursors.discardCursors();
     }
@@ -127,7 +131,9 @@ final class RocksStorage implements KeyValueStorage {
     runOnDatabase(
         handle -> {
           try (FlushOptions flushOptions = new FlushOptions()) {
-            handle.flush(flushOptions.setWaitForFlush(true), families);
+            // Without allowWriteStall, RocksDB first waits for the end of a backlog, while the Raft
+            // log grows.
+            handle.flush(flushOptions.setWaitForFlush(true).setAllowWriteStall(true), families);
           }
         });
   }
