@@ -23,6 +23,12 @@ import java.util.stream.Stream;
 final class BackfillOperations {
   private static final int MAX_RANGE_COUNT = 256;
 
+  /**
+   * A rollback stores each record that an application wrote under its own key, between the old
+   * version's pages. That occupies the shard's loop as long as this many bytes of pages do.
+   */
+  private static final int SCATTERED_RECORD_COST_BYTES = 1024;
+
   private BackfillOperations() {}
 
   static VersionCounts countVersions(ShardTransaction transaction, CountVersionsRequest request) {
@@ -66,11 +72,14 @@ final class BackfillOperations {
         transaction.getState().getGroupCounts().getGroups(request.getFormat()).stream()
             .filter(group -> isSelected(group, request))
             .toList();
+    boolean isRollback =
+        groups.stream().anyMatch(group -> group.getVersion() > request.getTargetVersion());
     long scanSequence = transaction.getCommandSequence() - 1;
     RecordCursor cursor = new RecordCursor(transaction, groups, request.getRange());
     return () -> {
       try (cursor) {
-        List<ScannedRecord> records = cursor.readBatch(request.getMaxBytes());
+        List<ScannedRecord> records =
+            cursor.readBatch(request.getMaxBytes(), isRollback ? SCATTERED_RECORD_COST_BYTES : 0);
         for (ScannedRecord record : records) {
           FenceRules.checkReadable(
               request.getFormat(),

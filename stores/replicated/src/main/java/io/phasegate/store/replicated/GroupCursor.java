@@ -44,6 +44,10 @@ final class GroupCursor implements AutoCloseable {
     return order <= 0 ? keys.getRecord() : pages.getRecord();
   }
 
+  boolean isAtRecordKey() {
+    return order <= 0;
+  }
+
   boolean isAtPageEnd() {
     return order >= 0 && pages.isAtEntryEnd();
   }

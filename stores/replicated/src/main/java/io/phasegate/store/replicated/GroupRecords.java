@@ -5,12 +5,16 @@ import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.store.replicated.protocol.PackedRecords;
 import io.phasegate.store.replicated.storage.Cursor;
 import io.phasegate.store.replicated.storage.Mutation;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /** A transaction's access to the records of one version group, in pages or under their own keys. */
 final class GroupRecords {
+  private static final int MAX_CURSOR_STEPS_PER_RECORD = 4;
+
   private final ShardTransaction transaction;
   private final VersionGroup group;
   private final KeySpace recordKeys;
@@ -52,6 +56,16 @@ final class GroupRecords {
   void insertAll(PackedRecords packed) {
     if (!pages.tryInsert(packed)) {
       PageCodec.decodeRecords(packed).forEach(this::putNewRecord);
+    }
+    countDelta += packed.getRecordCount();
+  }
+
+  /**
+   * Like {@link #insertAll}, with fewer lookups, for a group that the transaction has not changed.
+   */
+  void insertIntoUnchangedGroup(PackedRecords packed) {
+    if (!pages.tryInsert(packed)) {
+      putScatteredRecords(PageCodec.decodeRecords(packed).toList());
     }
     countDelta += packed.getRecordCount();
   }
@@ -143,6 +157,34 @@ final class GroupRecords {
       putRecord(record, /* hidesPageCopy= */ false);
     } else {
       transaction.delete(recordKeys.createKey(locator));
+    }
+  }
+
+  /**
+   * Finds the tombstones of {@code records} with one cursor, until other keys make lookups cheaper.
+   */
+  private void putScatteredRecords(List<ScannedRecord> records) {
+    long remainingStepCount = (long) MAX_CURSOR_STEPS_PER_RECORD * records.size();
+    try (Cursor cursor =
+        transaction.openCursor(
+            recordKeys.createKey(records.get(0).getLocator()),
+            Keys.getSuccessor(
+                recordKeys.createKey(records.get(records.size() - 1).getLocator())))) {
+      byte[] cursorKey = cursor.advance() ? cursor.getKey() : null;
+      for (ScannedRecord record : records) {
+        byte[] key = recordKeys.createKey(record.getLocator());
+        while (cursorKey != null
+            && remainingStepCount > 0
+            && Arrays.compareUnsigned(cursorKey, key) < 0) {
+          cursorKey = cursor.advance() ? cursor.getKey() : null;
+          remainingStepCount--;
+        }
+        if (remainingStepCount > 0) {
+          putRecord(record, Arrays.equals(cursorKey, key) && pages.mayExist());
+        } else {
+          putNewRecord(record);
+        }
+      }
     }
   }
 

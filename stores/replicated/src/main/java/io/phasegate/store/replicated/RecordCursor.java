@@ -62,6 +62,13 @@ public final class RecordCursor implements AutoCloseable {
    * room for their conversion to be larger. Returns at least one record if any remains.
    */
   public List<ScannedRecord> readBatch(int maxBytes) {
+    return readBatch(maxBytes, 0);
+  }
+
+  /**
+   * Like {@link #readBatch(int)}, but a record outside a page counts {@code recordKeyBytes} more.
+   */
+  List<ScannedRecord> readBatch(int maxBytes, int recordKeyBytes) {
     long remainingBytes = Math.min(Integer.toUnsignedLong(maxBytes), Limits.MAX_BATCH_BYTES / 2);
     long alignmentBytes =
         Math.min(2 * PageCodec.PAGE_BYTES, (long) (PAGE_ALIGNMENT_SHARE * (double) remainingBytes));
@@ -69,6 +76,7 @@ public final class RecordCursor implements AutoCloseable {
     while (hasNext()
         && (records.isEmpty() || (remainingBytes > 0 && records.size() < MAX_BATCH_RECORD_COUNT))) {
       boolean endsPage = heads.element().isAtPageEnd();
+      remainingBytes -= heads.element().isAtRecordKey() ? recordKeyBytes : 0;
       ScannedRecord record = readNext();
       records.add(record);
       remainingBytes -=

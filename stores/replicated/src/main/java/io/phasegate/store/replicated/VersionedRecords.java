@@ -147,7 +147,16 @@ public final class VersionedRecords {
     // A group can be both a source and a target, so every deletion precedes every insertion.
     sources.forEach(
         source -> openGroup(span.format(), source).deleteSpan(span, source.getRecordCount()));
-    targets.forEach(target -> openGroup(span.format(), target).insertAll(target));
+    List<GroupRecords> sourceGroups =
+        sources.stream().map(source -> openGroup(span.format(), source)).toList();
+    for (PackedRecords target : targets) {
+      GroupRecords group = openGroup(span.format(), target);
+      if (sourceGroups.contains(group)) {
+        group.insertAll(target);
+      } else {
+        group.insertIntoUnchangedGroup(target);
+      }
+    }
     changedSpans.add(span);
   }
 

@@ -90,29 +90,9 @@ class VersionedRecordsTest {
     openShard(new MemoryStorage(new SimulatedDisk(), Path.of("/shard")));
     Envelope oldEnvelope = createEnvelope(1, "1".repeat(500));
     Envelope newEnvelope = createEnvelope(2, "2".repeat(500));
-    runCommand(
-        transaction ->
-            transaction
-                .getRecords()
-                .insertAll(
-                    FORMAT,
-                    PageCodec.packRecords(
-                            IntStream.range(0, 100)
-                                .mapToObj(
-                                    index ->
-                                        VersionedRecords.createRecord(
-                                            createLocator(index), 1, oldEnvelope))
-                                .toList())
-                        .get(0)));
-    ScanRequest scan =
-        ScanRequest.newBuilder()
-            .setFormat(FORMAT)
-            .setTargetVersion(2)
-            .setMaxBytes(1 << 20)
-            .addAllReadableVersions(VERSIONS)
-            .setHeader(HEADER)
-            .build();
-    ScanResponse page = BackfillOperations.prepareScan(new ShardTransaction(state, 0), scan).get();
+    loadPages(oldEnvelope, 100);
+    ScanRequest scan = createScan(2, 1 << 20);
+    ScanResponse page = scanRecords(scan);
     runCommand(
         transaction ->
             transaction.getRecords().replace(FORMAT, page.getRecords(40), 9, newEnvelope));
@@ -134,6 +114,95 @@ class VersionedRecordsTest {
       assertThat(recordKeys.getKey()).endsWith(createLocator(40).toByteArray());
       assertThat(recordKeys.advance()).isFalse();
     }
+  }
+
+  @Test
+  void scansFewerRecordKeysPerBatchInRollback() {
+    openShard(new MemoryStorage(new SimulatedDisk(), Path.of("/shard")));
+    Envelope envelope = createEnvelope(2, "2".repeat(200));
+    runCommand(
+        transaction ->
+            IntStream.range(0, 1000)
+                .forEach(
+                    index ->
+                        transaction
+                            .getRecords()
+                            .insert(FORMAT, createLocator(index), 1, envelope)));
+
+    assertThat(scanRecords(createScan(3, 192 << 10)).getRecordsCount()).isBetween(800, 900);
+    assertThat(scanRecords(createScan(1, 192 << 10)).getRecordsCount()).isBetween(100, 200);
+  }
+
+  /** The rewritten records make the rollback change from a cursor to lookups of the tombstones. */
+  @Test
+  void deletionAfterRollbackExposesNoPageCopy() {
+    openShard(new MemoryStorage(new SimulatedDisk(), Path.of("/shard")));
+    Envelope oldEnvelope = createEnvelope(1, "1".repeat(500));
+    Envelope newEnvelope = createEnvelope(2, "2".repeat(500));
+    loadPages(oldEnvelope, 1000);
+    List<ScannedRecord> records = scanRecords(createScan(2, 1 << 20)).getRecordsList();
+    runCommand(
+        transaction ->
+            IntStream.range(0, 1000)
+                .forEach(
+                    index ->
+                        transaction
+                            .getRecords()
+                            .replace(
+                                FORMAT,
+                                records.get(index),
+                                2,
+                                index % 20 == 0 ? newEnvelope : oldEnvelope)));
+    ScanRequest scan = createScan(1, 1 << 20);
+    ScanResponse batch = scanRecords(scan);
+    runCommand(
+        transaction ->
+            Conversions.applyConversion(
+                transaction,
+                Conversions.packRequest(
+                    StoreFixtures.createConversion(scan, batch, envelope -> oldEnvelope))));
+    assertThat(scanRecords(scan).getRecordsList()).isEmpty();
+
+    runCommand(
+        transaction ->
+            batch
+                .getRecordsList()
+                .forEach(
+                    record ->
+                        transaction.getRecords().deleteIfPresent(FORMAT, record.getLocator())));
+
+    assertThat(scanRecords(createScan(2, 1 << 20)).getRecordsCount()).isEqualTo(950);
+  }
+
+  private void loadPages(Envelope envelope, int recordCount) {
+    runCommand(
+        transaction ->
+            transaction
+                .getRecords()
+                .insertAll(
+                    FORMAT,
+                    PageCodec.packRecords(
+                            IntStream.range(0, recordCount)
+                                .mapToObj(
+                                    index ->
+                                        VersionedRecords.createRecord(
+                                            createLocator(index), 1, envelope))
+                                .toList())
+                        .get(0)));
+  }
+
+  private static ScanRequest createScan(int targetVersion, int maxBytes) {
+    return ScanRequest.newBuilder()
+        .setHeader(HEADER)
+        .setFormat(FORMAT)
+        .setTargetVersion(targetVersion)
+        .setMaxBytes(maxBytes)
+        .addAllReadableVersions(VERSIONS)
+        .build();
+  }
+
+  private ScanResponse scanRecords(ScanRequest scan) {
+    return BackfillOperations.prepareScan(new ShardTransaction(state, 0), scan).get();
   }
 
   private void openShard(KeyValueStorage storage) {
