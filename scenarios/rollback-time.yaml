@@ -2,13 +2,16 @@
 extends: [marketplace.yaml]
 
 topology:
-  minBackfillConcurrency: 3
+  table: {jvmOptions: [-Xmx3g, -Xmn2g]}
+  queue: {jvmOptions: [-Xmx1500m]}
+  cache: {jvmOptions: [-Xmx1500m, -XX:MaxDirectMemorySize=5g]}
 
 data:
   zipfExponent: 0
 
 fleet:
   web:
+    jvmOptions: [-Xmx1500m]
     traffic:
       - {dataset: listings, operation: table_write, ratePerSecond: 5000}
       - {dataset: logins, operation: cache_write, ratePerSecond: 1000}

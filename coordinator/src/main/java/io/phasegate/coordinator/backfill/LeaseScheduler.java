@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Matches pending ranges with waiting workers, and tracks the resulting leases. */
 final class LeaseScheduler {
+  /**
+   * The incident that causes a rollback also raises the latency, which would take the budget to its
+   * minimum (journal/short-rollback.md).
+   */
+  private static final double SHORT_ROLLBACK_CONCURRENCY = 2;
+
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(3);
   private static final int REPORTS_BEFORE_SPLIT = 3;
   private static final LeaseTerms REVOKED = LeaseTerms.newBuilder().setRevoked(true).build();
@@ -233,7 +239,7 @@ final class LeaseScheduler {
         LeaseSizing.createTerms(
                 context.getStore(shard.id.store()),
                 getBudget(
-                    shard.job,
+                    shard,
                     (double) shard.getRemainingCount() / (double) Math.max(1, maxRemainingCount)),
                 shardLeaseCounts.getOrDefault(shard.id, 1),
                 leases.size())
@@ -248,16 +254,19 @@ final class LeaseScheduler {
     return terms;
   }
 
-  private double getBudget(FormatJob job, double remainingShare) {
-    return job.getPolicy().unthrottled()
-        ? AdaptiveBudget.MAX_CONCURRENCY
-        : budget.getShardConcurrency(remainingShare);
+  private double getBudget(ShardJob shard, double remainingShare) {
+    if (shard.job.getPolicy().unthrottled()) {
+      return AdaptiveBudget.MAX_CONCURRENCY;
+    }
+    return Math.max(
+        budget.getShardConcurrency(remainingShare),
+        shard.isShortRollback() ? SHORT_ROLLBACK_CONCURRENCY : 0);
   }
 
   private int getLeaseLimit(ShardJob shard) {
     return shard.job.isRunnable()
         ? LeaseSizing.getLeaseLimit(
-            context.getStore(shard.id.store()), getBudget(shard.job, /* remainingShare= */ 1))
+            context.getStore(shard.id.store()), getBudget(shard, /* remainingShare= */ 1))
         : 0;
   }
 

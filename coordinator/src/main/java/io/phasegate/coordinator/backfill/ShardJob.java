@@ -21,6 +21,7 @@ import java.util.function.Consumer;
  * Only a count ends the job, so a lost lease or an old checkpoint costs time and nothing else.
  */
 final class ShardJob {
+  private static final long MAX_SHORT_ROLLBACK_RECORD_COUNT = 100_000;
   private static final Duration COUNT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration COUNT_RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration MAX_PASS_DELAY = Duration.ofMinutes(1);
@@ -60,6 +61,14 @@ final class ShardJob {
 
   long getRemainingCount() {
     return remainingCount;
+  }
+
+  /** Returns whether few records remain, and some of them are newer than the write version. */
+  boolean isShortRollback() {
+    return remainingCount <= MAX_SHORT_ROLLBACK_RECORD_COUNT
+        && counts.getRecordCountsMap().entrySet().stream()
+            .anyMatch(
+                entry -> entry.getKey() > job.target.getWriteVersion() && entry.getValue() > 0);
   }
 
   List<Lease> getLeases() {

@@ -22,6 +22,7 @@ import io.phasegate.protocol.BackfillCommand;
 import io.phasegate.protocol.BackfillProgress;
 import io.phasegate.protocol.BackfillSnapshot;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.LatencyReport;
 import io.phasegate.protocol.ListQuarantineRequest;
 import io.phasegate.protocol.QuarantineRequest;
 import io.phasegate.protocol.QuarantineResponse;
@@ -134,6 +135,16 @@ final class BackfillFixture implements BackfillHost {
   void setPolicy(BackfillPolicy newPolicy) {
     policy = newPolicy;
     service.updateTargets(fleetState, Map.of(FORMAT, policy));
+  }
+
+  void reportForegroundTraffic() {
+    service.recordLatencies(
+        List.of(
+            LatencyReport.newBuilder()
+                .setOperation("table-write")
+                .addBucketMicros(1000)
+                .addBucketCounts(1000)
+                .build()));
   }
 
   SimulatedProcess startWorker(Format<?> format) {

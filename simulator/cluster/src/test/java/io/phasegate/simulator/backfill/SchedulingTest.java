@@ -6,11 +6,14 @@ import io.phasegate.coordinator.backfill.BackfillPolicy;
 import io.phasegate.protocol.BackfillProgress;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
+import io.phasegate.store.conformance.StoreFixtures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Durations are in simulated time, in which a batch of 10 records takes 10 ms. */
 class SchedulingTest {
@@ -92,6 +95,27 @@ class SchedulingTest {
     assertThat(backfill.getProgress()).isEqualTo(paused);
     backfill.setPolicy(UNTHROTTLED);
     assertThat(backfill.waitUntilConverted()).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000, 6000, 8000", "110000, 800, 1300"})
+  void exceedsTheAdaptiveBudgetOnlyInAShortRollback(
+      int shardRecordCount, long minConvertedCount, long maxConvertedCount) {
+    SyntheticStore store = new SyntheticStore(simulation, 4, shardRecordCount, shardRecordCount);
+    store.setSourceRecord(
+        Carts.NEW_BUILD.encode(
+            new Carts.Cart("new"),
+            BackfillFixture.SWITCHED.getFormatsOrThrow(BackfillFixture.FORMAT),
+            null));
+    BackfillFixture backfill = startBackfill(store, 1, BackfillPolicy.DEFAULT);
+    backfill.reportForegroundTraffic();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    backfill.completeStep(StoreFixtures.createState(3, 1, 1, 2));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(backfill.getProgress().getConvertedRecordCount())
+        .isBetween(minConvertedCount, maxConvertedCount);
   }
 
   @Test

@@ -29,11 +29,11 @@ import java.util.stream.IntStream;
 final class SyntheticStore extends StubStore {
   static final int BATCH_RECORD_COUNT = 10;
   static final Duration WRITE_TIME = Duration.ofMillis(10);
-  private static final Envelope OLD_RECORD = Carts.encodeOldCart("old");
 
   private final Simulation simulation;
   private final List<BitSet> oldRecords = new ArrayList<>();
   private final int shardRecordCount;
+  private Envelope sourceRecord = Carts.encodeOldCart("old");
   private long fenceEpoch;
   private int scanCount;
   private int conflictingBatchCount;
@@ -51,6 +51,11 @@ final class SyntheticStore extends StubStore {
   /** Makes the next {@code batchCount} batches convert nothing. */
   void setConflictingBatchCount(int batchCount) {
     conflictingBatchCount = batchCount;
+  }
+
+  /** Sets the contents of the records that remain to be converted. */
+  void setSourceRecord(Envelope record) {
+    sourceRecord = record;
   }
 
   int getScanCount() {
@@ -73,7 +78,8 @@ final class SyntheticStore extends StubStore {
     return CompletableFuture.completedFuture(
         VersionCounts.newBuilder()
             .setFenceEpoch(fenceEpoch)
-            .putRecordCounts(1, oldRecords.get(request.getShard()).cardinality())
+            .putRecordCounts(
+                sourceRecord.getVersion(), oldRecords.get(request.getShard()).cardinality())
             .build());
   }
 
@@ -105,7 +111,7 @@ final class SyntheticStore extends StubStore {
                 response
                     .addRecordsBuilder()
                     .setLocator(encodeLocator(index))
-                    .setEnvelope(OLD_RECORD));
+                    .setEnvelope(sourceRecord));
     if (start + BATCH_RECORD_COUNT < end) {
       response.setNextStart(encodeLocator(start + BATCH_RECORD_COUNT));
     }
