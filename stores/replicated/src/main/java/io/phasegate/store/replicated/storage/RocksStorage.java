@@ -131,9 +131,7 @@ final class RocksStorage implements KeyValueStorage {
     runOnDatabase(
         handle -> {
           try (FlushOptions flushOptions = new FlushOptions()) {
-            // Without allowWriteStall, RocksDB first waits for the end of a backlog, while the Raft
-            // log grows.
-            handle.flush(flushOptions.setWaitForFlush(true).setAllowWriteStall(true), families);
+            handle.flush(flushOptions.setWaitForFlush(true), families);
           }
         });
   }
