@@ -44,6 +44,7 @@ final class AdaptiveBudget {
   private int gainMultiplier = MAX_GAIN_MULTIPLIER;
   private boolean active;
   private boolean previouslyActive;
+  private boolean hasExemptLease;
   private int activeWindowCount;
   private int emptyWindowCount;
   private int negligibleWindowCount;
@@ -98,6 +99,14 @@ final class AdaptiveBudget {
     active = true;
   }
 
+  /**
+   * Notes that a lease may exceed the budget in the current window, whose load therefore is not
+   * negligible.
+   */
+  void recordExemptLease() {
+    hasExemptLease = true;
+  }
+
   boolean isActive() {
     return active;
   }
@@ -106,7 +115,8 @@ final class AdaptiveBudget {
     // Reports arrive up to one window late, so the window after a backfill is no baseline either.
     boolean idle = !active && !previouslyActive;
     activeWindowCount = idle ? 0 : activeWindowCount + 1;
-    negligibleWindowCount = concurrency <= NEGLIGIBLE_CONCURRENCY ? negligibleWindowCount + 1 : 0;
+    negligibleWindowCount =
+        concurrency <= NEGLIGIBLE_CONCURRENCY && !hasExemptLease ? negligibleWindowCount + 1 : 0;
     double targetRatio = closeOperationWindows(idle || negligibleWindowCount > 0);
     if (negligibleWindowCount > LatencyBaseline.WINDOWS_PER_PERIOD) {
       // The latency has another cause, so the earlier baseline is out of reach.
@@ -126,6 +136,7 @@ final class AdaptiveBudget {
     emptyWindowCount = Math.min(emptyWindowCount + 1, WINDOWS_WITHOUT_LOAD);
     previouslyActive = active;
     active = false;
+    hasExemptLease = false;
     storeLagMillis = 0;
   }
 

@@ -251,6 +251,9 @@ final class LeaseScheduler {
     lease.expiryNanos =
         context.getNowNanos() + LEASE_TIMEOUT.plusMillis(terms.getReportIntervalMillis()).toNanos();
     budget.recordActivity();
+    if (shard.isShortRollback()) {
+      budget.recordExemptLease();
+    }
     return terms;
   }
 

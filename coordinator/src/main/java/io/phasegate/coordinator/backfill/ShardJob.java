@@ -22,6 +22,10 @@ import java.util.function.Consumer;
  */
 final class ShardJob {
   private static final long MAX_SHORT_ROLLBACK_RECORD_COUNT = 100_000;
+
+  /** An external store scans all its records, however few of them remain to be converted. */
+  private static final Duration MAX_SHORT_ROLLBACK_DURATION = Duration.ofSeconds(10);
+
   private static final Duration COUNT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration COUNT_RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration MAX_PASS_DELAY = Duration.ofMinutes(1);
@@ -31,6 +35,7 @@ final class ShardJob {
   final FormatJob job;
   final ShardId id;
   private final BackfillContext context;
+  private final long startNanos;
   private final Deque<LocatorRange> pendingRanges = new ArrayDeque<>();
   private final List<Lease> leases = new ArrayList<>();
   private VersionCounts counts = VersionCounts.getDefaultInstance();
@@ -47,6 +52,7 @@ final class ShardJob {
 
   ShardJob(BackfillContext context, FormatJob job, ShardId id, List<LocatorRange> checkpoint) {
     this.context = context;
+    this.startNanos = context.getNowNanos();
     this.job = job;
     this.id = id;
     pendingRanges.addAll(checkpoint);
@@ -63,9 +69,10 @@ final class ShardJob {
     return remainingCount;
   }
 
-  /** Returns whether few records remain, and some of them are newer than the write version. */
+  /** Returns whether this job is a rollback that began recently and has few records left. */
   boolean isShortRollback() {
     return remainingCount <= MAX_SHORT_ROLLBACK_RECORD_COUNT
+        && context.getNowNanos() - startNanos < MAX_SHORT_ROLLBACK_DURATION.toNanos()
         && counts.getRecordCountsMap().entrySet().stream()
             .anyMatch(
                 entry -> entry.getKey() > job.target.getWriteVersion() && entry.getValue() > 0);

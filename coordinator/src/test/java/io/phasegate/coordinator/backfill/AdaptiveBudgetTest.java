@@ -53,6 +53,18 @@ class AdaptiveBudgetTest {
   }
 
   @Test
+  void keepsTheBaselineWhileALeaseIsExempt() {
+    runBackfill(
+        60,
+        concurrency -> {
+          budget.recordExemptLease();
+          return 10 * BASELINE_MICROS;
+        });
+
+    assertThat(budget.getBaselines().getP99MicrosOrThrow("write")).isLessThan(2 * BASELINE_MICROS);
+  }
+
+  @Test
   void keepsTheBaselineFromBeforeAShortRollout() {
     IntStream.range(0, 30).forEach(window -> closeWindow(BASELINE_MICROS));
     long baselineMicros = budget.getBaselines().getP99MicrosOrThrow("write");

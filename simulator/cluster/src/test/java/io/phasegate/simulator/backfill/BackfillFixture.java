@@ -137,12 +137,12 @@ final class BackfillFixture implements BackfillHost {
     service.updateTargets(fleetState, Map.of(FORMAT, policy));
   }
 
-  void reportForegroundTraffic() {
+  void reportLatency(int latencyMicros) {
     service.recordLatencies(
         List.of(
             LatencyReport.newBuilder()
                 .setOperation("table-write")
-                .addBucketMicros(1000)
+                .addBucketMicros(latencyMicros)
                 .addBucketCounts(1000)
                 .build()));
   }

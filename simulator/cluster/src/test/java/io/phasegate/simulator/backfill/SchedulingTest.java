@@ -98,8 +98,8 @@ class SchedulingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"100000, 6000, 8000", "110000, 800, 1300"})
-  void exceedsTheAdaptiveBudgetOnlyInAShortRollback(
+  @CsvSource({"100000, 60000, 82000", "110000, 2000, 10000"})
+  void ignoresLatencyForTenSecondsOnlyInAShortRollback(
       int shardRecordCount, long minConvertedCount, long maxConvertedCount) {
     SyntheticStore store = new SyntheticStore(simulation, 4, shardRecordCount, shardRecordCount);
     store.setSourceRecord(
@@ -108,11 +108,14 @@ class SchedulingTest {
             BackfillFixture.SWITCHED.getFormatsOrThrow(BackfillFixture.FORMAT),
             null));
     BackfillFixture backfill = startBackfill(store, 1, BackfillPolicy.DEFAULT);
-    backfill.reportForegroundTraffic();
+    backfill.reportLatency(1000);
     simulation.runFor(Duration.ofSeconds(1));
 
     backfill.completeStep(StoreFixtures.createState(3, 1, 1, 2));
-    simulation.runFor(Duration.ofSeconds(1));
+    for (int second = 0; second < 15; second++) {
+      backfill.reportLatency(50_000);
+      simulation.runFor(Duration.ofSeconds(1));
+    }
 
     assertThat(backfill.getProgress().getConvertedRecordCount())
         .isBetween(minConvertedCount, maxConvertedCount);
