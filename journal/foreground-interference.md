@@ -110,4 +110,4 @@ One more run of 2802e2c, on an overloaded host, took about 130 s and read all da
 - The disk stalls every write for about 50 ms once or twice a minute on some hosts. In the 203 s run, slow writes held the budget near its minimum for 30 s.
 - Each compaction of a shard's page keys rewrites all of them, about 75 ms of CPU time for every second flush.
 - The log and the flushes write through the page cache. Where the host backs new memory slowly, each of those threads writes only 45 MB/s. Direct I/O was not tried.
-  `conversion-rate` there ran at 0.70 times `baseline`'s rate. Returning RocksDB's threads to the normal policy during a run changed nothing.
+  `conversion-rate` there ran at 0.70 times `baseline`'s rate. Returning RocksDB's threads to the normal policy during a run changed nothing. [The cause](flush-backlog.md) was the single flush thread.
