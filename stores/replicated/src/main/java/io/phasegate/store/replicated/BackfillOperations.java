@@ -25,9 +25,10 @@ final class BackfillOperations {
 
   /**
    * A rollback stores each record that an application wrote under its own key, between the old
-   * version's pages. That occupies the shard's loop as long as this many bytes of pages do.
+   * version's pages. That occupies the shard's loop, so such a record counts this much more towards
+   * its batch (journal/short-rollback.md).
    */
-  private static final int SCATTERED_RECORD_COST_BYTES = 1024;
+  private static final int SCATTERED_RECORD_COST_BYTES = 512;
 
   private BackfillOperations() {}
 

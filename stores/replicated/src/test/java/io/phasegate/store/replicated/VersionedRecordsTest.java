@@ -130,7 +130,7 @@ class VersionedRecordsTest {
                             .insert(FORMAT, createLocator(index), 1, envelope)));
 
     assertThat(scanRecords(createScan(3, 192 << 10)).getRecordsCount()).isBetween(800, 900);
-    assertThat(scanRecords(createScan(1, 192 << 10)).getRecordsCount()).isBetween(100, 200);
+    assertThat(scanRecords(createScan(1, 192 << 10)).getRecordsCount()).isBetween(200, 300);
   }
 
   /** The rewritten records make the rollback change from a cursor to lookups of the tombstones. */
