@@ -92,3 +92,20 @@ Two costs of a stale write are now gone. The built-in queue refuses a stale `ope
 log entries replay unchanged. With that alone, one run had a ratio of 1.64, on a host where p99 drifted threefold within the run. And a
 leader refuses from its applied state, where it had first confirmed its term with a follower.
 [cache-peak.md](cache-peak.md#a-step-under-overload) has the later runs of `cache-overload`.
+
+### The first flood
+
+Wrong guess: the core that handles the disk's interrupts caused the miss. Without it, three runs of 26740dc had ratios of 2.28, 2.17 and 1.94. Two earlier runs that passed, at 1.19 and 1.02, had busy hosts and so high baselines.
+
+The p99 of each second shows that the miss comes from the first of the five floods. In the other four of one run, the cache write p99 was 1.3 to 1.8 ms, and between them 1.3 to 2.7.
+In the first flood of the next run, it went from under 2 ms to between 3.9 and 8.0 for 3.5 s, and back, while the machine's CPU use went from 37% to 73%.
+
+| Share of CPU samples in the JIT compiler | First flood | Last flood |
+|---|---|---|
+| The stale process | 79%, or 17 CPU seconds | Not profiled |
+| A cache node | 32% | 0.2% |
+| A table node | 21% | 1.4% |
+| A queue node | 20% | 1.3% |
+
+The nine nodes together compiled for about as long as the stale process, which shares their machine. In the last flood, the paced reads of its connection were 8% of a cache node's samples.
+Refusing synthetic requests at a node's start might remove the nodes' half. That was not tried.

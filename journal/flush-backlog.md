@@ -23,7 +23,7 @@ into new memory. The log's explicit flushes waited behind that backlog, four at 
 | B: A, and the explicit flush may stall writes | 711,000 | 72 | No |
 | B, and always three flush threads | 1,189,000 | 56 | No |
 | B, and up to four threads during a backlog (5c85f58, cdb1541) | 1,033,000; 1,366,000 | Not recorded | |
-| A, and up to four threads during a backlog (53832a0) | 1,114,000; 1,161,000; 1,134,000 | 90 | Yes |
+| A, and up to four threads during a backlog (53832a0) | 1,114,000; 1,161,000; 1,134,000 | 58 | Yes |
 
 - Direct I/O avoids the slow memory, but then each scan and each first read of a row goes to the disk. It was one option, and was not committed.
 - Wrong guess: A would bound the log. Each deletion did wait in a pool behind every queued flush, which a test now shows, but the flushes themselves were the larger wait.
@@ -34,5 +34,5 @@ The added threads have the normal scheduling policy, and the first one has `SCHE
 
 ## What remains
 
-The log still reaches about three times its usual size during a bulk load, and a node with fewer than 8 cores gets no further flush thread. The log could release a segment after RocksDB's own flushes, if it read
+The log still reaches nearly twice its usual size during bulk writes, and a node with fewer than 8 cores gets no further flush thread. The log could release a segment after RocksDB's own flushes, if it read
 the applied index from the flushed files. That was not built, because it changes what the log takes to be durable and needs a test with power loss.
