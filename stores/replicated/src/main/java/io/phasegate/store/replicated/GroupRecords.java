@@ -65,7 +65,7 @@ final class GroupRecords {
    */
   void insertIntoUnchangedGroup(PackedRecords packed) {
     if (!pages.tryInsert(packed)) {
-      putScatteredRecords(PageCodec.decodeRecords(packed).toList());
+      putScatteredRecords(packed);
     }
     countDelta += packed.getRecordCount();
   }
@@ -99,10 +99,7 @@ final class GroupRecords {
    */
   Set<ByteString> deleteAll(LocatorSpan span, Set<ByteString> locators) {
     Set<ByteString> deleted = pages.removeRecords(span, locators);
-    try (Cursor cursor =
-        transaction.openCursor(
-            recordKeys.createKey(span.first()),
-            Keys.getSuccessor(recordKeys.createKey(span.last())))) {
+    try (Cursor cursor = openKeyCursor(span)) {
       while (cursor.advance()) {
         byte[] key = cursor.getKey();
         ByteString locator = recordKeys.extractLocator(key);
@@ -140,6 +137,11 @@ final class GroupRecords {
     }
   }
 
+  private Cursor openKeyCursor(LocatorSpan span) {
+    return transaction.openCursor(
+        recordKeys.createKey(span.first()), Keys.getSuccessor(recordKeys.createKey(span.last())));
+  }
+
   private Optional<byte[]> findValue(ByteString locator) {
     return Optional.ofNullable(transaction.get(recordKeys.createKey(locator)));
   }
@@ -163,13 +165,10 @@ final class GroupRecords {
   /**
    * Finds the tombstones of {@code records} with one cursor, until other keys make lookups cheaper.
    */
-  private void putScatteredRecords(List<ScannedRecord> records) {
+  private void putScatteredRecords(PackedRecords packed) {
+    List<ScannedRecord> records = PageCodec.decodeRecords(packed).toList();
     long remainingStepCount = (long) MAX_CURSOR_STEPS_PER_RECORD * records.size();
-    try (Cursor cursor =
-        transaction.openCursor(
-            recordKeys.createKey(records.get(0).getLocator()),
-            Keys.getSuccessor(
-                recordKeys.createKey(records.get(records.size() - 1).getLocator())))) {
+    try (Cursor cursor = openKeyCursor(LocatorSpan.fromRecords(group.getFormat(), packed))) {
       byte[] cursorKey = cursor.advance() ? cursor.getKey() : null;
       for (ScannedRecord record : records) {
         byte[] key = recordKeys.createKey(record.getLocator());

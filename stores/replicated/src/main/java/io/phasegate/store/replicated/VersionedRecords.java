@@ -145,10 +145,12 @@ public final class VersionedRecords {
    */
   void replaceSpan(LocatorSpan span, List<PackedRecords> sources, List<PackedRecords> targets) {
     // A group can be both a source and a target, so every deletion precedes every insertion.
-    sources.forEach(
-        source -> openGroup(span.format(), source).deleteSpan(span, source.getRecordCount()));
-    List<GroupRecords> sourceGroups =
-        sources.stream().map(source -> openGroup(span.format(), source)).toList();
+    List<GroupRecords> sourceGroups = new ArrayList<>();
+    for (PackedRecords source : sources) {
+      GroupRecords group = openGroup(span.format(), source);
+      group.deleteSpan(span, source.getRecordCount());
+      sourceGroups.add(group);
+    }
     for (PackedRecords target : targets) {
       GroupRecords group = openGroup(span.format(), target);
       if (sourceGroups.contains(group)) {

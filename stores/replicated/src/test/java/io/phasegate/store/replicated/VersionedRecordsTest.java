@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -120,14 +121,8 @@ class VersionedRecordsTest {
   void scansFewerRecordKeysPerBatchInRollback() {
     openShard(new MemoryStorage(new SimulatedDisk(), Path.of("/shard")));
     Envelope envelope = createEnvelope(2, "2".repeat(200));
-    runCommand(
-        transaction ->
-            IntStream.range(0, 1000)
-                .forEach(
-                    index ->
-                        transaction
-                            .getRecords()
-                            .insert(FORMAT, createLocator(index), 1, envelope)));
+    changeRecords(
+        1000, (records, index) -> records.insert(FORMAT, createLocator(index), 1, envelope));
 
     assertThat(scanRecords(createScan(3, 192 << 10)).getRecordsCount()).isBetween(800, 900);
     assertThat(scanRecords(createScan(1, 192 << 10)).getRecordsCount()).isBetween(200, 300);
@@ -140,19 +135,12 @@ class VersionedRecordsTest {
     Envelope oldEnvelope = createEnvelope(1, "1".repeat(500));
     Envelope newEnvelope = createEnvelope(2, "2".repeat(500));
     loadPages(oldEnvelope, 1000);
-    List<ScannedRecord> records = scanRecords(createScan(2, 1 << 20)).getRecordsList();
-    runCommand(
-        transaction ->
-            IntStream.range(0, 1000)
-                .forEach(
-                    index ->
-                        transaction
-                            .getRecords()
-                            .replace(
-                                FORMAT,
-                                records.get(index),
-                                2,
-                                index % 20 == 0 ? newEnvelope : oldEnvelope)));
+    List<ScannedRecord> loaded = scanRecords(createScan(2, 1 << 20)).getRecordsList();
+    changeRecords(
+        1000,
+        (records, index) ->
+            records.replace(
+                FORMAT, loaded.get(index), 2, index % 20 == 0 ? newEnvelope : oldEnvelope));
     ScanRequest scan = createScan(1, 1 << 20);
     ScanResponse batch = scanRecords(scan);
     runCommand(
@@ -172,6 +160,13 @@ class VersionedRecordsTest {
                         transaction.getRecords().deleteIfPresent(FORMAT, record.getLocator())));
 
     assertThat(scanRecords(createScan(2, 1 << 20)).getRecordsCount()).isEqualTo(950);
+  }
+
+  private void changeRecords(int recordCount, ObjIntConsumer<VersionedRecords> change) {
+    runCommand(
+        transaction ->
+            IntStream.range(0, recordCount)
+                .forEach(index -> change.accept(transaction.getRecords(), index)));
   }
 
   private void loadPages(Envelope envelope, int recordCount) {
