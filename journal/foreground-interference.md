@@ -104,6 +104,9 @@ Its baseline was also too high. A fleet that has just started has one quiet peri
 
 One more run of 2802e2c, on an overloaded host, took about 130 s and read all data back with no violation. Its latencies were not kept.
 
+53832a0 took 340 s on a host that withheld one to two cores, and converted under 11,000 rows/s for 70 s of that. Raising the controller's target once the budget reaches its minimum was considered, and not built.
+A forced budget on that machine had raised the cache read p99 to 25 to 32 ms, so the harm there is real, and one incident would have loosened the limit for a whole backfill.
+
 ## What remains
 
 - The first 25 s convert about 50,000 rows/s, probably while the new paths are compiled.
