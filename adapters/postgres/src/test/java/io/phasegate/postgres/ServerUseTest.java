@@ -35,14 +35,14 @@ class ServerUseTest extends TableFixture {
   @Test
   void refusesUnknownSchemaVersion() throws SQLException {
     raiseFence(1, 1, 1);
-    executeSql("UPDATE phasegate.schema_version SET version = 2");
+    executeSql("UPDATE phasegate.schema_version SET version = 99");
 
     assertThat(
             assertFailure(
                     POSTGRES.queue.openProducer(OpenProducerRequest.getDefaultInstance()),
                     ErrorCode.FAILED_PRECONDITION)
                 .getMessage())
-        .contains("version=[2]");
+        .contains("version=99");
   }
 
   @Test

@@ -1,0 +1,55 @@
+package io.phasegate.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.phasegate.core.runtime.Futures;
+import io.phasegate.protocol.OpenProducerRequest;
+import io.phasegate.protocol.ProducerId;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Upgrades from the schema of release 0.1.0. */
+class SchemaMigratorTest extends TableFixture {
+  private static final String INITIAL_SCRIPT = SchemaMigrator.CURRENT.scripts().get(0);
+  private static final String VERSION_QUERY = "SELECT version FROM phasegate.schema_version";
+
+  private static void migrateSchema(String... scripts) throws SQLException {
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      new SchemaMigrator(List.of(scripts)).migrateSchema(new Pipeline(connection, List.of()));
+    }
+  }
+
+  @Test
+  void upgradesOnceForConcurrentFirstCallsAndKeepsData() throws SQLException {
+    migrateSchema(INITIAL_SCRIPT);
+    executeSql("INSERT INTO phasegate.producers DEFAULT VALUES");
+
+    List<CompletableFuture<ProducerId>> producers =
+        Stream.generate(() -> POSTGRES.queue.openProducer(OpenProducerRequest.getDefaultInstance()))
+            .limit(8)
+            .toList();
+
+    assertThat(awaitResult(Futures.collectResults(producers))).doesNotHaveDuplicates();
+    assertThat(executeSql("SELECT count(*) FROM phasegate.producers")).containsExactly("9");
+    assertThat(executeSql(VERSION_QUERY))
+        .containsExactly(Integer.toString(SchemaMigrator.CURRENT.scripts().size()));
+  }
+
+  @Test
+  void changesNothingIfOneScriptFails() throws SQLException {
+    migrateSchema(INITIAL_SCRIPT);
+    String creation = "CREATE TABLE phasegate.added ()";
+
+    assertThatThrownBy(() -> migrateSchema(INITIAL_SCRIPT, creation, "SELECT 1 / 0"))
+        .hasMessageContaining("division by zero");
+    assertThat(executeSql(VERSION_QUERY)).containsExactly("1");
+
+    migrateSchema(INITIAL_SCRIPT, creation);
+    assertThat(executeSql(VERSION_QUERY)).containsExactly("2");
+  }
+}
