@@ -20,4 +20,12 @@ public interface Codec<T> {
   default Map<String, String> describeLayout() {
     return Map.of();
   }
+
+  /**
+   * Returns a map from field path to everything besides its type that affects its bytes or their
+   * meaning, such as a date pattern. The extended fingerprint covers it.
+   */
+  default Map<String, String> describeEncodings() {
+    return Map.of();
+  }
 }

@@ -51,7 +51,7 @@ public final class Format<T> {
     this.upConversions = upConversions;
     FormatCapability.Builder builder = FormatCapability.newBuilder().setFormat(name);
     for (Version version : versions) {
-      builder.addVersions(Layouts.createLayout(version.number(), version.codec().describeLayout()));
+      builder.addVersions(Layouts.createLayout(version.number(), version.codec()));
     }
     this.capability = builder.build();
   }
