@@ -5,10 +5,12 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.QuarantinedRecord;
 import io.phasegate.protocol.Residual;
 import io.phasegate.protocol.ScannedRecord;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +31,7 @@ final class BatchConversion {
   private @Nullable Thread owner;
   private int index;
   private int checkedIndex = -1;
-  private int stalledCheckCount;
+  private @Nullable StallTimer stallTimer;
 
   record Result(List<ConvertedRecord> records, List<QuarantinedRecord> failures) {}
 
@@ -55,17 +57,25 @@ final class BatchConversion {
       if (!convertRecord(record)) {
         return false;
       }
+      if (completion.isDone()) {
+        break;
+      }
     }
     completion.complete(result);
     return true;
   }
 
-  /** Returns the number of consecutive calls that found the same record in progress. */
-  synchronized int countStalledChecks() {
-    boolean stalled = owner != null && index < records.size() && index == checkedIndex;
-    stalledCheckCount = stalled ? stalledCheckCount + 1 : 0;
-    checkedIndex = index;
-    return stalledCheckCount;
+  /** Returns the time spent on the current record. The previous call was {@code interval} ago. */
+  synchronized Duration measureStall(Duration interval) {
+    if (owner == null || index == records.size()) {
+      return Duration.ZERO;
+    }
+    if (stallTimer == null || index != checkedIndex) {
+      checkedIndex = index;
+      stallTimer = new StallTimer(owner);
+      return Duration.ZERO;
+    }
+    return stallTimer.sampleThread(interval);
   }
 
   /**
@@ -88,6 +98,9 @@ final class BatchConversion {
     try {
       converted.setEnvelope(format.convert(stored, state));
     } catch (RuntimeException | Error e) {
+      if (isResourceFailure(e)) {
+        return failBatch(e);
+      }
       return addOutcome(
           result.failures(),
           describeFailure(record, String.valueOf(PhasegateException.from(e).getMessage())));
@@ -100,6 +113,24 @@ final class BatchConversion {
       converted.addExpectedResidualVersions(residual.getVersion());
     }
     return addOutcome(result.records(), converted.build());
+  }
+
+  private static boolean isResourceFailure(Throwable failure) {
+    return failure instanceof OutOfMemoryError
+        || (failure.getCause() != null && isResourceFailure(failure.getCause()));
+  }
+
+  /** Ends the lease, so that the batch is converted again, possibly by another worker. */
+  private boolean failBatch(Throwable cause) {
+    synchronized (this) {
+      if (!Thread.currentThread().equals(owner)) {
+        return false;
+      }
+      owner = null;
+    }
+    completion.completeExceptionally(
+        new PhasegateException(ErrorCode.OVERLOADED, "a converter thread failed with " + cause));
+    return true;
   }
 
   private synchronized <T> boolean addOutcome(List<T> outcomes, T outcome) {

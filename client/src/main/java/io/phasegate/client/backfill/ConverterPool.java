@@ -16,8 +16,7 @@ import java.util.concurrent.Executor;
 final class ConverterPool implements AutoCloseable {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
-  /** Counting checks instead of elapsed time keeps a paused process from reporting a hang. */
-  private static final int MAX_STALLED_CHECKS = 5;
+  private static final Duration CONVERTER_TIMEOUT = Duration.ofSeconds(5);
 
   private static final int MAX_HUNG_THREADS = 8;
 
@@ -95,10 +94,10 @@ final class ConverterPool implements AutoCloseable {
   private void replaceHungThreads() {
     checkScheduled = false;
     for (BatchConversion batch : List.copyOf(running)) {
-      if (batch.countStalledChecks() >= MAX_STALLED_CHECKS
+      if (batch.measureStall(CHECK_INTERVAL).compareTo(CONVERTER_TIMEOUT) >= 0
           && batch.abandonStalledRecord(
               "TIMEOUT: the converter did not return within timeoutSeconds="
-                  + CHECK_INTERVAL.toSeconds() * MAX_STALLED_CHECKS)) {
+                  + CONVERTER_TIMEOUT.toSeconds())) {
         running.remove(batch);
         hungThreadCount++;
         queued.addFirst(batch);

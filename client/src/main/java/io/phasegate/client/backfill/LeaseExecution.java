@@ -41,6 +41,8 @@ final class LeaseExecution {
   private boolean reporting;
   private int busySlotCount;
   private int meanRecordBytes = 1;
+  private int lastScanRecordCount;
+  private long lastScanNanos;
 
   LeaseExecution(WorkerContext context, RangeLease lease, ShardAccess shard) {
     this.context = context;
@@ -71,6 +73,7 @@ final class LeaseExecution {
         sendReport();
       }
     } else if (!scanning
+        && getRateLimitDelayNanos() <= 0
         && busySlotCount < terms.getConcurrency()
         && report.getQuarantinedRecordsCount() < MAX_UNREPORTED_FAILURES) {
       startBatch();
@@ -120,13 +123,25 @@ final class LeaseExecution {
             .converters()
             .convertBatch(shard.createConversion(scan))
             .thenCompose(converted -> shard.writeBatch(scanToken, converted));
-    long scanDelayNanos = 0;
-    if (terms.getMaxRecordsPerSecond() > 0 && scan.getRecordsCount() > 0) {
-      meanRecordBytes = scan.getSerializedSize() / scan.getRecordsCount();
-      scanDelayNanos = (long) (scan.getRecordsCount() * 1e9 / terms.getMaxRecordsPerSecond());
+    lastScanRecordCount = scan.getRecordsCount();
+    lastScanNanos = context.getNowNanos();
+    if (terms.getMaxRecordsPerSecond() > 0 && lastScanRecordCount > 0) {
+      meanRecordBytes = scan.getSerializedSize() / lastScanRecordCount;
     }
-    advanceAfter(scanDelayNanos, () -> scanning = false);
+    scanning = false;
+    advanceAfter(getRateLimitDelayNanos(), () -> {});
     return result;
+  }
+
+  /**
+   * Returns the time until the next scan. It follows the current terms, so a new rate applies at
+   * once.
+   */
+  private long getRateLimitDelayNanos() {
+    double rate = terms.getMaxRecordsPerSecond();
+    return rate == 0 || lastScanRecordCount == 0
+        ? 0
+        : lastScanNanos + (long) (lastScanRecordCount * 1e9 / rate) - context.getNowNanos();
   }
 
   private void finishBatch(ByteString start, BatchResult result, long elapsedNanos) {

@@ -14,6 +14,7 @@ final class Lease {
   LocatorRange remainingRange;
   long expiryNanos;
   long lastSplitNanos;
+  long lastProgressNanos;
   long convertedCount;
 
   Lease(long id, ShardJob shard, Peer worker, LocatorRange range, long nowNanos) {
@@ -23,5 +24,6 @@ final class Lease {
     this.remainingRange = range;
 
     this.lastSplitNanos = nowNanos;
+    this.lastProgressNanos = nowNanos;
   }
 }

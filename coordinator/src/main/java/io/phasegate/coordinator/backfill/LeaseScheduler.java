@@ -30,6 +30,10 @@ final class LeaseScheduler {
   private static final double SHORT_ROLLBACK_CONCURRENCY = 2;
 
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Longer than the retries of one store call. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(45);
+
   private static final int REPORTS_BEFORE_SPLIT = 3;
   private static final LeaseTerms REVOKED = LeaseTerms.newBuilder().setRevoked(true).build();
 
@@ -83,6 +87,14 @@ final class LeaseScheduler {
           shard.job.format,
           "shard=" + shard.id.getName() + " failed with " + report.getFailureMessage());
       shard.recordFailure();
+      returnLease(lease);
+    } else if (context.hasElapsed(lease.lastProgressNanos, PROGRESS_TIMEOUT)) {
+      formatFailures.put(
+          shard.job.format,
+          "a lease of shard="
+              + shard.id.getName()
+              + " made no progress within timeoutSeconds="
+              + PROGRESS_TIMEOUT.toSeconds());
       returnLease(lease);
     } else if (shard.getLeases().size() > getLeaseLimit(shard)) {
       returnLease(lease);
@@ -159,6 +171,11 @@ final class LeaseScheduler {
         && Locators.isBeforeEnd(lease.remainingRange.getStart(), report.getNextStart())) {
       lease.remainingRange =
           lease.remainingRange.toBuilder().setStart(report.getNextStart()).build();
+      lease.lastProgressNanos = context.getNowNanos();
+    }
+    // An operator's rate limit can leave a lease idle for any time.
+    if (recordCount > 0 || shard.job.getPolicy().maxRecordsPerSecond() > 0) {
+      lease.lastProgressNanos = context.getNowNanos();
     }
     lease.convertedCount += recordCount;
     shard.recordConversions(recordCount);

@@ -122,6 +122,27 @@ class SchedulingTest {
   }
 
   @Test
+  void appliesAHigherRateToLeasesThatWaitUnderALowerOne() {
+    BackfillFixture backfill =
+        startBackfill(
+            new SyntheticStore(simulation, 4, 5000, 5000), 2, new BackfillPolicy("", 1, false));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    backfill.setPolicy(UNTHROTTLED);
+
+    assertThat(backfill.waitUntilConverted()).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void grantsALeaseAgainWhenItMakesNoProgress() {
+    SyntheticStore store = new SyntheticStore(simulation, 1, 10, 10);
+    store.dropNextScan();
+
+    assertThat(startBackfill(store, 1, UNTHROTTLED).waitUntilConverted())
+        .isBetween(Duration.ofSeconds(45), Duration.ofSeconds(47));
+  }
+
+  @Test
   void reportsThatNoWorkerHasTheCodecs() {
     BackfillFixture backfill =
         startBackfill(new SyntheticStore(simulation, 1, 10, 10), 0, UNTHROTTLED);

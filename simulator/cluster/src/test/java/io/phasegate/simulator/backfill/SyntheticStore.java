@@ -36,6 +36,7 @@ final class SyntheticStore extends StubStore {
   private Envelope sourceRecord = Carts.encodeOldCart("old");
   private long fenceEpoch;
   private int scanCount;
+  private boolean dropsNextScan;
   private int conflictingBatchCount;
 
   /** The first {@code oldRecordCount} of each shard's {@code shardRecordCount} records are old. */
@@ -56,6 +57,10 @@ final class SyntheticStore extends StubStore {
   /** Sets the contents of the records that remain to be converted. */
   void setSourceRecord(Envelope record) {
     sourceRecord = record;
+  }
+
+  void dropNextScan() {
+    dropsNextScan = true;
   }
 
   int getScanCount() {
@@ -100,6 +105,10 @@ final class SyntheticStore extends StubStore {
 
   @Override
   public CompletableFuture<ScanResponse> scanRecords(ScanRequest request) {
+    if (dropsNextScan) {
+      dropsNextScan = false;
+      return new CompletableFuture<>();
+    }
     scanCount++;
     int start = decodeLocator(request.getRange().getStart(), 0);
     int end = decodeLocator(request.getRange().getEnd(), shardRecordCount);

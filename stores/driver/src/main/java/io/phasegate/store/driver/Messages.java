@@ -7,6 +7,8 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /** Parses nested and stored Protobuf messages. */
 public final class Messages {
@@ -28,8 +30,20 @@ public final class Messages {
     }
   }
 
-  /** Parses {@code bytes}, which the caller must not modify afterwards. */
-  public static <M> M parseMessage(Parser<M> parser, byte[] bytes) {
-    return parseMessage(parser, UnsafeByteOperations.unsafeWrap(bytes));
+  /** Parses a value of the local storage, which the caller must not modify afterwards. */
+  public static <M> M parseMessage(Parser<M> parser, byte[] storedValue) {
+    return parseStoredMessage(parser, UnsafeByteOperations.unsafeWrap(storedValue));
+  }
+
+  /**
+   * Like {@link #parseMessage}, but malformed {@code bytes} are a storage failure, not a refusal.
+   */
+  public static <M> M parseStoredMessage(Parser<M> parser, ByteString bytes) {
+    try {
+      return parseMessage(parser, bytes);
+    } catch (PhasegateException e) {
+      throw new UncheckedIOException(
+          new IOException("the storage is corrupt: " + e.getMessage(), e));
+    }
   }
 }

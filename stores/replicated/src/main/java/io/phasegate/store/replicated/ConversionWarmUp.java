@@ -148,7 +148,7 @@ final class ConversionWarmUp {
   /** Parses a copy of {@code request} and finds its header, as its RPC handler would. */
   private static <Q extends Message> Q receiveRequest(RpcMethod<Q, ?> method, Q request) {
     Q received = Messages.parseMessage(method.requestParser(), request.toByteString());
-    var unused = ShardOperations.findHeader(received);
+    var unused = RequestHeaders.findHeader(received);
     return received;
   }
 

@@ -54,7 +54,7 @@ final class RecordValues {
     return ScannedRecord.newBuilder()
         .setLocator(locator)
         .setRevision(ByteBuffer.wrap(value).getLong() & ~PAGE_COPY_FLAG)
-        .setEnvelope(Messages.parseMessage(Envelope.parser(), envelope))
+        .setEnvelope(Messages.parseStoredMessage(Envelope.parser(), envelope))
         .build();
   }
 

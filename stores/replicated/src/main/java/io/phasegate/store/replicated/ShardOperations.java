@@ -1,8 +1,8 @@
 package io.phasegate.store.replicated;
 
+import static io.phasegate.store.replicated.RequestHeaders.findHeader;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -44,8 +44,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves RPC methods with functions of a {@link ShardTransaction}, which run on the shard's loop
- * and refuse by throwing. A request with a {@code header} field is refused before its function runs
- * if its epoch is below the fence.
+ * and refuse by throwing. A request with a {@link RequestHeader} is refused before its function
+ * runs if its epoch is below the fence.
  */
 public final class ShardOperations {
   private final RpcHandlers handlers;
@@ -310,21 +310,5 @@ public final class ShardOperations {
       FenceRules.checkEpoch(transaction.getFence(), header);
     }
     return operation.apply(transaction, request);
-  }
-
-  /**
-   * Returns null if the request's type has no header, or an optional one that is unset. Any other
-   * unset header has epoch 0.
-   */
-  static @Nullable RequestHeader findHeader(Message request) {
-    for (FieldDescriptor field : request.getDescriptorForType().getFields()) {
-      if (field.getName().equals("header")) {
-        boolean isOptional = field.getContainingOneof() != null;
-        return isOptional && !request.hasField(field)
-            ? null
-            : (RequestHeader) request.getField(field);
-      }
-    }
-    return null;
   }
 }

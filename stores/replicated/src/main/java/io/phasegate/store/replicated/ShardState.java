@@ -17,7 +17,7 @@ final class ShardState {
    * The version of the storage keys, values and log commands. Data of an older version is also
    * valid in this one.
    */
-  static final int LAYOUT_VERSION = 2;
+  static final int LAYOUT_VERSION = 3;
 
   private static final int MIN_LAYOUT_VERSION = 1;
 

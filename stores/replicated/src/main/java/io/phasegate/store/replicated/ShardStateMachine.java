@@ -14,8 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Applies a shard's log to its storage. Each command is one atomic write, so a crash can leave an
@@ -23,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * command's result is a completed future of its response or its refusal.
  */
 final class ShardStateMachine implements StateMachine<CompletableFuture<MessageLite>> {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ShardStateMachine.class);
+  /** The replicas of this layout skipped a command that a defect made fail. A replay must too. */
+  private static final int LAST_LAYOUT_WITH_SKIPPED_DEFECTS = 2;
 
   /** Parses and applies the request of one write method. */
   interface CommandHandler {
@@ -109,19 +108,22 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
       result =
           CompletableFuture.completedFuture(
               handler.applyRequest(transaction, ShardCommands.decodeRequest(command)));
-    } catch (UncheckedIOException e) {
-      // A storage failure is local to this replica, so treating it as a refusal would diverge.
-      throw e;
     } catch (RuntimeException e) {
-      // Every replica fails in the same way, so stopping would let one request stop the shard.
-      if (!(e instanceof PhasegateException)) {
-        LOGGER.error(
-            "Command with methodId={} at index={} failed", command.getMethodId(), index, e);
+      // Only a refusal is certain to occur on every replica. Skipping the command after any other
+      // failure would make this replica diverge.
+      if (!isRefusal(e, command)) {
+        throw e;
       }
       result = CompletableFuture.failedFuture(e);
       transaction = beginTransaction(command.getWallClockMillis());
     }
     transaction.commit(index, entryCommandCount);
     return result;
+  }
+
+  private static boolean isRefusal(RuntimeException failure, ShardCommand command) {
+    return failure instanceof PhasegateException
+        || (command.getLayoutVersion() <= LAST_LAYOUT_WITH_SKIPPED_DEFECTS
+            && !(failure instanceof UncheckedIOException));
   }
 }

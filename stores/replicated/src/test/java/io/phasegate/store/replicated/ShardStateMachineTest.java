@@ -71,6 +71,32 @@ class ShardStateMachineTest {
   }
 
   @Test
+  void stopsWithoutSkippingACommandThatFailsOnOneReplica() {
+    ShardStateMachine stateMachine =
+        createStateMachine(
+            (transaction, request) -> {
+              throw new IllegalStateException("local defect");
+            });
+
+    assertThatThrownBy(() -> applyRequest(stateMachine, Empty.getDefaultInstance()))
+        .hasMessage("local defect");
+    assertThat(stateMachine.loadAppliedIndex()).isZero();
+  }
+
+  @Test
+  void stopsOnAStoredValueThatDoesNotParse() {
+    storage.write(List.of(new Mutation.Put(COUNTER_KEY, new byte[] {-1})));
+    ShardStateMachine stateMachine =
+        createStateMachine(
+            (transaction, request) ->
+                transaction.findMessage(COUNTER_KEY, Empty.parser()).orElseThrow());
+
+    assertThatThrownBy(() -> applyRequest(stateMachine, Empty.getDefaultInstance()))
+        .isInstanceOf(UncheckedIOException.class);
+    assertThat(stateMachine.loadAppliedIndex()).isZero();
+  }
+
+  @Test
   void discardsChangesOfRefusedCommand() {
     ShardStateMachine stateMachine =
         createStateMachine(
