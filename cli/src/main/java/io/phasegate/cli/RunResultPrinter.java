@@ -28,6 +28,10 @@ final class RunResultPrinter {
         report.latencies().stream()
             .filter(latency -> latency.durationSeconds() >= MIN_PHASE_SECONDS)
             .toList());
+    if (!report.pairedLatencies().isEmpty()) {
+      output.printf("%nAgainst the stops of the backfill:");
+      printLatencies(report.pairedLatencies());
+    }
     output.printf(
         Locale.ROOT,
         "%n%,d operations, %,d sessions, %,d faults, %,d application errors, %,d of %,d stale writes accepted%n",

@@ -135,6 +135,10 @@ final class ChangeAttempt {
       contractMillis =
           computeMillis(Math.max(getConversionEndMicros(), requestedMicros), getCompletionMicros());
     }
+    Double waitMillis =
+        switchDelayMillis == null || conversionMillis == null || contractMillis == null
+            ? null
+            : Math.round((switchDelayMillis + conversionMillis + contractMillis) * 1e3) / 1e3;
     return new Report.Change(
         start.format(),
         start.version(),
@@ -143,9 +147,8 @@ final class ChangeAttempt {
         conversionMillis,
         countConvertedRecords(),
         contractMillis,
-        switchDelayMillis == null || conversionMillis == null || contractMillis == null
-            ? null
-            : Math.round((switchDelayMillis + conversionMillis + contractMillis) * 1e3) / 1e3,
+        waitMillis,
+        waitMillis,
         outcome == ChangeOutcome.ROLLED_BACK
             ? computeMillis(rollbackMicros, findReadmissionMicros(admissions))
             : null);

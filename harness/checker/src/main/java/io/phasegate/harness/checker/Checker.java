@@ -98,6 +98,7 @@ public final class Checker {
     List<Admission> admissions =
         hosts.stream().flatMap(host -> host.admissions().stream()).toList();
     List<Report.Latency> latencies = latencyStatistics.summarizeLatencies();
+    List<Report.Latency> pairedLatencies = latencyStatistics.summarizePairedLatencies();
     double hitRatioDrop = hitRatios.computeWorstDrop(new PhaseWindows(timeline));
     return new Report(
         findings.violationCounts(),
@@ -110,7 +111,8 @@ public final class Checker {
         findings.getCount(OperationCheck.STALE_ACCEPTED_COUNT),
         attempts.stream().map(attempt -> attempt.summarizeChange(admissions)).toList(),
         latencies,
-        latencies.stream().allMatch(LatencyStatistics::isWithinLimit),
+        pairedLatencies,
+        LatencyStatistics.listExceededLatencies(latencies, pairedLatencies).isEmpty(),
         LatencyStatistics.findMaxP99Ratio(latencies),
         hitRatioDrop,
         hitRatioDrop <= HitRatioStatistics.ALLOWED_DROP_POINTS,

@@ -10,6 +10,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
@@ -59,15 +62,43 @@ final class LatencyStatistics {
         .toList();
   }
 
+  /** Compares each phase with the baseline stage. */
   List<Report.Latency> summarizeLatencies() {
+    return summarizePhases(phase -> PhaseWindows.BASELINE);
+  }
+
+  /** Compares each phase that has paired windows with the stops of its backfill. */
+  List<Report.Latency> summarizePairedLatencies() {
+    return summarizePhases(phase -> phase + PhaseWindows.STOPPED_SUFFIX).stream()
+        .filter(latency -> latency.baselineP99Millis() != null)
+        .toList();
+  }
+
+  private List<Report.Latency> summarizePhases(UnaryOperator<String> getBaselinePhase) {
     return histograms.entrySet().stream()
-        .map(entry -> summarizeSeries(entry.getKey(), entry.getValue()))
+        .filter(entry -> !entry.getKey().phase.endsWith(PhaseWindows.STOPPED_SUFFIX))
+        .map(
+            entry ->
+                summarizeSeries(
+                    entry.getKey(), entry.getValue(), getBaselinePhase.apply(entry.getKey().phase)))
         .sorted(Comparator.comparing(Report.Latency::operation))
         .toList();
   }
 
+  /** Returns the figures above their limit. A phase with paired windows is judged by those. */
+  static List<Report.Latency> listExceededLatencies(
+      List<Report.Latency> latencies, List<Report.Latency> pairedLatencies) {
+    Set<String> pairedPhases =
+        pairedLatencies.stream().map(Report.Latency::phase).collect(Collectors.toSet());
+    return Stream.concat(
+            latencies.stream().filter(latency -> !pairedPhases.contains(latency.phase())),
+            pairedLatencies.stream())
+        .filter(latency -> !isWithinLimit(latency))
+        .toList();
+  }
+
   /** Returns whether p99 is within its limit. A phase of under 10 s has no limit. */
-  static boolean isWithinLimit(Report.Latency latency) {
+  private static boolean isWithinLimit(Report.Latency latency) {
     Double baseline = latency.baselineP99Millis();
     return baseline == null
         || latency.durationSeconds() < MINIMUM_WINDOW_SECONDS
@@ -90,8 +121,8 @@ final class LatencyStatistics {
         .orElse(null);
   }
 
-  private Report.Latency summarizeSeries(Series series, Histogram histogram) {
-    Histogram baseline = histograms.get(new Series(series.operation, PhaseWindows.BASELINE));
+  private Report.Latency summarizeSeries(Series series, Histogram histogram, String baselinePhase) {
+    Histogram baseline = histograms.get(new Series(series.operation, baselinePhase));
     return new Report.Latency(
         series.operation,
         series.phase,

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 final class PhaseWindows {
   static final String BASELINE = "BASELINE";
   static final String MIGRATED = "MIGRATED";
+
+  /** Follows the name of a phase while its backfill is stopped for a paired window. */
+  static final String STOPPED_SUFFIX = "_STOPPED";
+
   private static final String MIGRATING = "MIGRATING";
   private static final String OVERLOAD = "OVERLOAD";
   private static final String ROLLOUT = "ROLLOUT";
@@ -23,6 +27,7 @@ final class PhaseWindows {
     Map<String, String> phasesByFormat = new HashMap<>();
     Stage stage = Stage.SETUP;
     String latestPhase = ROLLOUT;
+    String suffix = "";
     for (Event event : timeline.events()) {
       if (event instanceof Event.StageStarted started) {
         stage = started.stage();
@@ -31,6 +36,8 @@ final class PhaseWindows {
         if (!observed.phase().equals(phasesByFormat.put(observed.format(), observed.phase()))) {
           latestPhase = observed.phase();
         }
+      } else if (event instanceof Event.BackfillToggled toggled) {
+        suffix = toggled.stopped() ? STOPPED_SUFFIX : "";
       } else {
         continue;
       }
@@ -39,7 +46,8 @@ final class PhaseWindows {
           event.timeMicros(),
           switch (stage) {
             case BASELINE -> BASELINE;
-            case CHANGE -> phasesByFormat.containsValue(MIGRATING) ? MIGRATING : latestPhase;
+            case CHANGE ->
+                (phasesByFormat.containsValue(MIGRATING) ? MIGRATING : latestPhase) + suffix;
             case OVERLOAD -> OVERLOAD;
             case SETUP, VERIFICATION -> null;
           });

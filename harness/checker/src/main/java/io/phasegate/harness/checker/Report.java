@@ -1,5 +1,6 @@
 package io.phasegate.harness.checker;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ public record Report(
     long staleWriteAcceptedCount,
     List<Change> changes,
     List<Latency> latencies,
+    List<Latency> pairedLatencies,
     boolean latencyConditionHeld,
     @Nullable Double maxP99Ratio,
     double cacheHitRatioDrop,
@@ -41,6 +43,7 @@ public record Report(
       long convertedRecordCount,
       @Nullable Double contractMillis,
       @Nullable Double upgradeMillis,
+      @Nullable Double waitAfterRolloutMillis,
       @Nullable Double rollbackMillis) {}
 
   /** The latency of one operation type in one phase, from the scheduled send time. */
@@ -57,5 +60,27 @@ public record Report(
   /** Returns whether a promise was broken. An application error is a violation of P8. */
   public boolean hasViolations() {
     return violationCounts.values().stream().anyMatch(count -> count > 0);
+  }
+
+  /** Describes each p99 above its limit, and an excessive drop of the hit ratio. */
+  public List<String> describeFailedConditions() {
+    List<String> failures = new ArrayList<>();
+    for (Latency latency : LatencyStatistics.listExceededLatencies(latencies, pairedLatencies)) {
+      failures.add(
+          "operation=%s has p99Millis=%s in phase=%s, above the limit for baselineP99Millis=%s"
+              .formatted(
+                  latency.operation(),
+                  latency.p99Millis(),
+                  latency.phase(),
+                  latency.baselineP99Millis()));
+    }
+    if (!hitRatioConditionHeld) {
+      failures.add(
+          "cacheHitRatioDrop="
+              + cacheHitRatioDrop
+              + " exceeds the limit of "
+              + HitRatioStatistics.ALLOWED_DROP_POINTS);
+    }
+    return failures;
   }
 }

@@ -68,6 +68,11 @@ final class RecordedRun {
     log.appendEvent(new Event.StageStarted(millis * 1000, stage));
   }
 
+  void logBackfillStop(long startMillis, long endMillis) {
+    log.appendEvent(new Event.BackfillToggled(startMillis * 1000, true));
+    log.appendEvent(new Event.BackfillToggled(endMillis * 1000, false));
+  }
+
   void logCpuTime(long millis, double cpuSeconds) {
     log.appendEvent(new Event.CpuSampled(millis * 1000, cpuSeconds));
   }

@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReportTest extends CheckerTestBase {
   @Test
@@ -35,7 +37,16 @@ class ReportTest extends CheckerTestBase {
     assertThat(report.changes())
         .containsExactly(
             new Report.Change(
-                "listing", 2, ChangeOutcome.CONTRACTED, 80.0, 2_000.0, 1_000, 30.0, 2_110.0, null));
+                "listing",
+                2,
+                ChangeOutcome.CONTRACTED,
+                80.0,
+                2_000.0,
+                1_000,
+                30.0,
+                2_110.0,
+                2_110.0,
+                null));
     assertThat(report.conversionCpuSeconds()).isEqualTo(20);
   }
 
@@ -86,6 +97,26 @@ class ReportTest extends CheckerTestBase {
     assertThat(report.maxP99Ratio()).isCloseTo(5, within(0.1));
     assertThat(report.cacheHitRatioDrop()).isEqualTo(5);
     assertThat(report.hitRatioConditionHeld()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, true", "0, false"})
+  void judgesAPhaseByItsPairedWindows(int stoppedDelayMillis, boolean expectedHeld)
+      throws IOException {
+    recordCacheReads(run, newProcess, 4, 0);
+    run.logBackfillStop(30_010, 30_090);
+    newProcess
+        .recordSuccess(CACHED_READ, ABSENT, 30_050, 30_051)
+        .setScheduledMicros(1000L * (30_050 - stoppedDelayMillis));
+
+    Report report = run.createReport();
+
+    assertThat(report.pairedLatencies())
+        .extracting(Report.Latency::phase)
+        .containsExactly("MIGRATING");
+    assertThat(report.maxP99Ratio()).isCloseTo(5, within(0.1));
+    assertThat(report.latencyConditionHeld()).isEqualTo(expectedHeld);
+    assertThat(report.describeFailedConditions()).hasSize(expectedHeld ? 0 : 1);
   }
 
   private void recordSwitch() {

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
   @JsonSubTypes.Type(name = "contract", value = ChangeActions.Contract.class),
   @JsonSubTypes.Type(name = "rollback", value = ChangeActions.Rollback.class),
   @JsonSubTypes.Type(name = "throttle", value = ChangeActions.Throttle.class),
+  @JsonSubTypes.Type(name = "pairedWindow", value = PairedWindow.class),
   @JsonSubTypes.Type(name = "waitForPhase", value = ChangeActions.WaitForPhase.class),
   @JsonSubTypes.Type(name = "expectPhase", value = ChangeActions.ExpectPhase.class),
   @JsonSubTypes.Type(name = "kill", value = FaultActions.Kill.class),

@@ -11,8 +11,13 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
-/** Bounds on fields of the report, by their JSON pointer without the leading slash. */
-public record Expectations(Map<String, BigDecimal> minimums, Map<String, BigDecimal> maximums) {
+/**
+ * Bounds on fields of the report, by their JSON pointer without the leading slash.
+ *
+ * @param benchmark whether a run with no fault must meet the latency and hit ratio conditions
+ */
+public record Expectations(
+    Map<String, BigDecimal> minimums, Map<String, BigDecimal> maximums, boolean benchmark) {
   public Expectations {
     minimums.forEach(
         (name, bound) -> requireSetting("a value for expectedMinimums." + name, bound));
@@ -23,9 +28,13 @@ public record Expectations(Map<String, BigDecimal> minimums, Map<String, BigDeci
   /** Describes each field of {@code report} that is absent or out of bounds. */
   public List<String> listFailures(Report report) {
     JsonNode fields = new ObjectMapper().valueToTree(report);
-    return Stream.concat(
+    return Stream.of(
             streamFailures(fields, minimums, "at least", comparison -> comparison >= 0),
-            streamFailures(fields, maximums, "at most", comparison -> comparison <= 0))
+            streamFailures(fields, maximums, "at most", comparison -> comparison <= 0),
+            benchmark && report.faultCount() == 0
+                ? report.describeFailedConditions().stream()
+                : Stream.<String>empty())
+        .flatMap(failures -> failures)
         .toList();
   }
 

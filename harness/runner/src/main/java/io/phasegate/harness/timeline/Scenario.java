@@ -32,6 +32,7 @@ public final class Scenario {
       Data data,
       Map<String, FleetGroup> fleet,
       List<Action> timeline,
+      boolean benchmark,
       Map<String, BigDecimal> expectedMinimums,
       Map<String, BigDecimal> expectedMaximums) {
     Document {
@@ -53,7 +54,9 @@ public final class Scenario {
             requireSetting("topology", document.topology()),
             requireSetting("data", document.data()),
             requireSetting("fleet", document.fleet()));
-    this.expectations = new Expectations(document.expectedMinimums(), document.expectedMaximums());
+    this.expectations =
+        new Expectations(
+            document.expectedMinimums(), document.expectedMaximums(), document.benchmark());
     Action.validateAll("timeline", document.timeline(), setup);
   }
 

@@ -66,10 +66,16 @@ record ConversionRecorder(FencedStore store, List<RecordedDataset<?>> datasets)
   }
 
   private void recordBatch(ConvertRequest request, ConvertResponse response) {
+    // The removal of a contracted version's residuals keeps a record's version.
+    long convertedCount =
+        Math.min(
+            response.getConvertedCount(),
+            request.getRecordsList().stream()
+                .filter(record -> record.getExpectedVersion() != record.getEnvelope().getVersion())
+                .count());
     for (RecordedDataset<?> dataset : datasets) {
       if (dataset.definition.format().getName().equals(request.getFormat())) {
-        HistoryEntry entry =
-            dataset.beginEntry(Operation.CONVERT, response.getConvertedCount(), WriteIds.ABSENT);
+        HistoryEntry entry = dataset.beginEntry(Operation.CONVERT, convertedCount, WriteIds.ABSENT);
         entry.setEpoch(request.getHeader().getEpoch());
         dataset.completeEntry(entry, null);
         return;

@@ -90,6 +90,9 @@ public sealed interface Event {
   record PhaseObserved(long timeMicros, String format, String phase, long completedEpoch)
       implements Event {}
 
+  /** Logged when a paired window's baseline begins or ends. No backfill runs in between. */
+  record BackfillToggled(long timeMicros, boolean stopped) implements Event {}
+
   /** The cumulative CPU time of all processes of the host, including those that have exited. */
   record CpuSampled(long timeMicros, double cpuSeconds) implements Event {}
 
