@@ -130,9 +130,9 @@
         <version>42.7.15</version>
       </dependency>
       <dependency>
-        <groupId>com.zaxxer</groupId>
-        <artifactId>HikariCP</artifactId>
-        <version>7.1.0</version>
+        <groupId>org.apache.commons</groupId>
+        <artifactId>commons-pool2</artifactId>
+        <version>2.12.1</version>
       </dependency>
       <dependency>
         <groupId>io.lettuce</groupId>

@@ -3,8 +3,6 @@ package io.phasegate.postgres;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.zaxxer.hikari.HikariConfig;
-import com.zaxxer.hikari.HikariDataSource;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.WorkerPool;
@@ -19,15 +17,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs blocking JDBC work on bounded thread pools, and repeats it after retryable failures. */
 final class Database implements AutoCloseable {
-  private static final String APPLICATION_NAME = "phasegate";
+
   private static final int MAX_PENDING_CALL_COUNT = 20_000;
   private static final int CONTROL_THREAD_COUNT = 2;
-  private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration COUNT_RESPONSE_TIMEOUT = Duration.ofHours(6);
@@ -55,38 +54,41 @@ final class Database implements AutoCloseable {
   }
 
   private final Environment environment;
-  private final HikariDataSource connections;
+  private final ConnectionSource connections;
+
+  /**
+   * Runs the callbacks of results. A callback can block on another call, so it must hold none of
+   * the bounded threads, and must not wait behind another callback.
+   */
+  private final ExecutorService completions =
+      Executors.newCachedThreadPool(Database::createCompletionThread);
+
   private final Map<CallClass, WorkerPool> pools = new EnumMap<>(CallClass.class);
   private final Set<Call<?>> pendingCalls = ConcurrentHashMap.newKeySet();
   private volatile boolean prepared;
+  private volatile boolean closed;
 
   /** Opens no connection; the first call does, and checks the server. */
-  Database(PostgresOptions options, Environment environment) {
+  Database(ConnectionSource connections, int concurrentCallCount, Environment environment) {
     this.environment = environment;
-    int connectionCount = 0;
+    this.connections = connections;
     for (CallClass callClass : CallClass.values()) {
       int threadCount =
           switch (callClass) {
-            case FOREGROUND, BACKGROUND -> options.connections();
+            case FOREGROUND, BACKGROUND -> concurrentCallCount;
             case CONTROL, COUNT -> CONTROL_THREAD_COUNT;
           };
       pools.put(
           callClass,
           environment.createWorkerPool(
               "postgres-" + callClass.name().toLowerCase(Locale.ROOT), threadCount));
-      connectionCount += threadCount;
     }
-    HikariConfig config = new HikariConfig();
-    config.setDriverClassName(org.postgresql.Driver.class.getName());
-    config.setJdbcUrl(options.url());
-    config.addDataSourceProperty("ApplicationName", APPLICATION_NAME);
-    config.setMaximumPoolSize(connectionCount);
-    config.setMinimumIdle(0);
-    config.setIdleTimeout(IDLE_TIMEOUT.toMillis());
-    config.setConnectionTimeout(CONNECTION_TIMEOUT.toMillis());
-    config.setValidationTimeout(CONNECTION_TIMEOUT.toMillis());
-    config.setInitializationFailTimeout(-1);
-    connections = new HikariDataSource(config);
+  }
+
+  private static Thread createCompletionThread(Runnable task) {
+    Thread thread = new Thread(task, "postgres-completion");
+    thread.setDaemon(true);
+    return thread;
   }
 
   <R> CompletableFuture<R> submitCall(
@@ -95,13 +97,14 @@ final class Database implements AutoCloseable {
     CompletableFuture<R> result = call.result;
     pendingCalls.add(call);
     result.whenComplete((value, error) -> pendingCalls.remove(call));
-    if (connections.isClosed()) {
+    if (closed) {
       result.completeExceptionally(createClosedError());
     } else if (callClass != CallClass.CONTROL && pendingCalls.size() > MAX_PENDING_CALL_COUNT) {
       result.completeExceptionally(
           new PhasegateException(
               ErrorCode.OVERLOADED,
-              "pendingCallCount exceeds the limit of " + MAX_PENDING_CALL_COUNT));
+              "pendingCallCount=%d exceeds the limit of %d"
+                  .formatted(pendingCalls.size(), MAX_PENDING_CALL_COUNT)));
     } else {
       call.submitAttempt();
     }
@@ -110,8 +113,10 @@ final class Database implements AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     connections.close();
     pools.values().forEach(WorkerPool::close);
+    completions.shutdown();
     pendingCalls.forEach(
         call -> call.result.completeExceptionally(createClosedError().withUnknownOutcome()));
   }
@@ -136,7 +141,7 @@ final class Database implements AutoCloseable {
           AND pid IN (SELECT pid FROM pg_locks WHERE mode = 'ExclusiveLock' AND granted
             AND locktype IN ('advisory', 'transactionid'))
         """,
-            APPLICATION_NAME));
+            ConnectionPool.APPLICATION_NAME));
     try {
       pipeline.commit();
     } catch (SQLException e) {
@@ -174,7 +179,8 @@ final class Database implements AutoCloseable {
         return;
       }
       try {
-        result.complete(runWithConnection());
+        R value = runWithConnection();
+        completions.execute(() -> result.complete(value));
       } catch (RuntimeException | Error e) {
         handleFailure(PhasegateException.from(e));
       }
@@ -183,14 +189,16 @@ final class Database implements AutoCloseable {
     private R runWithConnection() {
       Connection connection;
       try {
-        connection = connections.getConnection();
+        connection = connections.borrowConnection();
       } catch (SQLException e) {
-        throw SqlErrors.createRefusal(e.getCause() instanceof SQLException cause ? cause : e);
+        throw SqlErrors.createRefusal(e);
       }
-      try (connection) {
+      try {
         return runWork(connection);
       } catch (SQLException e) {
         throw SqlErrors.translateError(e);
+      } finally {
+        connections.returnConnection(connection);
       }
     }
 
@@ -199,16 +207,16 @@ final class Database implements AutoCloseable {
         Duration timeout = callClass == CallClass.COUNT ? COUNT_RESPONSE_TIMEOUT : RESPONSE_TIMEOUT;
         connection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
         if (!prepared) {
-          Schema.prepareDatabase(new Pipeline(connection, List.of()));
+          Schema.prepareDatabase(Pipeline.createUnchecked(connection));
           prepared = true;
         }
         return work.run(connection);
       } catch (SQLException e) {
-        if (SqlErrors.isConnectionLoss(e)) {
+        if (SqlErrors.isConnectionLoss(e) || SqlErrors.isStandby(e)) {
           // After a restart or a failover, the other connections are broken and the server can
           // differ.
           prepared = false;
-          connections.getHikariPoolMXBean().softEvictConnections();
+          connections.reportServerLoss(connection);
         } else if (SqlErrors.isLockTimeout(e)) {
           terminateStalledTransactions(connection);
         }

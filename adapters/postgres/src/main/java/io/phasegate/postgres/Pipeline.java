@@ -21,7 +21,9 @@ final class Pipeline {
    * Every statement has one intended plan, by index or tuple ID. The planner settings keep that
    * plan when a table's statistics are out of date, as those of a queue usually are. The lock
    * timeout exceeds the default deadlock_timeout, after which the server cancels a blocking
-   * autovacuum.
+   * autovacuum. A role's statement_timeout would end counts, and the lock waits after which a
+   * paused client is terminated. client_min_messages could hide the warning of an unreplicated
+   * commit.
    */
   private static final Sql BEGIN =
       Sql.of(
@@ -29,7 +31,9 @@ final class Pipeline {
       BEGIN ISOLATION LEVEL READ COMMITTED;
       SELECT set_config('lock_timeout', '1500ms', true), set_config('jit', 'off', true),
         set_config('enable_seqscan', 'off', true), set_config('enable_bitmapscan', 'off', true),
-        set_config('enable_hashjoin', 'off', true), set_config('enable_mergejoin', 'off', true)
+        set_config('enable_hashjoin', 'off', true), set_config('enable_mergejoin', 'off', true),
+        set_config('statement_timeout', '0', true), set_config('client_min_messages', 'warning', true),
+        set_config('extra_float_digits', '3', true), set_config('IntervalStyle', 'iso_8601', true)
       """);
 
   /** Maps the current row of a result. */
@@ -46,17 +50,39 @@ final class Pipeline {
     }
   }
 
+  private static final Sql CHECKED_BEGIN = Sql.of("$1, phasegate.check_server()", BEGIN);
   private static final int BEGIN_STATEMENT_COUNT = 2;
 
   private final Connection connection;
+  private final Sql begin;
   private final List<Sql> preamble;
   private final List<Sql> statements = new ArrayList<>();
   private final Map<Integer, Query<?>> queriesByResultIndex = new HashMap<>();
 
   /** Creates a pipeline that starts each transaction with the statements of {@code preamble}. */
   Pipeline(Connection connection, List<Sql> preamble) {
+    this(connection, CHECKED_BEGIN, preamble);
+  }
+
+  private Pipeline(Connection connection, Sql begin, List<Sql> preamble) {
     this.connection = connection;
+    this.begin = begin;
     this.preamble = preamble;
+  }
+
+  /** Creates a pipeline that needs nothing of the schema {@code phasegate}. */
+  static Pipeline createUnchecked(Connection connection) {
+    return new Pipeline(connection, BEGIN, List.of());
+  }
+
+  /**
+   * Commits, and waits until the synchronous standbys have all that this connection has read. A
+   * commit is visible without them after its wait was cancelled, or after a restart.
+   */
+  void awaitReplication() throws SQLException {
+    // A row lock is written to the log, and this mode blocks no other caller.
+    addStatement(Sql.of("SELECT FROM phasegate.schema_version FOR KEY SHARE"));
+    commit();
   }
 
   /** Adds one statement, and ignores its result. */
@@ -96,13 +122,14 @@ final class Pipeline {
     Sql transaction =
         Sql.of(
             "$1; $2; COMMIT",
-            BEGIN,
+            begin,
             Sql.join(";", Stream.concat(preamble.stream(), statements.stream())));
     try (PreparedStatement prepared = connection.prepareStatement(transaction.text())) {
       for (int index = 0; index < transaction.parameters().size(); index++) {
         prepared.setObject(index + 1, transaction.parameters().get(index));
       }
       prepared.execute();
+      SqlErrors.checkReplicated(prepared.getWarnings());
       for (int index = 0; !queriesByResultIndex.isEmpty(); index++) {
         Query<?> query = queriesByResultIndex.remove(index);
         if (query != null) {

@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param connections the limit of concurrent foreground calls, and that of background calls
  */
-record PostgresOptions(String url, int connections) {
+record PostgresOptions(JdbcUrl url, int connections) {
   private static final int DEFAULT_CONNECTION_COUNT = 8;
   private static final int MAX_CONNECTION_COUNT = 1_000;
   private static final List<String> NAMES = List.of("url", "connections");
@@ -21,11 +21,7 @@ record PostgresOptions(String url, int connections) {
         .forEachRemaining(
             name ->
                 checkOption(NAMES.contains(name), name + " is unknown; expected one of " + NAMES));
-    String url = options.path("url").asText();
-    // The message omits the URL, which can contain a password.
-    checkOption(
-        new org.postgresql.Driver().acceptsURL(url),
-        "url must have the form jdbc:postgresql://HOST:PORT/DATABASE");
+    JdbcUrl url = new JdbcUrl(options.path("url").asText());
     JsonNode connections = options.path("connections");
     int connectionCount = connections.asInt(DEFAULT_CONNECTION_COUNT);
     checkOption(

@@ -27,7 +27,9 @@ public final class PostgresProvider implements StoreProvider {
           ErrorCode.INVALID_ARGUMENT,
           "type=postgres has one shard, not shards=" + config.shardCount());
     }
-    Database database = new Database(PostgresOptions.parse(config.options()), environment);
+    PostgresOptions options = PostgresOptions.parse(config.options());
+    Database database =
+        new Database(new ConnectionPool(options.url()), options.connections(), environment);
     return kind == StoreKind.TABLE
         ? new PostgresTable(database)
         : new PostgresQueue(database, environment);

@@ -68,7 +68,13 @@ public final class PostgresTable extends PostgresStore implements TableStore {
     return callFencedAtMostOnce(
         CallClass.FOREGROUND,
         request.getHeader(),
-        session -> new RowWrites(session).commit(request));
+        session -> {
+          CommitResponse response = new RowWrites(session).commit(request);
+          if (response.hasStoredMarker()) {
+            session.pipeline().awaitReplication();
+          }
+          return response;
+        });
   }
 
   @Override
@@ -76,9 +82,15 @@ public final class PostgresTable extends PostgresStore implements TableStore {
     return callFenced(
         CallClass.FOREGROUND,
         request.getHeader(),
-        session ->
-            Inbox.getMarker(
-                session.pipeline(), request.getId(), request.getReadableResultVersionsList()));
+        session -> {
+          GetMarkerResponse response =
+              Inbox.getMarker(
+                  session.pipeline(), request.getId(), request.getReadableResultVersionsList());
+          if (response.hasStoredMarker()) {
+            session.pipeline().awaitReplication();
+          }
+          return response;
+        });
   }
 
   @Override
@@ -99,7 +111,13 @@ public final class PostgresTable extends PostgresStore implements TableStore {
     return callFenced(
         CallClass.BACKGROUND,
         request.getHeader(),
-        session -> Outbox.listEntries(session.pipeline(), request));
+        session -> {
+          ListOutboxResponse response = Outbox.listEntries(session.pipeline(), request);
+          if (response.getEntriesCount() > 0) {
+            session.pipeline().awaitReplication();
+          }
+          return response;
+        });
   }
 
   @Override

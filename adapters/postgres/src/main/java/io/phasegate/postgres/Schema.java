@@ -18,13 +18,18 @@ final class Schema {
   }
 
   private static void checkServer(Pipeline pipeline) throws SQLException {
+    if (pipeline
+        .commitQuery(Sql.of("SELECT pg_is_in_recovery()"), row -> row.getBoolean(1))
+        .get(0)) {
+      throw SqlErrors.createStandbyError();
+    }
     List<String> problems =
         pipeline.commitQuery(
             Sql.of(
                 """
-        SELECT name || '=off can lose acknowledged writes' FROM pg_settings
-          WHERE name IN ('fsync', 'synchronous_commit') AND setting = 'off'
-        UNION ALL SELECT 'it is a standby, whose reads can be stale' WHERE pg_is_in_recovery()
+        SELECT 'publication=' || pubname || ' would include the new schema phasegate, whose tables '
+            || 'its subscribers lack; make it list its tables'
+          FROM pg_publication WHERE puballtables AND to_regnamespace('phasegate') IS NULL
         UNION ALL SELECT 'server_version_num=' || version || ' is below ' || $1
           FROM current_setting('server_version_num') version WHERE version::integer < $1
         """,

@@ -23,7 +23,9 @@ record SchemaMigrator(List<String> scripts) {
       new SchemaMigrator(
           Stream.of(
                   // Release 0.1.0
-                  "initial.sql")
+                  "initial.sql",
+                  // Release 0.2.0
+                  "server-check.sql")
               .map(SchemaMigrator::readScript)
               .toList());
 

@@ -6,20 +6,24 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
+import org.postgresql.util.PSQLWarning;
 import org.postgresql.util.ServerErrorMessage;
 
 /** Classifies errors by their SQLSTATE. */
 final class SqlErrors {
   private static final String FENCE_RAISED = "PG001";
   private static final String CONDITION_FAILED = "PG002";
+  private static final String STANDBY = "PG004";
+  private static final String UNREPLICATED_COMMIT = "PG005";
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
   private static final String UNDEFINED_COLUMN = "42703";
   private static final String UNDEFINED_TABLE = "42P01";
-  private static final String DUPLICATE_TABLE = "42P07";
 
   private SqlErrors() {}
 
@@ -32,8 +36,27 @@ final class SqlErrors {
         : Optional.empty();
   }
 
-  static boolean isDuplicateTable(SQLException error) {
-    return getState(error).equals(DUPLICATE_TABLE);
+  static SQLException createStandbyError() {
+    return new SQLException("the server is a standby, whose reads can be stale", STANDBY);
+  }
+
+  static boolean isStandby(SQLException error) {
+    return getState(error).equals(STANDBY);
+  }
+
+  /**
+   * Throws if the wait for a synchronous standby was cancelled. The server then reports success
+   * with a warning, whose text depends on its locale.
+   */
+  static void checkReplicated(@Nullable SQLWarning firstWarning) throws SQLException {
+    for (SQLWarning warning = firstWarning; warning != null; warning = warning.getNextWarning()) {
+      if (warning instanceof PSQLWarning serverWarning
+          && "SyncRepWaitForLSN".equals(serverWarning.getServerErrorMessage().getRoutine())) {
+        throw new SQLException(
+            "no synchronous standby has confirmed the commit, so a failover can undo it",
+            UNREPLICATED_COMMIT);
+      }
+    }
   }
 
   static boolean isLockTimeout(SQLException error) {
@@ -55,7 +78,9 @@ final class SqlErrors {
   static PhasegateException translateError(SQLException error) {
     PhasegateException failure = createRefusal(error);
     // A suppressed exception is a failed ROLLBACK, so the abort is not confirmed.
-    return isConnectionLoss(error) || error.getSuppressed().length > 0
+    return isConnectionLoss(error)
+            || getState(error).equals(UNREPLICATED_COMMIT)
+            || error.getSuppressed().length > 0
         ? failure.withUnknownOutcome()
         : failure;
   }
@@ -77,7 +102,7 @@ final class SqlErrors {
     String state = getState(error);
     return switch (state) {
       case LOCK_NOT_AVAILABLE -> ErrorCode.TIMEOUT;
-      case FENCE_RAISED, CONDITION_FAILED -> ErrorCode.UNAVAILABLE;
+      case FENCE_RAISED, CONDITION_FAILED, UNREPLICATED_COMMIT -> ErrorCode.UNAVAILABLE;
       case INSUFFICIENT_PRIVILEGE -> ErrorCode.PERMISSION_DENIED;
       default -> getCodeOfClass(state.substring(0, 2));
     };

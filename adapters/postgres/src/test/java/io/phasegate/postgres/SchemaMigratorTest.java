@@ -20,7 +20,7 @@ class SchemaMigratorTest extends TableFixture {
 
   private static void migrateSchema(String... scripts) throws SQLException {
     try (Connection connection = POSTGRES.database.openConnection()) {
-      new SchemaMigrator(List.of(scripts)).migrateSchema(new Pipeline(connection, List.of()));
+      new SchemaMigrator(List.of(scripts)).migrateSchema(Pipeline.createUnchecked(connection));
     }
   }
 

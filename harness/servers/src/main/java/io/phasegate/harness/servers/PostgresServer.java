@@ -90,6 +90,13 @@ public final class PostgresServer implements StoreServer {
     return new PostgresServer(installation, standbyDirectory, starter, settings);
   }
 
+  /** Restarts this server as a standby without a primary. */
+  public void restartAsStandby() throws IOException, InterruptedException {
+    installation.runProgram("pg_ctl", dataDirectory, "--mode=fast", "stop");
+    Files.createFile(dataDirectory.resolve("standby.signal"));
+    restart();
+  }
+
   @Override
   public String getUri() {
     return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=" + USER;
