@@ -45,7 +45,7 @@ final class QueueOperations {
   }
 
   boolean isReceiveDue(ShardTransaction transaction, QueuePartition partition) {
-    return QueueClock.isWallClockSetBack(transaction)
+    return QueueClock.isStopped(transaction)
         || new Partition(transaction, partition).isReceiveDue();
   }
 

@@ -1,5 +1,7 @@
 package io.phasegate.store.replicated;
 
+import io.phasegate.store.replicated.protocol.MonotonicTime;
+import java.util.concurrent.TimeUnit;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.phasegate.consensus.RaftGroup;
@@ -16,7 +18,7 @@ import java.util.function.Supplier;
 
 /** The local replica of one shard. Thread-safe. */
 record ShardReplica(
-    Environment environment,
+    Environment environment, long clockId,
     ShardStateMachine stateMachine,
     RaftGroup<CompletableFuture<MessageLite>> group) {
   <T> CompletableFuture<T> read(Function<ShardTransaction, T> query) {
@@ -46,9 +48,12 @@ record ShardReplica(
   }
 
   private <T> T runQuery(Function<ShardTransaction, T> query) {
-    return callStorage(
-        () -> query.apply(stateMachine.beginTransaction(environment.getWallClockMillis())));
-  }
+    ShardTransaction transaction = stateMachine.beginTransaction(environment.getWallClockMillis());
+transaction.setMonotonicTime(readMonotonicTime());
+return callStorage(() -> query.apply(transaction)); }
+
+private MonotonicTime readMonotonicTime() {
+return MonotonicTime.newBuilder().setClockId(clockId).setMillis(TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos())).build(); }
 
   int getLagMillis() {
     return callStorage(stateMachine::getLagMillis);
@@ -56,7 +61,7 @@ record ShardReplica(
 
   CompletableFuture<MessageLite> write(RpcMethod<?, ?> method, ShardCommand.Builder request) {
     ByteString command =
-        ShardCommands.encodeCommand(method.id(), request, environment.getWallClockMillis());
+        ShardCommands.encodeCommand(method.id(), request.setMonotonicTime(readMonotonicTime()), environment.getWallClockMillis());
     return group.proposeCommand(command, method.priority()).thenCompose(result -> result);
   }
 

@@ -1,5 +1,6 @@
 package io.phasegate.store.replicated;
 
+import io.phasegate.store.replicated.protocol.MonotonicTime;
 import com.google.protobuf.Parser;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
@@ -33,7 +34,7 @@ public final class ShardTransaction {
   private final List<Mutation.DeleteRange> deletedRanges = new ArrayList<>();
   private int indexedMutationCount;
 
-  private @Nullable ShardControlState changedControl;
+  private @Nullable ShardControlState changedControl; private MonotonicTime monotonicTime = MonotonicTime.getDefaultInstance();
 
   ShardTransaction(ShardState state, long wallClockMillis) {
     this.state = state;
@@ -59,6 +60,11 @@ public final class ShardTransaction {
   public long getWallClockMillis() {
     return wallClockMillis;
   }
+
+/** Returns the leader's monotonic clock, which is the same on every replica. */
+public MonotonicTime getMonotonicTime() { return monotonicTime; }
+
+void setMonotonicTime(MonotonicTime monotonicTime) { this.monotonicTime = monotonicTime; }
 
   public byte @Nullable [] get(byte[] key) {
     indexMutations();

@@ -144,7 +144,7 @@ public final class StoreNode implements NodeService {
         replicas.put(
             shard,
             new ShardReplica(
-                context.environment(),
+                context.environment(), /* clockId= */ context.environment().nextRandomLong() | 1,
                 stateMachine,
                 raftHost.addGroup(shard, nodes, stateMachine, isLeader -> {})));
       }
