@@ -19,7 +19,8 @@ final class ErrorPrinter {
 
   static int printUsageError(ParameterException error, String[] arguments) {
     CommandLine command = error.getCommandLine();
-    String message = String.valueOf(error.getMessage()).replaceFirst("^Error: ", "");
+    String message =
+        TerminalText.escapeLine(String.valueOf(error.getMessage()).replaceFirst("^Error: ", ""));
     if (List.of(arguments).contains("--json")) {
       command
           .getOut()
@@ -39,9 +40,9 @@ final class ErrorPrinter {
             : PhasegateException.from(error);
     OptionSpec jsonOption = command.getCommandSpec().findOption("--json");
     if (jsonOption != null && jsonOption.<Boolean>getValue()) {
-      command.getOut().println(AdminJson.toJson(failure));
+      command.getOut().println(TerminalText.escapeLine(AdminJson.toJson(failure).toString()));
     }
-    command.getErr().println("error: " + failure.getMessage());
+    command.getErr().println(TerminalText.escapeLine("error: " + failure.getMessage()));
     if (System.getenv("PHASEGATE_DEBUG") != null) {
       error.printStackTrace(command.getErr());
     }

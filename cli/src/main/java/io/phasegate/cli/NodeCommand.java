@@ -3,6 +3,7 @@ package io.phasegate.cli;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.node.ClusterNode;
 import io.phasegate.node.Node;
+import io.phasegate.node.OwnerOnlyFiles;
 import io.phasegate.node.PidFile;
 import io.phasegate.rpc.SystemEnvironment;
 import java.io.IOException;
@@ -29,6 +30,7 @@ final class NodeCommand implements Callable<Integer> {
     ClusterConfig cluster = options.loadCluster();
     ClusterNode clusterNode = ClusterNode.getNode(cluster, nodeId);
     try (PidFile pidFile = PidFile.acquire(cluster, nodeId)) {
+      OwnerOnlyFiles.restrictNodeFiles(cluster, nodeId);
       Node node = Node.start(cluster, clusterNode, new SystemEnvironment());
       Runtime.getRuntime().addShutdownHook(new Thread(node::close));
       node.waitUntilReady(

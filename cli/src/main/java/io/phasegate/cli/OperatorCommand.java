@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
+import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
@@ -29,6 +30,7 @@ import picocli.CommandLine.Spec;
 /** A command that calls the coordinator with the operator's certificate. */
 abstract class OperatorCommand implements Callable<Integer> {
   static final Duration DEFAULT_CALL_TIMEOUT = Duration.ofSeconds(15);
+  private static final String CLEAR_SCREEN = "\033[H\033[2J";
 
   @Mixin CommonOptions options;
   @Spec private CommandSpec spec;
@@ -62,7 +64,8 @@ abstract class OperatorCommand implements Callable<Integer> {
 
   final void printResult(JsonNode result, List<String> lines) {
     PrintWriter output = spec.commandLine().getOut();
-    (options.isJson() ? List.of(result.toString()) : lines).forEach(output::println);
+    (options.isJson() ? List.of(result.toString()) : lines)
+        .forEach(line -> output.println(TerminalText.escapeLine(line)));
     output.flush();
   }
 
@@ -78,7 +81,14 @@ abstract class OperatorCommand implements Callable<Integer> {
 
   /** Prints to the error stream, so that the output stays parseable. */
   final void printProgress(String line) {
-    spec.commandLine().getErr().println(line);
+    spec.commandLine().getErr().println(TerminalText.escapeLine(line));
+  }
+
+  /** Separates a repeated result from the previous one. */
+  final void clearScreen() {
+    if (!options.isJson()) {
+      spec.commandLine().getOut().println(Ansi.AUTO.enabled() ? CLEAR_SCREEN : "---");
+    }
   }
 
   /** Returns the status, or reports that the coordinator is unavailable and returns empty. */

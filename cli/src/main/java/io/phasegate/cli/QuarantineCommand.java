@@ -6,6 +6,7 @@ import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.membership.AdminClient;
 import io.phasegate.membership.backfill.BackfillMethods;
+import io.phasegate.node.OwnerOnlyFiles;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.ListQuarantineRequest;
@@ -114,6 +115,7 @@ final class QuarantineCommand {
       QuarantineResponse response = sendRequest(admin, createRequest(Action.SHOW, id));
       ByteString payload = response.getEnvelope().getPayload();
       if (outputFile != null) {
+        OwnerOnlyFiles.createFile(outputFile);
         Files.write(outputFile, payload.toByteArray());
       }
       printResult(

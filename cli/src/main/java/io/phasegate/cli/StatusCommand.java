@@ -4,11 +4,8 @@ import io.phasegate.membership.AdminClient;
 import io.phasegate.protocol.FleetStatus;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -18,7 +15,6 @@ import picocli.CommandLine.Parameters;
     footer = {"%nExamples:", "  phasegate status", "  phasegate status cart --watch"})
 final class StatusCommand extends OperatorCommand {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
-  private static final String CLEAR_SCREEN = "\033[H\033[2J";
 
   @Parameters(
       arity = "0..1",
@@ -52,9 +48,8 @@ final class StatusCommand extends OperatorCommand {
     while (true) {
       Optional<FleetStatus> status = pollStatus(admin, format);
       if (status.isPresent()) {
-        List<String> lines = new ArrayList<>(List.of(Ansi.AUTO.enabled() ? CLEAR_SCREEN : "---"));
-        lines.addAll(StatusText.formatStatus(status.get(), format));
-        printResult(status.get(), lines);
+        clearScreen();
+        printResult(status.get(), StatusText.formatStatus(status.get(), format));
       }
       if (REFRESH_INTERVAL.plusNanos(System.nanoTime() - startNanos).compareTo(timeout) > 0) {
         return status.isPresent() ? ExitCode.SUCCESS : ExitCode.UNAVAILABLE;

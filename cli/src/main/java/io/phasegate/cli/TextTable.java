@@ -16,7 +16,8 @@ final class TextTable {
   }
 
   void addRow(Object... cells) {
-    List<String> row = Arrays.stream(cells).map(String::valueOf).toList();
+    List<String> row =
+        Arrays.stream(cells).map(String::valueOf).map(TerminalText::escapeLine).toList();
     Arrays.setAll(columnWidths, column -> Math.max(columnWidths[column], row.get(column).length()));
     rows.add(row);
   }

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -59,6 +60,34 @@ class ClusterCommandTest {
 
     assertThat(runCommand("cluster", "down").output()).contains("stopped");
     assertThat(runCommand("cluster", "down").output()).contains("No node is running");
+  }
+
+  @Test
+  void dataAndLogsAreReadableOnlyByOwner() throws IOException {
+    clusterFile =
+        Files.writeString(
+            directory.resolve("cluster.yaml"),
+            "coordinator: {nodes: %s}%ntable: {shards: 1, replicas: 1, nodes: %s}%n"
+                .formatted(
+                    TestCluster.formatNodes("coordinator", 1),
+                    TestCluster.formatNodes("table", 1)));
+    runCommand("cluster", "init").expectExitCode(ExitCode.SUCCESS);
+    Path existingLog = Files.createFile(directory.resolve("data/table-1.log"));
+    Files.setPosixFilePermissions(existingLog, PosixFilePermissions.fromString("rw-r--r--"));
+
+    runCommand("cluster", "up").expectExitCode(ExitCode.SUCCESS);
+    runCommand("cluster", "down").expectExitCode(ExitCode.SUCCESS);
+
+    try (Stream<Path> paths = Files.walk(directory.resolve("data"))) {
+      assertThat(
+              paths.filter(
+                  path -> path.toString().matches(".*/(table|coordinator)-1(/.*|[.]log)?")))
+          .anyMatch(path -> path.endsWith("CURRENT"))
+          .allSatisfy(
+              path ->
+                  assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                      .endsWith("------"));
+    }
   }
 
   @Test

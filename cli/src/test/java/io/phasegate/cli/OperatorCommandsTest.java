@@ -8,6 +8,7 @@ import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,26 @@ class OperatorCommandsTest {
           .contains("service monthly-job, build invoice[1]", "phasegate retire monthly-job");
       runTwice("retire monthly-job");
       cluster.runSuccessfully("wait invoice --until expanded");
+    }
+  }
+
+  @Test
+  void escapesControlCharactersInNames() {
+    String service = "mail\033[2J\r\n" + (char) 0x9b;
+    try (Phasegate unused = cluster.connectClient(service, defineDualFormat("mail"))) {
+      cluster.runSuccessfully("start mail --to 2 --hold before-backfill");
+      cluster.runSuccessfully("pause mail --reason " + service);
+
+      for (String command : List.of("status", "members", "history mail")) {
+        assertThat(cluster.runSuccessfully(command))
+            .contains("mail\\u001b[2J")
+            .doesNotContainPattern("[\\p{Cc}&&[^\\n]]");
+      }
+      assertThat(cluster.runSuccessfully("members --json").strip())
+          .doesNotContainPattern("\\p{Cc}");
+      assertThat(cluster.runCommand("rollback " + service).errors().strip())
+          .isNotEmpty()
+          .doesNotContainPattern("\\p{Cc}");
     }
   }
 

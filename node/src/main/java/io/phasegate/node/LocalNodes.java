@@ -105,20 +105,23 @@ public final class LocalNodes {
   }
 
   private Process startProcess(List<String> javaCommand, String nodeId) throws IOException {
-    // nohup keeps the node running when the terminal closes.
-    ProcessBuilder builder = new ProcessBuilder("nohup");
+    Path logFile = getLogFile(cluster, nodeId);
+    OwnerOnlyFiles.createFile(logFile);
+    // nohup keeps the node running when the terminal closes. Only the umask sets the mode of
+    // RocksDB's files.
+    ProcessBuilder builder = new ProcessBuilder("sh", "-c", "umask 077 && exec nohup \"$@\"", "sh");
     builder.command().addAll(javaCommand);
     builder.command().add(nodeId);
     return builder
         .redirectErrorStream(true)
-        .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(nodeId).toFile()))
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
         .start();
   }
 
   private void checkProcessesAlive(Map<String, Process> processes) throws IOException {
     for (Map.Entry<String, Process> entry : processes.entrySet()) {
       if (!entry.getValue().isAlive()) {
-        Path logFile = getLogFile(entry.getKey());
+        Path logFile = getLogFile(cluster, entry.getKey());
         try (Stream<String> lines = Files.lines(logFile)) {
           throw new PhasegateException(
               ErrorCode.UNAVAILABLE,
@@ -133,7 +136,7 @@ public final class LocalNodes {
     }
   }
 
-  private Path getLogFile(String nodeId) {
+  static Path getLogFile(ClusterConfig cluster, String nodeId) {
     return cluster.dataDirectory().resolve(nodeId + ".log");
   }
 

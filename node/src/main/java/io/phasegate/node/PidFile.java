@@ -74,7 +74,7 @@ public final class PidFile implements AutoCloseable {
     }
   }
 
-  private static Path getPath(ClusterConfig cluster, String nodeId) {
+  static Path getPath(ClusterConfig cluster, String nodeId) {
     return cluster.dataDirectory().resolve(nodeId + ".pid");
   }
 

@@ -30,18 +30,22 @@ final class CommandHook extends BlockingHook {
     try {
       process.getOutputStream().close();
       if (!process.waitFor(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-        throw new IOException("hookCommand=" + command + " exceeded timeout=" + TIMEOUT);
+        throw new IOException(describeCommand() + " exceeded timeout=" + TIMEOUT);
       }
       if (process.exitValue() != 0) {
-        throw new IOException(
-            "hookCommand=" + command + " ended with exitCode=" + process.exitValue());
+        throw new IOException(describeCommand() + " ended with exitCode=" + process.exitValue());
       }
       return process.getInputStream().readNBytes(MAX_ANSWER_BYTES);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new IOException("hookCommand=" + command + " was interrupted", e);
+      throw new IOException(describeCommand() + " was interrupted", e);
     } finally {
       process.destroyForcibly();
     }
+  }
+
+  /** Omits the arguments, which may hold a token. */
+  private String describeCommand() {
+    return "hookCommand=" + command.get(0);
   }
 }

@@ -20,8 +20,7 @@ public interface OrchestratorHook {
     }
     if (url != null && !config.hookCommand().isEmpty()) {
       throw new PhasegateException(
-          ErrorCode.INVALID_ARGUMENT,
-          "set only one of hookUrl=" + url + " and hookCommand=" + config.hookCommand());
+          ErrorCode.INVALID_ARGUMENT, "set only one of hookUrl and hookCommand");
     }
     return url == null
         ? new CommandHook(config.hookCommand(), executor)

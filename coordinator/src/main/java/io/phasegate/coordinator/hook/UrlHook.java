@@ -22,12 +22,12 @@ final class UrlHook extends BlockingHook {
       uri = new URI(url);
     } catch (URISyntaxException e) {
       throw new PhasegateException(
-          ErrorCode.INVALID_ARGUMENT, "hookUrl is malformed: " + e.getMessage());
+          ErrorCode.INVALID_ARGUMENT,
+          "hookUrl is malformed: " + e.getReason() + " at index=" + e.getIndex());
     }
     if (!url.matches("https?://[^#]+")) {
       throw new PhasegateException(
-          ErrorCode.INVALID_ARGUMENT,
-          "hookUrl=" + url + " must be an http or https URL with no fragment");
+          ErrorCode.INVALID_ARGUMENT, "hookUrl must be an http or https URL with no fragment");
     }
   }
 

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class StrictYamlParser extends JsonParserDelegate {
   private static final Pattern OCTAL_NUMBER = Pattern.compile("[-+]?0[0-9_]+");
 
+  private static final Pattern SECRET_SETTING =
+      Pattern.compile("(?i)/options/|/hook|password|secret|token");
+
   private final YAMLParser parser;
 
   StrictYamlParser(YAMLParser parser) {
@@ -23,11 +26,11 @@ final class StrictYamlParser extends JsonParserDelegate {
   public @Nullable JsonToken nextToken() throws IOException {
     JsonToken token = parser.nextToken();
     if (parser.isCurrentAlias()) {
-      throw createError("alias=*" + getText() + " is not supported; repeat the value");
+      throw createError("alias=*" + describeToken() + " is not supported; repeat the value");
     }
     if (token == JsonToken.VALUE_NUMBER_INT && OCTAL_NUMBER.matcher(getText()).matches()) {
       throw createError(
-          "value=" + getText() + " is octal in YAML; remove the leading zero or quote it");
+          "value=" + describeToken() + " is octal in YAML; remove the leading zero or quote it");
     }
     return token;
   }
@@ -35,5 +38,12 @@ final class StrictYamlParser extends JsonParserDelegate {
   private JsonParseException createError(String problem) {
     return new JsonParseException(
         this, "line " + currentTokenLocation().getLineNr() + ": " + problem);
+  }
+
+  /** Hides the values of a store's options and of the hook, which may be passwords. */
+  private String describeToken() throws IOException {
+    return SECRET_SETTING.matcher(getParsingContext().pathAsPointer().toString()).find()
+        ? SecretFilter.REPLACEMENT
+        : getText();
   }
 }

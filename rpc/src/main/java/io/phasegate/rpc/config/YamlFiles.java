@@ -39,6 +39,8 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.yaml.snakeyaml.error.Mark;
+import org.yaml.snakeyaml.error.MarkedYAMLException;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /**
@@ -109,10 +111,17 @@ public final class YamlFiles {
 
   /** Creates the INVALID_ARGUMENT error for a problem in {@code file}. */
   public static PhasegateException createError(Path file, @Nullable String problem) {
-    return new PhasegateException(ErrorCode.INVALID_ARGUMENT, file + ": " + problem);
+    return new PhasegateException(
+        ErrorCode.INVALID_ARGUMENT,
+        file + ": " + SecretFilter.redactSecrets(String.valueOf(problem)));
   }
 
   private static String describeError(JsonProcessingException error) {
+    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      if (cause instanceof MarkedYAMLException syntaxError) {
+        return describeSyntaxError(syntaxError);
+      }
+    }
     String problem = error.getOriginalMessage();
     if (error instanceof UnrecognizedPropertyException unknown) {
       problem =
@@ -147,6 +156,18 @@ public final class YamlFiles {
       return setting.substring(1) + ": " + problem;
     }
     return problem;
+  }
+
+  /** Omits the line's text and the token that the parser found, which may hold a password. */
+  private static String describeSyntaxError(MarkedYAMLException error) {
+    Mark mark = error.getProblemMark();
+    String expectation = error.getProblem().replaceFirst("(?s)(,? but |^found ).*", "");
+    return "line %d, column %d: invalid YAML%s%s"
+        .formatted(
+            mark.getLine() + 1,
+            mark.getColumn() + 1,
+            error.getContext() == null ? "" : " " + error.getContext(),
+            expectation.isEmpty() ? "" : ": " + expectation);
   }
 
   private static Optional<String> describeExpectedShape(Class<?> type) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterFileTest {
   private static final String VALID =
@@ -93,6 +94,37 @@ class ClusterFileTest {
         .hasMessageContaining("dataDirectory=~/data");
     assertThatThrownBy(() -> loadText(VALID + "---\nname: other"))
         .hasMessageContaining("second YAML document");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cache: {type: redis, options: {servers: [\"redis://:7654321@host\" \"other\"]}}",
+        "cache: {type: redis, options: {password: \"7654321}}",
+        "cache: {type: redis, options: {password: *7654321 }}",
+        "cache: {type: redis, options: {password: 07654321}}",
+        "cache: {type: redis, options: {password: !7654321!a b}}",
+        "cache: {type: \"redis://:7654321@host\", shards: \"redis://:a 7654321@host\"}",
+        "cache: {nodes: [{id: r, address: \"redis://:7654321@host\"}]}",
+        "cache: {url:redis://user:7654321@host}",
+        "queue: {shards: \"jdbc:postgresql://host/shop?password=7654321\"}",
+        "password:7654321: 1"
+      })
+  void omitsSecretFromError(String line) {
+    assertThatThrownBy(() -> loadText(VALID + line))
+        .isInstanceOf(PhasegateException.class)
+        .hasNoCause()
+        .satisfies(
+            error ->
+                assertThat(String.valueOf(error.getMessage()).replace(directory.toString(), ""))
+                    .doesNotContain("7654321"));
+  }
+
+  @Test
+  void namesPositionOfSyntaxError() {
+    assertThatThrownBy(() -> loadText(VALID + "cache: {options: {servers: [\"a\" \"b\"]}}"))
+        .hasMessageContaining("line 11, column 33")
+        .hasMessageContaining("expected ',' or ']'");
   }
 
   @Test

@@ -81,32 +81,39 @@ class MemoryQueueTest extends RocksQueueTest {
     assertThat(pollMessages()).hasSize(1);
   }
 
-  @Test void leaderChangesDoNotAccumulateClockOffset() {
-raiseFence(1, 1, 1);
-Duration offset = Duration.ofSeconds(30);
-Duration delay = Duration.ofMinutes(4);
-EnqueueRequest.Builder request = createEnqueue(openProducer(), 0, "1").setDelayMillis(delay.toMillis());
-NodeConfig preferredLeader = queue.cluster.getStoreConfig().getReplicas(request.getPartition().getShard()).get(0);
-long startNanos = queue.simulation.getNowNanos();
-sendEnqueue(request);
+  @Test
+  void leaderChangesDoNotAccumulateClockOffset() {
+    raiseFence(1, 1, 1);
+    Duration offset = Duration.ofSeconds(30);
+    Duration delay = Duration.ofMinutes(4);
+    EnqueueRequest.Builder request =
+        createEnqueue(openProducer(), 0, "1").setDelayMillis(delay.toMillis());
+    NodeConfig preferredLeader =
+        queue.cluster.getStoreConfig().getReplicas(request.getPartition().getShard()).get(0);
+    long startNanos = queue.simulation.getNowNanos();
+    sendEnqueue(request);
 
-for (int restartCount = 0; restartCount < 5; restartCount++) {
-queue.cluster.getProcess(preferredLeader).shiftWallClock(offset);
-assertThat(receiveMessages(createReceive(1))).isEmpty();
-queue.cluster.killNode(preferredLeader);
-advanceTime(Duration.ofSeconds(2));
-assertThat(receiveMessages(createReceive(1))).isEmpty();
-queue.cluster.startNode(preferredLeader);
-advanceTime(Duration.ofSeconds(15));
-}
+    for (int restartCount = 0; restartCount < 5; restartCount++) {
+      queue.cluster.getProcess(preferredLeader).shiftWallClock(offset);
+      assertThat(receiveMessages(createReceive(1))).isEmpty();
+      queue.cluster.killNode(preferredLeader);
+      advanceTime(Duration.ofSeconds(2));
+      assertThat(receiveMessages(createReceive(1))).isEmpty();
+      queue.cluster.startNode(preferredLeader);
+      advanceTime(Duration.ofSeconds(15));
+    }
 
-advanceTime(delay.minus(offset).minusSeconds(2).minusNanos(queue.simulation.getNowNanos() - startNanos));
-assertThat(receiveMessages(createReceive(1))).isEmpty();
-advanceTime(offset.plusSeconds(3));
-assertThat(receiveMessages(createReceive(1))).hasSize(1);
-}
+    advanceTime(
+        delay
+            .minus(offset)
+            .minusSeconds(2)
+            .minusNanos(queue.simulation.getNowNanos() - startNanos));
+    assertThat(receiveMessages(createReceive(1))).isEmpty();
+    advanceTime(offset.plusSeconds(3));
+    assertThat(receiveMessages(createReceive(1))).hasSize(1);
+  }
 
-@Test
+  @Test
   void wakesOneWaiterPerEnqueue() {
     raiseFence(1, 1, 1);
     List<CompletableFuture<AwaitMessagesResponse>> waiters =

@@ -1,7 +1,5 @@
 package io.phasegate.store.replicated;
 
-import io.phasegate.store.replicated.protocol.MonotonicTime;
-import java.util.concurrent.TimeUnit;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.phasegate.consensus.RaftGroup;
@@ -10,15 +8,18 @@ import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.rpc.RpcMethod;
+import io.phasegate.store.replicated.protocol.MonotonicTime;
 import io.phasegate.store.replicated.protocol.ShardCommand;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The local replica of one shard. Thread-safe. */
 record ShardReplica(
-    Environment environment, long clockId,
+    Environment environment,
+    long clockId,
     ShardStateMachine stateMachine,
     RaftGroup<CompletableFuture<MessageLite>> group) {
   <T> CompletableFuture<T> read(Function<ShardTransaction, T> query) {
@@ -49,11 +50,16 @@ record ShardReplica(
 
   private <T> T runQuery(Function<ShardTransaction, T> query) {
     ShardTransaction transaction = stateMachine.beginTransaction(environment.getWallClockMillis());
-transaction.setMonotonicTime(readMonotonicTime());
-return callStorage(() -> query.apply(transaction)); }
+    transaction.setMonotonicTime(readMonotonicTime());
+    return callStorage(() -> query.apply(transaction));
+  }
 
-private MonotonicTime readMonotonicTime() {
-return MonotonicTime.newBuilder().setClockId(clockId).setMillis(TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos())).build(); }
+  private MonotonicTime readMonotonicTime() {
+    return MonotonicTime.newBuilder()
+        .setClockId(clockId)
+        .setMillis(TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos()))
+        .build();
+  }
 
   int getLagMillis() {
     return callStorage(stateMachine::getLagMillis);
@@ -61,7 +67,10 @@ return MonotonicTime.newBuilder().setClockId(clockId).setMillis(TimeUnit.NANOSEC
 
   CompletableFuture<MessageLite> write(RpcMethod<?, ?> method, ShardCommand.Builder request) {
     ByteString command =
-        ShardCommands.encodeCommand(method.id(), request.setMonotonicTime(readMonotonicTime()), environment.getWallClockMillis());
+        ShardCommands.encodeCommand(
+            method.id(),
+            request.setMonotonicTime(readMonotonicTime()),
+            environment.getWallClockMillis());
     return group.proposeCommand(command, method.priority()).thenCompose(result -> result);
   }
 

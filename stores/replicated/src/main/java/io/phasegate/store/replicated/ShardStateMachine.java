@@ -102,7 +102,8 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
       throw new IllegalStateException(
           "the entry at index=" + index + " has unknown methodId=" + command.getMethodId());
     }
-    ShardTransaction transaction = beginTransaction(command.getWallClockMillis()); transaction.setMonotonicTime(command.getMonotonicTime());
+    ShardTransaction transaction = beginTransaction(command.getWallClockMillis());
+    transaction.setMonotonicTime(command.getMonotonicTime());
     CompletableFuture<MessageLite> result;
     try {
       result =

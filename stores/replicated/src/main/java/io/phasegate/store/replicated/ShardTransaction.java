@@ -1,11 +1,11 @@
 package io.phasegate.store.replicated;
 
-import io.phasegate.store.replicated.protocol.MonotonicTime;
 import com.google.protobuf.Parser;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.ShardControlState;
 import io.phasegate.store.driver.Messages;
+import io.phasegate.store.replicated.protocol.MonotonicTime;
 import io.phasegate.store.replicated.storage.Cursor;
 import io.phasegate.store.replicated.storage.Mutation;
 import java.nio.ByteBuffer;
@@ -34,7 +34,8 @@ public final class ShardTransaction {
   private final List<Mutation.DeleteRange> deletedRanges = new ArrayList<>();
   private int indexedMutationCount;
 
-  private @Nullable ShardControlState changedControl; private MonotonicTime monotonicTime = MonotonicTime.getDefaultInstance();
+  private @Nullable ShardControlState changedControl;
+  private MonotonicTime monotonicTime = MonotonicTime.getDefaultInstance();
 
   ShardTransaction(ShardState state, long wallClockMillis) {
     this.state = state;
@@ -61,10 +62,14 @@ public final class ShardTransaction {
     return wallClockMillis;
   }
 
-/** Returns the leader's monotonic clock, which is the same on every replica. */
-public MonotonicTime getMonotonicTime() { return monotonicTime; }
+  /** Returns the leader's monotonic clock, which is the same on every replica. */
+  public MonotonicTime getMonotonicTime() {
+    return monotonicTime;
+  }
 
-void setMonotonicTime(MonotonicTime monotonicTime) { this.monotonicTime = monotonicTime; }
+  void setMonotonicTime(MonotonicTime monotonicTime) {
+    this.monotonicTime = monotonicTime;
+  }
 
   public byte @Nullable [] get(byte[] key) {
     indexMutations();

@@ -144,7 +144,8 @@ public final class StoreNode implements NodeService {
         replicas.put(
             shard,
             new ShardReplica(
-                context.environment(), /* clockId= */ context.environment().nextRandomLong() | 1,
+                context.environment(),
+                /* clockId= */ context.environment().nextRandomLong() | 1,
                 stateMachine,
                 raftHost.addGroup(shard, nodes, stateMachine, isLeader -> {})));
       }
