@@ -35,6 +35,21 @@ final class StatusText {
                 status.getCompletedEpoch(),
                 status.getSessionCount(),
                 status.getLeaderNodeId()));
+    addSection(
+        lines,
+        "Unready nodes",
+        status.getUnreadyNodesList().stream()
+            .map(node -> node.getNodeId() + ": " + node.getReason())
+            .toList());
+    addSection(
+        lines,
+        "Store errors",
+        status.getStoreErrorsList().stream()
+            .map(
+                error ->
+                    "%s shard %d: %s"
+                        .formatted(error.getStore(), error.getShard(), error.getMessage()))
+            .toList());
     addSection(lines, "Formats", formatVersions(status.getCommittedState(), selectedFormat));
     for (ChangeStatus change : status.getChangesList()) {
       lines.add("");

@@ -99,6 +99,7 @@ final class ClientSession {
 
   CompletableFuture<Void> closeAsync() {
     if (closing.complete(null)) {
+      admission.cancel(false);
       CompletableFuture<Void> drained = runner.closeAsync().copy();
       Cancellable timer = environment.schedule(DRAIN_TIMEOUT, () -> drained.complete(null));
       drained

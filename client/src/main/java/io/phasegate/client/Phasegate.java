@@ -11,6 +11,7 @@ import io.phasegate.client.cache.CacheQuorum;
 import io.phasegate.client.cache.CommittedRows;
 import io.phasegate.client.cache.ReadThroughCache;
 import io.phasegate.client.cache.RowSource;
+import io.phasegate.client.operation.BlockingCalls;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.queue.Queue;
 import io.phasegate.client.queue.QueueClient;
@@ -139,7 +140,7 @@ public final class Phasegate implements AutoCloseable {
    * share a shard, which a common tag in braces ensures: <code>{user7}:cart</code>.
    */
   public WriteResult writeBatch(List<RowMutation> mutations) {
-    return awaitResult(() -> writeBatchAsync(mutations));
+    return awaitResult(() -> writeBatchAsync(mutations), WriteResult::fromError);
   }
 
   public CompletableFuture<WriteResult> writeBatchAsync(List<RowMutation> mutations) {
@@ -171,7 +172,7 @@ public final class Phasegate implements AutoCloseable {
   /** Refuses new operations, waits a bounded time for those in flight, and deregisters. */
   @Override
   public void close() {
-    awaitResult(this::closeAsync);
+    BlockingCalls.awaitUninterruptibly(this::closeAsync);
   }
 
   /** The asynchronous form of {@link #close}. Idempotent; the future never fails. */
@@ -360,10 +361,22 @@ public final class Phasegate implements AutoCloseable {
      *     FINGERPRINT_MISMATCH if it redefines a version, or UNAVAILABLE after the timeout
      */
     public Phasegate connect() {
-      return awaitResult(this::connectAsync);
+      BlockingCalls.checkBlockingAllowed();
+      CompletableFuture<Phasegate> connection = connectAsync();
+      return awaitResult(
+          () -> connection,
+          interruptError -> {
+            if (connection.cancel(false)) {
+              throw interruptError;
+            }
+            return connection.join();
+          });
     }
 
-    /** Like {@link #connect}. It opens a port, so an I/O thread must not call it. */
+    /**
+     * Like {@link #connect}. It opens a port, so an I/O thread must not call it. Cancelling the
+     * future closes the session.
+     */
     public CompletableFuture<Phasegate> connectAsync() {
       checkArgument(cluster != null, "cluster or clusterFile must be set");
       checkArgument(!identity.getService().isEmpty(), "service must be set");
@@ -381,7 +394,15 @@ public final class Phasegate implements AutoCloseable {
               requireNonNullElse(backfillThreadCount, defaultThreadCount));
         }
         Phasegate client = new Phasegate(session, registration, resources);
-        return session.requestAdmission(connectTimeout).thenApply(unused -> client);
+        CompletableFuture<Phasegate> connection =
+            session.requestAdmission(connectTimeout).thenApply(unused -> client);
+        connection.whenComplete(
+            (unused, error) -> {
+              if (connection.isCancelled()) {
+                session.closeAsync();
+              }
+            });
+        return connection;
       } catch (RuntimeException e) {
         resources.close();
         throw e;

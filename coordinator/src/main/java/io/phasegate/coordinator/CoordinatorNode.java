@@ -51,6 +51,7 @@ public final class CoordinatorNode implements NodeService {
         .registerMethods(context.handlers());
     member = NodeMember.start(context);
     host.start();
+    member.setReadiness(this::findUnreadyReason);
   }
 
   /** Starts a replica on the system's disk. Closing it closes {@code stores}. */

@@ -14,6 +14,7 @@ import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.state.Member;
 import io.phasegate.coordinator.state.MembershipListener;
 import io.phasegate.coordinator.status.FailureRateMonitor;
+import io.phasegate.coordinator.status.HealthMonitor;
 import io.phasegate.coordinator.status.QueueMonitor;
 import io.phasegate.coordinator.status.StaleWriterLog;
 import io.phasegate.coordinator.status.StatusReporter;
@@ -49,6 +50,7 @@ final class Leader implements MembershipListener, AutoCloseable {
   private final FailureRateMonitor failureRates;
   private final StaleWriterLog staleWriters = new StaleWriterLog();
   private final QueueMonitor queues;
+  private final HealthMonitor health;
   private final StatusReporter statusReporter;
 
   Leader(NodeContext context, LeaderTerm term, Stores stores, OrchestratorHook hook) {
@@ -86,6 +88,7 @@ final class Leader implements MembershipListener, AutoCloseable {
             config.minBackfillConcurrency());
     failureRates = new FailureRateMonitor(state.getChanges());
     queues = new QueueMonitor(term, stores);
+    health = new HealthMonitor(term, roster, detector, stores.getAll());
     statusReporter = new StatusReporter(term, roster, detector, barrier, backfill);
     state.getMembers().setListener(this);
     term.setEvaluator(this::evaluateState);
@@ -119,6 +122,7 @@ final class Leader implements MembershipListener, AutoCloseable {
     if (connections.recordProgress(connection, heartbeat)) {
       barrier.recordHeartbeat(connection.getMember(), heartbeat);
       backfill.recordLatencies(heartbeat.getLatenciesList());
+      health.recordHeartbeat(connection.getMember(), heartbeat);
       heartbeat.getStaleWritersList().forEach(staleWriters::recordRefusals);
       heartbeat.getConversionFailureCountsMap().forEach(this::recordFailures);
     }
@@ -133,6 +137,8 @@ final class Leader implements MembershipListener, AutoCloseable {
     return statusReporter
         .createStatus(request.getFormat())
         .setLeaderNodeId(nodeId)
+        .addAllUnreadyNodes(health.listUnreadyNodes())
+        .addAllStoreErrors(health.listStoreErrors())
         .addAllStaleWriters(staleWriters.listWriters())
         .addAllQueues(queues.listQueues(request.getFormat()))
         .build();

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The membership of a coordinator, table, queue or cache node. Thread-safe. */
@@ -30,6 +31,7 @@ public final class NodeMember implements AutoCloseable {
   private final ChannelPool peerChannels;
   private final LinkKeepalive keepalive;
   private final MemberSession session;
+  private volatile Supplier<Optional<String>> unreadyReason = () -> Optional.of("starting");
 
   private NodeMember(
       NodeContext context,
@@ -105,6 +107,11 @@ public final class NodeMember implements AutoCloseable {
     return nodes.stream().anyMatch(node -> node.id().equals(nodeId));
   }
 
+  /** Reports the result of {@code unreadyReason} in every later heartbeat. */
+  public void setReadiness(Supplier<Optional<String>> unreadyReason) {
+    this.unreadyReason = unreadyReason;
+  }
+
   /** Returns where the node records the requests of application sessions. */
   public SessionActivity getSessionActivity() {
     return activity;
@@ -156,6 +163,7 @@ public final class NodeMember implements AutoCloseable {
     @Override
     public void addStatistics(Heartbeat.Builder heartbeat) {
       activity.drainTo(heartbeat);
+      heartbeat.setUnreadyReason(unreadyReason.get().orElse(""));
     }
   }
 }

@@ -2,6 +2,7 @@ package io.phasegate.client.cache;
 
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.operation.BlockingCalls;
+import io.phasegate.client.operation.Destination;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.result.ReadResult;
@@ -44,25 +45,25 @@ public final class Cache<T> {
   }
 
   public ReadResult<T> get(String key) {
-    return BlockingCalls.awaitResult(() -> getAsync(key));
+    return BlockingCalls.awaitResult(() -> getAsync(key), ReadResult::fromError);
   }
 
   public CompletableFuture<ReadResult<T>> getAsync(String key) {
     long startNanos = runner.getEnvironment().getMonotonicNanos();
     return runner.runWithRetries(
-        OperationType.CACHE_READ,
+        Destination.forKey(OperationType.CACHE_READ, format, key, quorum.getGroupCount()),
         attempt -> readEntry(attempt, key, startNanos),
         ReadResult::fromError);
   }
 
   /** Stores {@code value} with no expiry. */
   public WriteResult set(String key, T value) {
-    return BlockingCalls.awaitResult(() -> setAsync(key, value));
+    return BlockingCalls.awaitResult(() -> setAsync(key, value), WriteResult::fromError);
   }
 
   /** Stores {@code value} until {@code ttl} has passed. */
   public WriteResult set(String key, T value, Duration ttl) {
-    return BlockingCalls.awaitResult(() -> setAsync(key, value, ttl));
+    return BlockingCalls.awaitResult(() -> setAsync(key, value, ttl), WriteResult::fromError);
   }
 
   public CompletableFuture<WriteResult> setAsync(String key, T value) {
@@ -80,12 +81,12 @@ public final class Cache<T> {
   }
 
   public WriteResult delete(String key) {
-    return BlockingCalls.awaitResult(() -> deleteAsync(key));
+    return BlockingCalls.awaitResult(() -> deleteAsync(key), WriteResult::fromError);
   }
 
   public CompletableFuture<WriteResult> deleteAsync(String key) {
     return runner.runWithRetries(
-        OperationType.CACHE_WRITE,
+        Destination.forKey(OperationType.CACHE_WRITE, format, key, quorum.getGroupCount()),
         attempt -> quorum.deleteEntry(attempt, format, key),
         WriteResult::fromError);
   }
@@ -134,7 +135,7 @@ public final class Cache<T> {
 
   private CompletableFuture<WriteResult> writeEntry(String key, T value, long ttlMillis) {
     return runner.runWithRetries(
-        OperationType.CACHE_WRITE,
+        Destination.forKey(OperationType.CACHE_WRITE, format, key, quorum.getGroupCount()),
         attempt -> {
           checkCacheOnly(attempt.state(), key);
           return quorum.writeEntry(attempt, format, key, value, ttlMillis);

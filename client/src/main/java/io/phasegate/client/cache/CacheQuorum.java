@@ -168,6 +168,10 @@ public final class CacheQuorum {
     return new QuorumWrite(group, clock, command, merger).runRounds();
   }
 
+  int getGroupCount() {
+    return groups.size();
+  }
+
   private ReplicaGroup getGroup(CacheReplicaMap replicaMap, String key) {
     store.adoptReplicaMap(replicaMap);
     return groups.get(groups.size() == 1 ? 0 : Sharding.getShard(key, groups.size()));

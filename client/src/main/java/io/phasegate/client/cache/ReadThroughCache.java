@@ -2,6 +2,7 @@ package io.phasegate.client.cache;
 
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.operation.BlockingCalls;
+import io.phasegate.client.operation.Destination;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.result.ReadResult;
@@ -56,7 +57,7 @@ public final class ReadThroughCache<T> {
   }
 
   public ReadResult<T> get(String rowKey) {
-    return BlockingCalls.awaitResult(() -> getAsync(rowKey));
+    return BlockingCalls.awaitResult(() -> getAsync(rowKey), ReadResult::fromError);
   }
 
   /** The future never fails, and completes on an I/O thread, so its callbacks must not block. */
@@ -67,7 +68,9 @@ public final class ReadThroughCache<T> {
   /** Like {@link #getAsync}, and also reports whether the read was a cache hit. */
   public CompletableFuture<Lookup<T>> lookUpAsync(String rowKey) {
     return runner.run(
-        OperationType.CACHE_READ,
+        // A read falls back from the cache to the table, so only the table shard can stall it.
+        Destination.forKey(
+            OperationType.CACHE_READ, source.tableFormat, rowKey, source.getShardCount()),
         attempt ->
             isBindingComplete(attempt.state())
                 ? readEntry(attempt, rowKey, 1)

@@ -54,4 +54,8 @@ public final class RowSource<T> {
         ? cacheFormat.convert(row, state)
         : cacheFormat.encode(value, state, null);
   }
+
+  int getShardCount() {
+    return table.getShardCount();
+  }
 }

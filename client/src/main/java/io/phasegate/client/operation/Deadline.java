@@ -12,6 +12,7 @@ public final class Deadline {
   static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(60);
 
   final long expiryNanos;
+  final OperationLimiter.Counters counters;
 
   /** Null once the operation has finished or expired. */
   private volatile @Nullable Consumer<PhasegateException> failureHandler;
@@ -19,7 +20,11 @@ public final class Deadline {
   private boolean sent;
   private boolean expired;
 
-  Deadline(long startNanos, Consumer<PhasegateException> failureHandler) {
+  Deadline(
+      long startNanos,
+      OperationLimiter.Counters counters,
+      Consumer<PhasegateException> failureHandler) {
+    this.counters = counters;
     this.expiryNanos = startNanos + OPERATION_TIMEOUT.toNanos();
     this.failureHandler = failureHandler;
   }

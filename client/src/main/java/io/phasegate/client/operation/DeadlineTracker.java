@@ -2,14 +2,12 @@ package io.phasegate.client.operation;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
-import io.phasegate.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,27 +17,25 @@ import org.jspecify.annotations.Nullable;
  * the order of their start, and one timer replaces a timer per operation. Thread-safe.
  */
 final class DeadlineTracker {
-  /**
-   * Bounds the session's memory, and the work that its heartbeats can wait behind on an I/O thread
-   * (journal/backpressure.md).
-   */
-  static final int MAX_OPERATION_COUNT = 16_384;
 
   private final Environment environment;
 
   /** Later operations remove the finished ones, so that an I/O thread does not take the lock. */
   private final Deque<Deadline> deadlines = new ArrayDeque<>();
 
-  private final AtomicInteger pendingCount = new AtomicInteger();
+  private final OperationLimiter limiter = new OperationLimiter();
+  private int nextSweepSize = OperationLimiter.SLOT_COUNT;
   private boolean timerScheduled;
 
   DeadlineTracker(Environment environment) {
     this.environment = environment;
   }
 
-  <R> CompletableFuture<R> enforceDeadline(Function<Deadline, CompletableFuture<R>> operation) {
+  <R> CompletableFuture<R> enforceDeadline(
+      Destination destination, Function<Deadline, CompletableFuture<R>> operation) {
     CompletableFuture<R> result = new CompletableFuture<>();
-    Deadline deadline = addDeadline(environment.getMonotonicNanos(), result::completeExceptionally);
+    Deadline deadline =
+        addDeadline(destination, environment.getMonotonicNanos(), result::completeExceptionally);
     if (deadline == null) {
       return result;
     }
@@ -57,29 +53,24 @@ final class DeadlineTracker {
     return result;
   }
 
-  /**
-   * Returns null, and calls {@code failureHandler}, if the session has reached its limit of
-   * operations.
-   */
+  /** Returns null, and calls {@code failureHandler}, if {@code destination} has no free slot. */
   synchronized @Nullable Deadline addDeadline(
-      long startNanos, Consumer<PhasegateException> failureHandler) {
-    if (pendingCount.get() >= MAX_OPERATION_COUNT) {
-      failureHandler.accept(
-          new PhasegateException(
-              ErrorCode.OVERLOADED,
-              "the session has maxOperationCount="
-                  + MAX_OPERATION_COUNT
-                  + " operations in progress"));
+      Destination destination, long startNanos, Consumer<PhasegateException> failureHandler) {
+    OperationLimiter.Counters counters;
+    try {
+      counters = limiter.acquireSlot(destination);
+    } catch (PhasegateException refusal) {
+      failureHandler.accept(refusal);
       return null;
     }
-    pendingCount.incrementAndGet();
     while (!deadlines.isEmpty() && !deadlines.element().isPending()) {
       deadlines.remove();
     }
-    if (deadlines.size() >= 2 * MAX_OPERATION_COUNT) {
+    if (deadlines.size() >= nextSweepSize) {
       deadlines.removeIf(deadline -> !deadline.isPending());
+      nextSweepSize = deadlines.size() + OperationLimiter.SLOT_COUNT;
     }
-    Deadline deadline = new Deadline(startNanos, failureHandler);
+    Deadline deadline = new Deadline(startNanos, counters, failureHandler);
     deadlines.add(deadline);
     if (!timerScheduled) {
       timerScheduled = true;
@@ -96,7 +87,7 @@ final class DeadlineTracker {
   private @Nullable Consumer<PhasegateException> takeFailureHandler(Deadline deadline) {
     Consumer<PhasegateException> handler = deadline.takeFailureHandler();
     if (handler != null) {
-      pendingCount.decrementAndGet();
+      deadline.counters.releaseSlot();
     }
     return handler;
   }

@@ -53,43 +53,41 @@ public final class OperationRunner {
 
   /** Like {@link #run(Function)}, with a {@link Deadline} for which each attempt counts as sent. */
   public <R> CompletableFuture<R> runWithDeadline(
-      Function<Attempt, CompletableFuture<R>> operation) {
-    return new Execution<>(operation, null, null).startWithDeadline();
+      Destination destination, Function<Attempt, CompletableFuture<R>> operation) {
+    return new Execution<>(operation, null, null).startWithDeadline(destination);
   }
 
   /** Starts {@code operation}, and fails with TIMEOUT unless it ends before its deadline. */
   public <R> CompletableFuture<R> enforceDeadline(
-      Function<Deadline, CompletableFuture<R>> operation) {
-    return deadlines.enforceDeadline(operation);
+      Destination destination, Function<Deadline, CompletableFuture<R>> operation) {
+    return deadlines.enforceDeadline(destination, operation);
   }
 
-  /**
-   * Like {@link #runWithDeadline}, and records the latency as foreground latency of {@code type}.
-   */
+  /** Like {@link #runWithDeadline}, and records the latency as foreground latency. */
   public <R> CompletableFuture<R> run(
-      OperationType type, Function<Attempt, CompletableFuture<R>> operation) {
-    return new Execution<>(operation, type, null).startWithDeadline();
+      Destination destination, Function<Attempt, CompletableFuture<R>> operation) {
+    return new Execution<>(operation, destination.type(), null).startWithDeadline(destination);
   }
 
-  /**
-   * Like {@link #run(OperationType, Function)}, with {@code errorMapper}'s result for a failure.
-   */
+  /** Like {@link #run(Destination, Function)}, with {@code errorMapper}'s result for a failure. */
   public <R> CompletableFuture<R> run(
-      OperationType type,
+      Destination destination,
       Function<Attempt, CompletableFuture<R>> operation,
       Function<Throwable, R> errorMapper) {
-    return new Execution<>(operation, type, errorMapper).startWithDeadline();
+    return new Execution<>(operation, destination.type(), errorMapper)
+        .startWithDeadline(destination);
   }
 
   /**
-   * Like {@link #run(OperationType, Function, Function)}, and also repeats {@code operation} by the
+   * Like {@link #run(Destination, Function, Function)}, and also repeats {@code operation} by the
    * {@link RetryPolicy}. It holds no epoch during a backoff, so an overload does not delay a step.
    */
   public <R> CompletableFuture<R> runWithRetries(
-      OperationType type,
+      Destination destination,
       Function<Attempt, CompletableFuture<R>> operation,
       Function<Throwable, R> errorMapper) {
-    return new Execution<>(operation, type, errorMapper).startWithRetries();
+    return new Execution<>(operation, destination.type(), errorMapper)
+        .startWithRetries(destination);
   }
 
   /** Starts {@code operation}, which must not throw, and makes {@link #closeAsync} wait for it. */
@@ -162,14 +160,14 @@ public final class OperationRunner {
       return result;
     }
 
-    CompletableFuture<R> startWithDeadline() {
-      deadline = deadlines.addDeadline(startNanos, this::reportFailure);
+    CompletableFuture<R> startWithDeadline(Destination destination) {
+      deadline = deadlines.addDeadline(destination, startNanos, this::reportFailure);
       return deadline == null ? result : start();
     }
 
-    CompletableFuture<R> startWithRetries() {
+    CompletableFuture<R> startWithRetries(Destination destination) {
       retryPolicy = new RetryPolicy(environment, startNanos);
-      return startWithDeadline();
+      return startWithDeadline(destination);
     }
 
     private void startAttempt() {

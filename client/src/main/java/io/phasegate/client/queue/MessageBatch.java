@@ -2,6 +2,7 @@ package io.phasegate.client.queue;
 
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.operation.BlockingCalls;
+import io.phasegate.client.operation.Destination;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.queue.MessageIdAllocator.IdRange;
@@ -52,17 +53,20 @@ public final class MessageBatch<T> {
 
   /** Enqueues the messages, unless an earlier call did. */
   public WriteResult send() {
-    return BlockingCalls.awaitResult(this::sendAsync);
+    return BlockingCalls.awaitResult(this::sendAsync, WriteResult::fromError);
   }
 
   /** The asynchronous form of {@link #send}. The future never fails. */
   public CompletableFuture<WriteResult> sendAsync() {
     unrefusedSendCount.incrementAndGet();
+    // The shard is chosen later, with the message IDs.
+    Destination destination =
+        new Destination(OperationType.QUEUE_ENQUEUE, queue.getFormat().getName(), /* shard= */ 0);
     // The latency of a bulk load says nothing about the foreground latency that throttles backfill.
     CompletableFuture<WriteResult> sent =
         values.size() == 1
-            ? runner.run(OperationType.QUEUE_ENQUEUE, this::sendAttempt)
-            : runner.runWithDeadline(this::sendAttempt);
+            ? runner.run(destination, this::sendAttempt)
+            : runner.runWithDeadline(destination, this::sendAttempt);
     return sent.exceptionally(this::toResult);
   }
 

@@ -54,6 +54,6 @@ public final class QueueConsumer implements AutoCloseable {
   /** Stops receiving and waits for the running handlers, so a handler must not call it. */
   @Override
   public void close() {
-    BlockingCalls.awaitResult(this::closeAsync);
+    BlockingCalls.awaitUninterruptibly(this::closeAsync);
   }
 }

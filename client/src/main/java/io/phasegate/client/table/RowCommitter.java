@@ -2,6 +2,7 @@ package io.phasegate.client.table;
 
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.operation.Deadline;
+import io.phasegate.client.operation.Destination;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.result.WriteResult;
@@ -50,6 +51,7 @@ public final class RowCommitter {
       List<RowMutation> mutations,
       BiConsumer<Attempt, CommitRequest.Builder> extension) {
     return runner.enforceDeadline(
+        new Destination(OperationType.HANDLER_STEP, /* format= */ "", shard),
         deadline ->
             new Commit(
                     shard,
@@ -61,15 +63,23 @@ public final class RowCommitter {
 
   /** Commits {@code mutations} as one foreground write. The future never fails. */
   public CompletableFuture<WriteResult> writeRows(List<RowMutation> mutations) {
-    return runForegroundWrite(deadline -> commitRows(mutations, deadline::recordSend));
+    if (mutations.isEmpty()) {
+      return CompletableFuture.completedFuture(
+          new WriteResult.Refused(ErrorCode.INVALID_ARGUMENT, "mutations is empty"));
+    }
+    RowMutation first = mutations.get(0);
+    return runForegroundWrite(
+        Destination.forKey(
+            OperationType.TABLE_WRITE, first.format, first.key, table.getShardCount()),
+        deadline -> commitRows(mutations, deadline::recordSend));
   }
 
   /** Runs {@code write} with a deadline, and records its latency. The future never fails. */
   CompletableFuture<WriteResult> runForegroundWrite(
-      Function<Deadline, CompletableFuture<WriteResult>> write) {
+      Destination destination, Function<Deadline, CompletableFuture<WriteResult>> write) {
     return runner
         .getMetrics()
-        .measureLatency(OperationType.TABLE_WRITE, () -> runner.enforceDeadline(write))
+        .measureLatency(OperationType.TABLE_WRITE, () -> runner.enforceDeadline(destination, write))
         .exceptionally(WriteResult::fromError);
   }
 
@@ -93,10 +103,7 @@ public final class RowCommitter {
 
   /** {@code beforeSend} precedes each commit request, and refuses the write by throwing. */
   CompletableFuture<WriteResult> commitRows(List<RowMutation> mutations, Runnable beforeSend) {
-    if (mutations.isEmpty()) {
-      return CompletableFuture.completedFuture(
-          new WriteResult.Refused(ErrorCode.INVALID_ARGUMENT, "mutations is empty"));
-    }
+
     return new Commit(
             table.getShard(mutations.get(0).key), mutations, (attempt, request) -> beforeSend.run())
         .start()

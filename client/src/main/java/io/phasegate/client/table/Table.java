@@ -2,6 +2,7 @@ package io.phasegate.client.table;
 
 import static io.phasegate.client.operation.BlockingCalls.awaitResult;
 
+import io.phasegate.client.operation.Destination;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.result.ReadResult;
@@ -46,13 +47,13 @@ public final class Table<T> {
 
   /** Returns the row's value and revision, or a miss if it does not exist. */
   public ReadResult<T> get(String key) {
-    return awaitResult(() -> getAsync(key));
+    return awaitResult(() -> getAsync(key), ReadResult::fromError);
   }
 
   public CompletableFuture<ReadResult<T>> getAsync(String key) {
     return runner
         .run(
-            OperationType.TABLE_READ,
+            Destination.forKey(OperationType.TABLE_READ, format, key, store.getShardCount()),
             attempt ->
                 store
                     .getRow(RowEncoder.createReadRequest(attempt, format, key))
@@ -70,7 +71,7 @@ public final class Table<T> {
 
   /** Stores {@code value}, and keeps the stored fields that {@code T} cannot represent. */
   public WriteResult put(String key, T value) {
-    return awaitResult(() -> putAsync(key, value));
+    return awaitResult(() -> putAsync(key, value), WriteResult::fromError);
   }
 
   public CompletableFuture<WriteResult> putAsync(String key, T value) {
@@ -82,7 +83,8 @@ public final class Table<T> {
    * absent if that is 0. A conversion by the backfill does not change the revision.
    */
   public WriteResult putIfRevision(String key, T value, long expectedRevision) {
-    return awaitResult(() -> putIfRevisionAsync(key, value, expectedRevision));
+    return awaitResult(
+        () -> putIfRevisionAsync(key, value, expectedRevision), WriteResult::fromError);
   }
 
   public CompletableFuture<WriteResult> putIfRevisionAsync(
@@ -97,7 +99,7 @@ public final class Table<T> {
    * in order and may commit together, as may concurrent puts.
    */
   public WriteResult update(String key, Function<Optional<T>, T> function) {
-    return awaitResult(() -> updateAsync(key, function));
+    return awaitResult(() -> updateAsync(key, function), WriteResult::fromError);
   }
 
   public CompletableFuture<WriteResult> updateAsync(String key, Function<Optional<T>, T> function) {
@@ -106,12 +108,14 @@ public final class Table<T> {
 
   private CompletableFuture<WriteResult> submitWrite(
       UpdateCombiner combiner, String key, RowMutation.Encoder encoder) {
-    return committer.runForegroundWrite(deadline -> combiner.submitUpdate(key, encoder, deadline));
+    return committer.runForegroundWrite(
+        Destination.forKey(OperationType.TABLE_WRITE, format, key, store.getShardCount()),
+        deadline -> combiner.submitUpdate(key, encoder, deadline));
   }
 
   /** Removes the row with the fields of all versions. An absent row is not an error. */
   public WriteResult delete(String key) {
-    return awaitResult(() -> deleteAsync(key));
+    return awaitResult(() -> deleteAsync(key), WriteResult::fromError);
   }
 
   public CompletableFuture<WriteResult> deleteAsync(String key) {

@@ -25,6 +25,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class OperationRunnerTest {
+  private static final Destination DESTINATION =
+      new Destination(OperationType.TABLE_READ, "item", 0);
+
   private final Simulation simulation = new Simulation(1);
   private final SimulatedProcess process = simulation.startProcess("application");
   private final EpochTracker epochs = new EpochTracker(7);
@@ -52,11 +55,12 @@ class OperationRunnerTest {
   @Test
   void refusesOperationsBeyondLimitUntilOneCompletes() {
     CompletableFuture<String> response = new CompletableFuture<>();
-    for (int index = 0; index < DeadlineTracker.MAX_OPERATION_COUNT; index++) {
-      assertThat(runner.runWithDeadline(attempt -> response)).isNotDone();
+    for (int index = 0; index < OperationLimiter.SLOT_COUNT / 2; index++) {
+      assertThat(runner.runWithDeadline(DESTINATION, attempt -> response)).isNotDone();
     }
 
-    assertThatThrownBy(() -> simulation.awaitResult(runner.runWithDeadline(attempt -> response)))
+    assertThatThrownBy(
+            () -> simulation.awaitResult(runner.runWithDeadline(DESTINATION, attempt -> response)))
         .isInstanceOfSatisfying(
             PhasegateException.class,
             failure -> {
@@ -65,7 +69,25 @@ class OperationRunnerTest {
             });
 
     response.complete("done");
-    assertThat(runner.runWithDeadline(attempt -> response)).isCompletedWithValue("done");
+    assertThat(runner.runWithDeadline(DESTINATION, attempt -> response))
+        .isCompletedWithValue("done");
+  }
+
+  @Test
+  void stalledStoreAndShardLeaveSlotsToHealthyShard() {
+    for (int index = 0; index < OperationLimiter.SLOT_COUNT; index++) {
+      runner.run(
+          new Destination(OperationType.CACHE_WRITE, "item", index % 100),
+          attempt -> new CompletableFuture<>());
+      runner.run(DESTINATION, attempt -> new CompletableFuture<>());
+    }
+    Destination healthyShard = new Destination(OperationType.TABLE_READ, "item", 1);
+
+    assertThat(runner.run(DESTINATION, attempt -> new CompletableFuture<>()))
+        .isCompletedExceptionally();
+    for (int index = 0; index < 2_000; index++) {
+      assertThat(runner.run(healthyShard, attempt -> new CompletableFuture<>())).isNotDone();
+    }
   }
 
   @Test
@@ -100,7 +122,7 @@ class OperationRunnerTest {
   void holdsNoEpochDuringBackoffAndRetriesInNewEpoch() {
     CompletableFuture<Long> result =
         runner.runWithRetries(
-            OperationType.CACHE_WRITE,
+            DESTINATION,
             attempt ->
                 attempt.header().getEpoch() == 0
                     ? CompletableFuture.failedFuture(
@@ -120,7 +142,7 @@ class OperationRunnerTest {
 
     CompletableFuture<WriteResult> result =
         runner.runWithRetries(
-            OperationType.CACHE_WRITE,
+            DESTINATION,
             attempt ->
                 CompletableFuture.failedFuture(
                     attemptCount.getAndIncrement() == 0 ? refusal.withUnknownOutcome() : refusal),
@@ -145,11 +167,9 @@ class OperationRunnerTest {
   @Test
   void endsEachOperationAtItsOwnDeadlineAndHoldsItsEpochUntilTheResponse() {
     CompletableFuture<WriteResult> response = new CompletableFuture<>();
-    CompletableFuture<WriteResult> first =
-        runner.run(OperationType.CACHE_WRITE, attempt -> response);
+    CompletableFuture<WriteResult> first = runner.run(DESTINATION, attempt -> response);
     simulation.runFor(Duration.ofSeconds(20));
-    CompletableFuture<WriteResult> second =
-        runner.run(OperationType.CACHE_WRITE, attempt -> response);
+    CompletableFuture<WriteResult> second = runner.run(DESTINATION, attempt -> response);
 
     simulation.runFor(Duration.ofSeconds(41));
     assertThat(first.exceptionally(WriteResult::fromError).getNow(null))
@@ -192,7 +212,7 @@ class OperationRunnerTest {
   void reportsEachLatencyAndConversionFailureInOneHeartbeat() {
     CompletableFuture<String> response = new CompletableFuture<>();
     process.schedule(Duration.ofMillis(3), () -> response.complete("done"));
-    simulation.awaitResult(runner.run(OperationType.TABLE_READ, attempt -> response));
+    simulation.awaitResult(runner.run(DESTINATION, attempt -> response));
     Format<Item> format = Format.define("item", 1, JsonCodec.of(Item.class));
     assertThatThrownBy(
             () -> metrics.decodeRecord(format, Envelope.newBuilder().setVersion(1).build()))

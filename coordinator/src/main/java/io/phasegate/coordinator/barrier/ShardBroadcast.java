@@ -5,6 +5,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,7 +24,7 @@ final class ShardBroadcast {
   private final Map<StoreKind, FencedStore> stores;
   private final ShardCall call;
   private final ShardSet succeededShards;
-  private String lastFailure = "no answer yet";
+  private final Map<StoreKind, String> lastFailures = new EnumMap<>(StoreKind.class);
   private boolean cancelled;
 
   ShardBroadcast(LeaderTerm term, Map<StoreKind, FencedStore> stores, ShardCall call) {
@@ -55,7 +56,7 @@ final class ShardBroadcast {
   Optional<String> describeMissingShards() {
     return hasQuorum()
         ? Optional.empty()
-        : Optional.of(succeededShards.describeMissingShards() + " (" + lastFailure + ")");
+        : Optional.of(succeededShards.describeMissingShards(lastFailures));
   }
 
   private void callShard(StoreKind kind, int shard, long backoffMillis, Runnable quorumListener) {
@@ -66,7 +67,7 @@ final class ShardBroadcast {
         .whenCompleteAsync(
             (response, error) -> {
               if (error != null) {
-                lastFailure = String.valueOf(PhasegateException.from(error).getMessage());
+                lastFailures.put(kind, String.valueOf(PhasegateException.from(error).getMessage()));
                 term.schedule(
                     Duration.ofMillis(backoffMillis),
                     () ->

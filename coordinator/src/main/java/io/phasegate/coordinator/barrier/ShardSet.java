@@ -37,7 +37,7 @@ final class ShardSet {
     return storesWithoutQuorum.isEmpty();
   }
 
-  String describeMissingShards() {
+  String describeMissingShards(Map<StoreKind, String> lastFailures) {
     List<String> descriptions = new ArrayList<>();
     storesWithoutQuorum.forEach(
         (kind, progress) ->
@@ -49,7 +49,10 @@ final class ShardSet {
                         .filter(shard -> !progress.shards().contains(shard))
                         .limit(MAX_LISTED_SHARD_COUNT)
                         .boxed()
-                        .toList()));
+                        .toList()
+                    + " ("
+                    + lastFailures.getOrDefault(kind, "no answer yet")
+                    + ")"));
     return String.join(", ", descriptions);
   }
 }

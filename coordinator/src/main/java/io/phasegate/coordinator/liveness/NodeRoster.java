@@ -26,6 +26,10 @@ public final class NodeRoster {
     cacheNodes = listBuiltInNodes(cluster, StoreKind.CACHE);
   }
 
+  public List<NodeConfig> getNodes() {
+    return nodes;
+  }
+
   /** Returns the nodes that have neither registered nor been evicted. */
   public List<NodeConfig> listUnknownNodes(MemberRegistry members) {
     return nodes.stream().filter(node -> !members.isNodeKnown(node.id())).toList();

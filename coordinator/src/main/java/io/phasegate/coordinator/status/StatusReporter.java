@@ -185,7 +185,7 @@ public final class StatusReporter {
                 blockers.add(
                     Blocker.Kind.SHARD,
                     "waiting for " + shards,
-                    "wait, or restore the quorum of these shards"));
+                    "correct the store's error, or start its unready nodes; the step then continues"));
     return blockers.toList();
   }
 

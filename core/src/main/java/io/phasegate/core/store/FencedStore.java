@@ -45,6 +45,14 @@ public interface FencedStore extends AutoCloseable {
   }
 
   /**
+   * Fails with the server's own error if {@code shard} cannot serve requests. The coordinator polls
+   * it for {@code status}. Built-in nodes report their readiness instead.
+   */
+  default CompletableFuture<Empty> checkHealth(int shard) {
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
+
+  /**
    * Raises the fence to at least the request's state. After success no operation with a lower epoch
    * takes effect, including one that is in flight, and including after a restart or failover.
    */

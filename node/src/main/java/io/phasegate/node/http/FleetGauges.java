@@ -71,6 +71,8 @@ final class FleetGauges {
     values.addValue("fleet.committed.epoch", Tags.empty(), status.getCommittedState().getEpoch());
     values.addValue("fleet.completed.epoch", Tags.empty(), status.getCompletedEpoch());
     values.addValue("fleet.blockers", Tags.empty(), status.getBlockersCount());
+    values.addValue("fleet.unready.nodes", Tags.empty(), status.getUnreadyNodesCount());
+    values.addValue("fleet.store.errors", Tags.empty(), status.getStoreErrorsCount());
     values.addValue(
         "fleet.confirm.round.seconds",
         Tags.empty(),

@@ -77,6 +77,7 @@ public final class NettyTransport implements Transport {
   private final EventLoopGroup eventLoops;
   private final List<EventLoop> loopsByIndex;
   private final IoThreadSelector threadSelector;
+  private final BackgroundResolverGroup resolvers = new BackgroundResolverGroup();
 
   /** Parses and handles bulk requests, which would delay every other request of an I/O thread. */
   private final EventExecutorGroup backgroundExecutors =
@@ -225,6 +226,7 @@ public final class NettyTransport implements Transport {
       EventLoop eventLoop, Address address, Duration timeout, Consumer<Channel> initializer) {
     return new Bootstrap()
         .group(eventLoop)
+        .resolver(resolvers)
         .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) Math.max(1, timeout.toMillis()))
         .handler(createInitializer(initializer))
@@ -319,6 +321,7 @@ public final class NettyTransport implements Transport {
 
   @Override
   public void close() {
+    resolvers.close();
     backgroundExecutors.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     awaitOutsideEventLoop(
         eventLoops.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));

@@ -43,6 +43,7 @@ public final class CacheNode implements NodeService {
     this.peerChannels = new ChannelPool(context.transport());
     this.recovery = new ReplicaRecovery(controlLoop, peers, peerChannels, fence, startNumbers);
     this.member = NodeMember.start(context, recovery::adoptStart);
+    member.setReadiness(this::findUnreadyReason);
   }
 
   /** Starts an empty replica, which answers once it has recovered its fence. */

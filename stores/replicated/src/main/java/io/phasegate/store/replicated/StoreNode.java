@@ -152,6 +152,7 @@ public final class StoreNode implements NodeService {
     }
     registerGauges(context.meterRegistry());
     raftHost.start();
+    member.setReadiness(this::findUnreadyReason);
   }
 
   private void startWarmUp(Disk disk) {

@@ -1,0 +1,83 @@
+package io.phasegate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.phasegate.client.Phasegate;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.client.table.Table;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
+import io.phasegate.protocol.ErrorCode;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What operators and applications see while nodes fail. */
+@Timeout(300)
+class NodeFailureTest {
+  record Item(String name) {}
+
+  private static final Format<Item> ITEM = Format.define("item", 1, JsonCodec.of(Item.class));
+
+  @TempDir private Path directory;
+
+  @Test
+  void statusNamesEachUnreadyNodeUntilItIsReady() throws Exception {
+    try (TestCluster cluster = TestCluster.startReplicated(directory)) {
+      cluster.stopNode("table-1");
+      cluster.stopNode("table-2");
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.runSuccessfully("status"))
+                      .contains("table-1: ", "table-2: ")
+                      .containsPattern("table-3: .*no leader is known"));
+
+      cluster.startNode("table-1");
+      cluster.startNode("table-2");
+      waitUntilAllNodesAreReady(cluster);
+    }
+  }
+
+  @Test
+  void interruptEndsBlockingCalls() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory);
+        Phasegate client = cluster.connectClient("web", ITEM)) {
+      Table<Item> table = client.getTable(ITEM);
+      cluster.stopNodes();
+
+      assertThat(callAndInterrupt(() -> table.put("key", new Item("tea"))).join())
+          .isInstanceOfSatisfying(
+              WriteResult.Unknown.class,
+              result -> assertThat(result.code()).isEqualTo(ErrorCode.INTERRUPTED));
+      assertThatThrownBy(() -> callAndInterrupt(() -> cluster.connectClient("web", ITEM)).join())
+          .hasMessageContaining("INTERRUPTED");
+    }
+  }
+
+  private static <R> CompletableFuture<R> callAndInterrupt(Supplier<R> call) {
+    return CompletableFuture.supplyAsync(
+        call,
+        task -> {
+          Thread thread = new Thread(task);
+          thread.start();
+          await()
+              .atMost(TestCluster.TIMEOUT)
+              .until(() -> thread.getState() == Thread.State.WAITING);
+          thread.interrupt();
+        });
+  }
+
+  private static void waitUntilAllNodesAreReady(TestCluster cluster) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(
+            () -> assertThat(cluster.runSuccessfully("status")).doesNotContain("Unready nodes"));
+  }
+}
