@@ -107,6 +107,7 @@ final class CoordinatorEndpoint {
   private CompletableFuture<AdminResult> executeCommand(AdminCommand command) {
     RequestChecks.checkCommand(command);
     LogCommand.Builder logCommand = LogCommand.newBuilder().setAdmin(command);
+    logCommand.setKeepsRecordedBuild(command.hasRecordBuild());
     if (command.hasEvict()) {
       logCommand.addAllEvictedNodeIds(roster.selectNodeIds(command.getEvict()));
     } else if (command.hasReplaceCacheReplica()) {

@@ -47,8 +47,8 @@ final class BarrierParticipant {
   }
 
   /** Returns why this build cannot run in {@code candidate}, if it cannot. */
-  Optional<String> findMissingCodec(FleetState candidate) {
-    return FenceRules.findMissingCodec(candidate, registration.getCapabilitiesList());
+  Optional<String> findIncompatibility(FleetState candidate) {
+    return FenceRules.findIncompatibility(candidate, registration.getCapabilitiesList());
   }
 
   /** Adopts a committed state above the known epoch, for which the build has all codecs. */
@@ -77,7 +77,8 @@ final class BarrierParticipant {
 
   /** Confirms {@code round} after a peer check, unless it is old or the build lacks a codec. */
   void confirmRound(ConfirmRound round) {
-    if (round.getId() > receivedRoundId && findMissingCodec(round.getProposedState()).isEmpty()) {
+    if (round.getId() > receivedRoundId
+        && findIncompatibility(round.getProposedState()).isEmpty()) {
       receivedRoundId = round.getId();
       peerChecker
           .findUnreachableNodes(environment, round, state.getCacheReplicaMap())

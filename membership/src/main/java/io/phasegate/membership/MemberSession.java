@@ -259,9 +259,9 @@ public final class MemberSession {
     if (committed.getEpoch() <= barrier.getKnownEpoch()) {
       return;
     }
-    Optional<String> missingCodec = barrier.findMissingCodec(committed);
-    if (missingCodec.isPresent()) {
-      refuseMember(new PhasegateException(ErrorCode.NOT_ADMITTED, missingCodec.get()));
+    Optional<String> incompatibility = barrier.findIncompatibility(committed);
+    if (incompatibility.isPresent()) {
+      refuseMember(new PhasegateException(ErrorCode.NOT_ADMITTED, incompatibility.get()));
     } else {
       barrier.adoptState(committed);
       resolvePendingFence();

@@ -2,6 +2,8 @@ package io.phasegate.testkit;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
+import io.phasegate.core.store.BuildCompatibility;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.VersionLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +31,12 @@ public final class FormatTester {
    */
   public void checkChange(Build<?> oldBuild, Build<?> newBuild) {
     checkBuildsOverlap(oldBuild.format(), newBuild.format());
+    BuildCompatibility.findConflict(
+            FormatState.getDefaultInstance(), newBuild.format().getCapability())
+        .ifPresent(
+            impurity -> {
+              throw new AssertionError(impurity);
+            });
     Random random = new Random(seed);
     for (int recordIndex = 0; recordIndex < recordCount; recordIndex++) {
       RecordHistory history = new RecordHistory(oldBuild, newBuild, random);

@@ -86,10 +86,10 @@ public record DryRun(
   }
 
   private void checkVersions(FleetState state) {
-    Optional<String> missingCodec =
-        FenceRules.findMissingCodec(state, List.of(format.getCapability()));
-    if (missingCodec.isPresent()) {
-      throw new PhasegateException(ErrorCode.NOT_ADMITTED, missingCodec.get());
+    Optional<String> incompatibility =
+        FenceRules.findIncompatibility(state, List.of(format.getCapability()));
+    if (incompatibility.isPresent()) {
+      throw new PhasegateException(ErrorCode.NOT_ADMITTED, incompatibility.get());
     }
     int oldestVersion = state.getFormatsOrThrow(format.getName()).getLiveVersions(0);
     if (targetVersion <= oldestVersion || !format.getVersions().contains(targetVersion)) {

@@ -26,9 +26,16 @@ public final class Admission {
   private final Steps steps;
   private final MemberRegistry members;
   private final VersionRegistry versions;
+  private final ChangeRegistry changes;
   private final AuditLog auditLog;
 
-  Admission(Steps steps, MemberRegistry members, VersionRegistry versions, AuditLog auditLog) {
+  Admission(
+      Steps steps,
+      MemberRegistry members,
+      VersionRegistry versions,
+      ChangeRegistry changes,
+      AuditLog auditLog) {
+    this.changes = changes;
     this.steps = steps;
     this.members = members;
     this.versions = versions;
@@ -37,12 +44,16 @@ public final class Admission {
 
   /** Returns the NOT_ADMITTED or FINGERPRINT_MISMATCH refusal that {@code build} would get now. */
   public Optional<PhasegateException> findRefusal(ServiceBuild build) {
-    return FenceRules.findMissingCodec(steps.getCommittedState(), build.getCapabilitiesList())
-        .map(reason -> new PhasegateException(ErrorCode.NOT_ADMITTED, reason))
-        .or(
-            () ->
-                findLayoutConflict(build)
-                    .map(reason -> new PhasegateException(ErrorCode.FINGERPRINT_MISMATCH, reason)));
+    FleetState state = steps.getCommittedState();
+    Optional<String> layoutConflict = findLayoutConflict(build);
+    if (layoutConflict.isPresent()
+        && FenceRules.findMissingCodec(state, build.getCapabilitiesList()).isEmpty()) {
+      return Optional.of(
+          new PhasegateException(ErrorCode.FINGERPRINT_MISMATCH, layoutConflict.get()));
+    }
+    return FenceRules.findIncompatibility(state, build.getCapabilitiesList())
+        .or(() -> ConverterRules.findChainConflict(build, state, members, versions))
+        .map(reason -> new PhasegateException(ErrorCode.NOT_ADMITTED, reason));
   }
 
   void registerMember(RegisterRequest request, long timeMillis) {
@@ -92,7 +103,7 @@ public final class Admission {
         .findProposal()
         .flatMap(
             proposal ->
-                FenceRules.findMissingCodec(proposal.getState(), build.getCapabilitiesList()))
+                FenceRules.findIncompatibility(proposal.getState(), build.getCapabilitiesList()))
         .isPresent()) {
       steps.cancelProposal();
     }
@@ -140,9 +151,7 @@ public final class Admission {
                 binding -> binding.toBuilder().setFirstEpoch(committedState.getEpoch() + 1).build())
             .distinct()
             .toList();
-    if (newFormats.isEmpty() && newBindings.isEmpty()) {
-      return;
-    }
+
     Limits.checkSize(
         "formatCount",
         (long) committedState.getFormatsCount() + newFormats.size(),
@@ -162,6 +171,10 @@ public final class Admission {
           capability.getFormat(),
           FormatState.newBuilder().addLiveVersions(version).setWriteVersion(version).build());
     }
+    request.getCapabilitiesList().forEach(capability -> registerVersions(state, capability));
+    if (state.build().equals(committedState)) {
+      return;
+    }
     commitRegistration(state);
     newFormats.forEach(capability -> recordFirstVersion(capability, timeMillis));
     for (CacheBinding binding : newBindings) {
@@ -170,6 +183,21 @@ public final class Admission {
           binding.getCacheFormat(),
           "registered a cache binding to tableFormat=%s with keyPrefix=\"%s\""
               .formatted(binding.getTableFormat(), binding.getKeyPrefix()));
+    }
+  }
+
+  /** Puts fingerprints into the state, against which shards check a start during an outage. */
+  private void registerVersions(FleetState.Builder state, FormatCapability capability) {
+    if (capability.getIdentityScheme() != 0) {
+      String format = capability.getFormat();
+      capability.getVersionsList().forEach(layout -> versions.reserveVersion(format, layout));
+      state.putFormats(
+          format,
+          ConverterRules.registerVersions(
+              state.getFormatsOrThrow(format),
+              capability,
+              versions,
+              changes.isRollingBack(format)));
     }
   }
 

@@ -54,7 +54,7 @@ public final class CoordinatorState {
     changes = new ChangeRegistry(snapshot.getChangesList(), steps, auditLog);
     recentRequestIds = new RecentIds(snapshot.getRecentRequestIdsList());
     planner = new StepPlanner(steps, members, changes);
-    admission = new Admission(steps, members, versions, auditLog);
+    admission = new Admission(steps, members, versions, changes, auditLog);
     transitions = new StepTransitions(steps, versions, changes, planner);
     changeCommands = new ChangeCommands(steps, members, changes, transitions);
     fleetCommands = new FleetCommands(steps, members, transitions);
@@ -203,7 +203,10 @@ public final class CoordinatorState {
           case EVICT ->
               fleetCommands.evictMembers(command.getEvict(), logCommand.getEvictedNodeIdsList());
           case RETIRE_SERVICE -> fleetCommands.retireService(command.getRetireService());
-          case RECORD_BUILD -> fleetCommands.recordBuild(command.getRecordBuild());
+          case RECORD_BUILD ->
+              logCommand.getKeepsRecordedBuild()
+                  ? fleetCommands.recordBuild(command.getRecordBuild())
+                  : fleetCommands.replaceRememberedBuild(command.getRecordBuild());
           case REPLACE_CACHE_REPLICA ->
               fleetCommands.replaceCacheReplica(command.getReplaceCacheReplica());
           case ACTION_NOT_SET ->

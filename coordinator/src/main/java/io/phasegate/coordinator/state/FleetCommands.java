@@ -60,6 +60,14 @@ final class FleetCommands {
   }
 
   AdminResult.Builder recordBuild(ServiceBuild build) {
+    members.checkCapacity(build);
+    return createUnchanged(
+            "service=%s is remembered as build=%s".formatted(build.getService(), build.getBuild()))
+        .setChanged(members.recordBuild(build));
+  }
+
+  /** Replays a {@code record_build} entry of release 0.1. */
+  AdminResult.Builder replaceRememberedBuild(ServiceBuild build) {
     if (members.isServiceRunning(build.getService())) {
       return createUnchanged(
           "service=" + build.getService() + " has registered processes, which define its build");

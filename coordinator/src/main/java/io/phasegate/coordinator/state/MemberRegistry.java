@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * The members, grouped by build so that a precondition costs time in proportion to the number of
- * builds. A service with no member is represented by its remembered build.
+ * builds. A service with no member is represented by its last build. A recorded build counts
+ * whether or not the service runs.
  */
 public final class MemberRegistry {
   private static final int MAX_MEMBER_COUNT = 100_000;
@@ -29,6 +30,7 @@ public final class MemberRegistry {
   private final Map<Long, Member> nodes = new LinkedHashMap<>();
   private final Map<ServiceBuild, Set<Long>> sessionIdsByBuild = new LinkedHashMap<>();
   private final Map<String, ServiceBuild> rememberedBuilds = new TreeMap<>();
+  private final Map<String, ServiceBuild> recordedBuilds = new TreeMap<>();
   private final Set<String> knownNodeIds;
   private final RecentIds deregisteredIds;
   private MembershipListener listener = MembershipListener.NONE;
@@ -43,6 +45,9 @@ public final class MemberRegistry {
     snapshot
         .getRememberedBuildsList()
         .forEach(build -> rememberedBuilds.put(build.getService(), build));
+    snapshot
+        .getRecordedBuildsList()
+        .forEach(build -> recordedBuilds.put(build.getService(), build));
   }
 
   public void setListener(MembershipListener listener) {
@@ -78,9 +83,16 @@ public final class MemberRegistry {
     return sessionIds.stream().flatMap(sessionId -> findMember(sessionId).stream()).toList();
   }
 
-  /** Returns the last build of each service that has no member. */
+  /**
+   * Returns the last build of each service that has no member, and the recorded builds that have
+   * none.
+   */
   public Collection<ServiceBuild> getRememberedBuilds() {
-    return Collections.unmodifiableCollection(rememberedBuilds.values());
+    return Stream.concat(
+            rememberedBuilds.values().stream(),
+            recordedBuilds.values().stream().filter(build -> !sessionIdsByBuild.containsKey(build)))
+        .distinct()
+        .toList();
   }
 
   /** Returns the running builds, then the remembered ones. */
@@ -113,7 +125,9 @@ public final class MemberRegistry {
     Limits.checkSize("memberCount", members.size() + 1L, MAX_MEMBER_COUNT);
     if (!sessionIdsByBuild.containsKey(build)) {
       Limits.checkSize(
-          "buildCount", sessionIdsByBuild.size() + 1L + rememberedBuilds.size(), MAX_BUILD_COUNT);
+          "buildCount",
+          sessionIdsByBuild.size() + 1L + rememberedBuilds.size() + recordedBuilds.size(),
+          MAX_BUILD_COUNT);
     }
   }
 
@@ -151,9 +165,17 @@ public final class MemberRegistry {
     return !build.equals(rememberedBuilds.put(build.getService(), build));
   }
 
+  /** Replaces the service's recorded and last build, and returns whether either changed. */
+  boolean recordBuild(ServiceBuild build) {
+    ServiceBuild lastBuild = rememberedBuilds.remove(build.getService());
+    return !build.equals(recordedBuilds.put(build.getService(), build))
+        || (lastBuild != null && !lastBuild.equals(build));
+  }
+
   /** Returns whether {@code service} had a remembered build. */
   boolean forgetService(String service) {
-    return rememberedBuilds.remove(service) != null;
+    boolean wasRecorded = recordedBuilds.remove(service) != null;
+    return rememberedBuilds.remove(service) != null || wasRecorded;
   }
 
   /** Returns whether the node was unknown. */
@@ -165,6 +187,7 @@ public final class MemberRegistry {
     MembersSnapshot.Builder snapshot =
         MembersSnapshot.newBuilder()
             .addAllRememberedBuilds(rememberedBuilds.values())
+            .addAllRecordedBuilds(recordedBuilds.values())
             .addAllKnownNodeIds(knownNodeIds)
             .addAllDeregisteredSessionIds(deregisteredIds.toList());
     Map<ServiceBuild, Integer> buildIndexes = new LinkedHashMap<>();

@@ -47,9 +47,9 @@ public final class Operations {
             "writeVersion=%d of format=%s is not in liveVersions=%s"
                 .formatted(format.getWriteVersion(), operation.getFormat(), liveVersions));
       }
-      next.putFormats(
-          operation.getFormat(),
-          format.clearLiveVersions().addAllLiveVersions(liveVersions).build());
+      format.clearLiveVersions().addAllLiveVersions(liveVersions);
+      ConverterRules.updatePins(format, operation);
+      next.putFormats(operation.getFormat(), format.build());
     }
     return next;
   }

@@ -86,16 +86,21 @@ public final class StepPlanner {
             .streamBuilds()
             .noneMatch(
                 build -> Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion()))
-        && findTargetLayout(change).isPresent();
+        && findTargetLayout(change).isPresent()
+        && ConverterRules.findDisagreeingBuilds(members, change).isEmpty();
   }
 
   private Optional<Operation> planSwitch(Change change) {
     if (change.getHoldsList().contains(Hold.BEFORE_SWITCH)
-        || steps.getFormatState(change.getFormat()).getWriteVersion() != change.getFromVersion()) {
+        || steps.getFormatState(change.getFormat()).getWriteVersion() != change.getFromVersion()
+        || !ConverterRules.findDisagreeingBuilds(members, change).isEmpty()) {
       return Optional.empty();
     }
-    return Optional.of(
-        Operations.createOperation(Operation.Kind.SWITCH, change, change.getTargetVersion()));
+    Operation.Builder operation =
+        Operations.createOperation(Operation.Kind.SWITCH, change, change.getTargetVersion())
+            .toBuilder();
+    ConverterRules.findCommonIdentity(members, change).ifPresent(operation::setConverter);
+    return Optional.of(operation.build());
   }
 
   private boolean canContract(Change change, long nowMillis) {

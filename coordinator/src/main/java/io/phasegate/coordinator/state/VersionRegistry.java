@@ -32,12 +32,27 @@ public final class VersionRegistry {
 
   /**
    * Binds a version number to {@code layout} permanently, unless it has a layout. A build stores
-   * residuals of a version before that version is live, and no other layout could merge them.
+   * residuals of a version before that version is live, and no other layout could merge them. A
+   * layout from release 0.1 takes the extended fingerprint of the first build that has one.
    */
   void reserveVersion(String format, VersionLayout layout) {
-    if (findRecord(format, layout.getVersion()).isEmpty()) {
-      putRecord(VersionRecord.newBuilder().setFormat(format).setLayout(layout));
+    VersionRecord.Builder record =
+        findRecord(format, layout.getVersion())
+            .map(VersionRecord::toBuilder)
+            .orElseGet(() -> VersionRecord.newBuilder().setFormat(format));
+    int predecessorVersion =
+        Math.max(
+            record.getLayout().getPredecessorVersion(), layout.getConverter().getSourceVersion());
+    if (!record.hasLayout()
+        || (record.getLayout().getExtendedFingerprint() == 0
+            && layout.getExtendedFingerprint() != 0)) {
+      record.setLayout(layout);
     }
+    putRecord(
+        record.setLayout(
+            record.getLayout().toBuilder()
+                .clearConverter()
+                .setPredecessorVersion(predecessorVersion)));
   }
 
   /** Records that {@code epoch} made a version live. */

@@ -1,6 +1,7 @@
 package io.phasegate.coordinator.status;
 
 import io.phasegate.coordinator.state.Builds;
+import io.phasegate.coordinator.state.ConverterRules;
 import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.state.MemberRegistry;
 import io.phasegate.coordinator.state.StepPlanner;
@@ -13,6 +14,7 @@ import io.phasegate.protocol.ServiceBuild;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Explains why a change has no step in progress. */
 final class ChangeBlockers {
@@ -64,6 +66,7 @@ final class ChangeBlockers {
 
   private void addExpandBlockers() {
     addHold(Hold.BEFORE_EXPAND, "promote");
+    addConverterBlocker();
     MemberRegistry members = state.getMembers();
     int version = change.getTargetVersion();
     Predicate<ServiceBuild> lacksCodec = build -> Builds.lacksCodec(build, format, version);
@@ -83,9 +86,12 @@ final class ChangeBlockers {
                 blockers.add(
                     Blockers.createBlocker(
                             Blocker.Kind.REMEMBERED_BUILD,
-                            "the service is not running, and its last build has no codec for version="
+                            "the last or recorded build of the service has no codec for version="
                                 + version,
-                            deployAction + ", or run `phasegate retire " + build.getService() + "`")
+                            deployAction
+                                + " and record it, or run `phasegate retire "
+                                + build.getService()
+                                + "`")
                         .setService(build.getService())
                         .setBuild(build.getBuild())));
     if (state.getPlanner().findTargetLayout(change).isEmpty()
@@ -95,8 +101,25 @@ final class ChangeBlockers {
     }
   }
 
+  private void addConverterBlocker() {
+    List<ServiceBuild> builds = ConverterRules.findDisagreeingBuilds(state.getMembers(), change);
+    if (!builds.isEmpty()) {
+      blockers.add(
+          Blocker.Kind.CONVERTERS,
+          builds.stream()
+                  .map(
+                      build ->
+                          "build=%s of service=%s".formatted(build.getBuild(), build.getService()))
+                  .collect(Collectors.joining(" and "))
+              + " have different converters to version="
+              + change.getTargetVersion(),
+          "deploy the same converters to every service");
+    }
+  }
+
   private void addSwitchBlockers() {
     addHold(Hold.BEFORE_SWITCH, "promote");
+    addConverterBlocker();
     if (state.getSteps().getFormatState(format).getWriteVersion() != change.getFromVersion()) {
       blockers.add(
           Blocker.Kind.EARLIER_CHANGE,

@@ -3,6 +3,7 @@ package io.phasegate.coordinator.status;
 import io.phasegate.coordinator.state.Builds;
 import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.Blocker;
 import io.phasegate.protocol.CanDeployResponse;
 import io.phasegate.protocol.Change;
@@ -32,13 +33,22 @@ public final class DeploymentCheck {
               .findRefusal(
                   build.toBuilder().clearCapabilities().addCapabilities(capability).build());
       if (refusal.isPresent()) {
+        boolean isConverterConflict =
+            refusal.get().getCode() == ErrorCode.NOT_ADMITTED
+                && FenceRules.findMissingCodec(
+                        state.getSteps().getCommittedState(), List.of(capability))
+                    .isEmpty();
         String nextAction =
             refusal.get().getCode() == ErrorCode.FINGERPRINT_MISMATCH
                 ? "give the new layout a new version number"
-                : describeNextAction(state, capability);
+                : isConverterConflict
+                    ? "correct the converters, or follow the order that the refusal states"
+                    : describeNextAction(state, capability);
         response.addBlockers(
             Blockers.createBlocker(
-                    Blocker.Kind.MISSING_CODEC, refusal.get().getFailure().getMessage(), nextAction)
+                    isConverterConflict ? Blocker.Kind.CONVERTERS : Blocker.Kind.MISSING_CODEC,
+                    refusal.get().getFailure().getMessage(),
+                    nextAction)
                 .setService(build.getService())
                 .setBuild(build.getBuild()));
       } else {

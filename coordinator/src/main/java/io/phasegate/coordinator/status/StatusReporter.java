@@ -22,7 +22,6 @@ import io.phasegate.protocol.MemberStatus;
 import io.phasegate.protocol.MemberStatus.Verdict;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.ServiceBuild;
-import io.phasegate.protocol.VersionLayout;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -97,7 +96,9 @@ public final class StatusReporter {
         .getCapabilitiesBuilderList()
         .forEach(
             capability ->
-                capability.getVersionsBuilderList().forEach(VersionLayout.Builder::clearFields));
+                capability
+                    .getVersionsBuilderList()
+                    .forEach(layout -> layout.clearFields().clearEncodings().clearConverter()));
     return BuildStatus.newBuilder()
         .setBuild(summary)
         .setSessionCount(state.getMembers().countMembers(build))

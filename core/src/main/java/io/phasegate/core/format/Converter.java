@@ -1,5 +1,7 @@
 package io.phasegate.core.format;
 
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -8,21 +10,27 @@ public final class Converter<S, T> {
   final Function<S, T> function;
   final @Nullable Merge<T> merge;
   final boolean lossless;
+  final int revision;
 
-  private Converter(Function<S, T> function, @Nullable Merge<T> merge, boolean lossless) {
+  private Converter(
+      Function<S, T> function, @Nullable Merge<T> merge, boolean lossless, int revision) {
     this.function = function;
     this.merge = merge;
     this.lossless = lossless;
+    this.revision = revision;
   }
 
-  /** Wraps {@code function}, which must be thread-safe and must not modify its argument. */
+  /**
+   * Wraps {@code function}, which must be thread-safe and pure: its result depends only on its
+   * argument, which it does not modify.
+   */
   public static <S, T> Converter<S, T> of(Function<S, T> function) {
-    return new Converter<>(function, null, false);
+    return new Converter<>(function, null, false, 0);
   }
 
   /** Replaces the built-in rule that restores the target version's residual after conversion. */
   public Converter<S, T> withMerge(Merge<T> merge) {
-    return new Converter<>(function, merge, lossless);
+    return new Converter<>(function, merge, lossless, revision);
   }
 
   /**
@@ -30,7 +38,24 @@ public final class Converter<S, T> {
    * an unkeyed list needs no merge function. A value that contradicts this fails to convert.
    */
   public Converter<S, T> declareLossless() {
-    return new Converter<>(function, merge, true);
+    return new Converter<>(function, merge, true, revision);
+  }
+
+  /**
+   * Declares a revision, which is 0 by default. A converter is identified by its results on
+   * generated samples and by this number. Raise it with a correction that only particular values
+   * reveal.
+   */
+  public Converter<S, T> withRevision(int revision) {
+    if (revision < 0) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT, "revision=" + revision + " must not be negative");
+    }
+    return new Converter<>(function, merge, lossless, revision);
+  }
+
+  Converter<S, T> withFunction(Function<S, T> replacement) {
+    return new Converter<>(replacement, merge, lossless, revision);
   }
 
   /** Combines a converted value with what the opposite conversion lost earlier. */

@@ -167,7 +167,19 @@ final class FieldDiff {
   /** Compares serialized values, because a type need not implement {@code equals}. */
   private void compareEncodings(
       Shape shape, @Nullable Object original, @Nullable Object roundTripped) throws IOException {
-    addIfDifferent(encodeNullable(shape, original), encodeNullable(shape, roundTripped));
+    ByteString originalEncoding = encodeNullable(shape, original);
+    ByteString roundTrippedEncoding = encodeNullable(shape, roundTripped);
+    boolean differsOnlyInNonce =
+        original != null
+            && roundTripped != null
+            && !shape.hasExactEquals()
+            && !Objects.equals(originalEncoding, roundTrippedEncoding)
+            && !Objects.equals(originalEncoding, encodeNullable(shape, original))
+            && ValueDigests.computeDigest(shape, original)
+                == ValueDigests.computeDigest(shape, roundTripped);
+    if (!differsOnlyInNonce) {
+      addIfDifferent(originalEncoding, roundTrippedEncoding);
+    }
   }
 
   private void addIfDifferent(@Nullable ByteString original, @Nullable ByteString roundTripped) {

@@ -3,6 +3,7 @@ package io.phasegate.core.format;
 import com.google.protobuf.ByteString;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.BuildCompatibility;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
@@ -41,19 +42,24 @@ public final class Format<T> {
   /** Element i converts from element i to element i + 1 of {@code versions}. */
   private final List<Conversion> upConversions;
 
+  private final List<ConverterPair> converters;
   private final FormatCapability capability;
   private final CodecWarmup warmup = new CodecWarmup();
 
-  private Format(String name, List<Version> versions, List<Conversion> upConversions) {
+  private Format(String name, List<Version> versions, List<ConverterPair> converters) {
     this.name = name;
     this.versions = versions;
     this.versionNumbers = versions.stream().map(Version::number).toList();
-    this.upConversions = upConversions;
+    this.converters = converters;
+    this.upConversions = converters.stream().map(ConverterPair::upConversion).toList();
     FormatCapability.Builder builder = FormatCapability.newBuilder().setFormat(name);
     for (Version version : versions) {
       builder.addVersions(Layouts.createLayout(version.number(), version.codec()));
     }
-    this.capability = builder.build();
+    for (int index = 0; index < converters.size(); index++) {
+      builder.getVersionsBuilder(index + 1).setConverter(converters.get(index).identity());
+    }
+    this.capability = builder.setIdentityScheme(BuildCompatibility.IDENTITY_SCHEME).build();
   }
 
   /** Defines a format by the oldest version that this build supports. */
@@ -90,7 +96,9 @@ public final class Format<T> {
     MergeValidator.checkMergeable(name, conversion.reverse());
     MergeValidator.checkMergeable(name, conversion);
     return new Format<>(
-        name, appendElement(versions, added), appendElement(upConversions, conversion));
+        name,
+        appendElement(versions, added),
+        appendElement(converters, ConverterPair.create(conversion)));
   }
 
   public String getName() {
@@ -161,7 +169,27 @@ public final class Format<T> {
     if (writeIndex != getNewestIndex()) {
       warmup.runCodec(versions.get(getNewestIndex()).codec(), value);
     }
-    return createEnvelope(state, payload, residuals);
+    Envelope envelope = createEnvelope(state, payload, residuals);
+    checkRollback(envelope, state);
+    return envelope;
+  }
+
+  /** Refuses a record that a rollback to any older live version could not convert. */
+  private void checkRollback(Envelope envelope, FormatState state) {
+    for (int index = 0;
+        index < state.getLiveVersionsCount()
+            && state.getLiveVersions(index) < envelope.getVersion();
+        index++) {
+      int version = state.getLiveVersions(index);
+      try {
+        convert(envelope, state.toBuilder().setWriteVersion(version).build());
+      } catch (PhasegateException e) {
+        String message =
+            "the value would block a rollback to version=%d, which is live until its contract: %s"
+                .formatted(version, e.getFailure().getMessage());
+        throw new PhasegateException(e.getFailure().toBuilder().setMessage(message).build(), e);
+      }
+    }
   }
 
   /**

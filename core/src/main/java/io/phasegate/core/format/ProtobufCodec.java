@@ -26,6 +26,10 @@ public final class ProtobufCodec<T extends Message> extends StructuredCodec<T> {
         defaultInstance, shapes.withKey(getKeyedElement(listPath, keyField), keyField));
   }
 
+  Message.Builder createBuilder() {
+    return defaultInstance.newBuilderForType();
+  }
+
   @Override
   public ByteString encode(T value) {
     return value.toByteString();

@@ -114,7 +114,7 @@ final class ResidualMerge {
         mergedSourceForm = sourceForm;
         return null;
       }
-    } catch (FieldPatch.UnknownPathException e) {
+    } catch (FieldPatch.UnknownPathException | CheckedFunction.ImpurityException e) {
       throw e;
     } catch (IOException | RuntimeException invalidCombination) {
       // A constructor or converter rejects these fields beside the edited ones, so the edit wins.

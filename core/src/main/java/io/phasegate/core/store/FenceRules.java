@@ -87,6 +87,23 @@ public final class FenceRules {
   }
 
   /** Returns why a build with {@code capabilities} cannot run in {@code state}, if it cannot. */
+  public static Optional<String> findIncompatibility(
+      FleetState state, List<FormatCapability> capabilities) {
+    return findMissingCodec(state, capabilities)
+        .or(
+            () ->
+                capabilities.stream()
+                    .flatMap(
+                        capability ->
+                            BuildCompatibility.findConflict(
+                                state.getFormatsOrDefault(
+                                    capability.getFormat(), FormatState.getDefaultInstance()),
+                                capability)
+                                .stream())
+                    .findFirst());
+  }
+
+  /** Names a live version of {@code state} for which {@code capabilities} have no codec. */
   public static Optional<String> findMissingCodec(
       FleetState state, List<FormatCapability> capabilities) {
     for (FormatCapability capability : capabilities) {
@@ -139,8 +156,9 @@ public final class FenceRules {
   }
 
   /**
-   * Records {@code process} as unregistered. Throws NOT_ADMITTED unless it has codecs for the fence
-   * and the confirmed proposal, and UNKNOWN_FORMAT if the fence lacks one of its formats.
+   * Records {@code process} as unregistered. Throws NOT_ADMITTED unless it is compatible with the
+   * fence and the confirmed proposal, and UNKNOWN_FORMAT if the fence lacks one of its formats or
+   * versions.
    */
   public static ShardControlState admitProcess(
       ShardControlState control, UnregisteredProcess process) {
@@ -153,11 +171,26 @@ public final class FenceRules {
             "format=" + capability.getFormat() + " can only be registered by the coordinator");
       }
     }
-    Optional<String> missingCodec =
-        findMissingCodec(fence, process.getCapabilitiesList())
-            .or(() -> findMissingCodec(control.getConfirmedState(), process.getCapabilitiesList()));
-    if (missingCodec.isPresent()) {
-      throw createRefusal(ErrorCode.NOT_ADMITTED, fence, missingCodec.get());
+    Optional<String> incompatibility =
+        findIncompatibility(fence, process.getCapabilitiesList())
+            .or(
+                () ->
+                    findIncompatibility(
+                        control.getConfirmedState(), process.getCapabilitiesList()));
+    if (incompatibility.isPresent()) {
+      throw createRefusal(ErrorCode.NOT_ADMITTED, fence, incompatibility.get());
+    }
+    for (FormatCapability capability : process.getCapabilitiesList()) {
+      Optional<Integer> version =
+          BuildCompatibility.findUnregisteredVersion(
+              fence.getFormatsOrThrow(capability.getFormat()), capability);
+      if (version.isPresent()) {
+        throw createRefusal(
+            ErrorCode.UNKNOWN_FORMAT,
+            fence,
+            "version=%d of format=%s can only be registered by the coordinator"
+                .formatted(version.get(), capability.getFormat()));
+      }
     }
     return removeProcesses(control, List.of(process.getIdentity().getSessionId()))
         .addUnregisteredProcesses(process)

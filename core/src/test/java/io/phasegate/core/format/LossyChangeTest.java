@@ -8,6 +8,7 @@ import io.phasegate.core.format.Orders.ItemV1;
 import io.phasegate.protocol.Envelope;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import org.junit.jupiter.api.Tag;
@@ -72,27 +73,26 @@ class LossyChangeTest {
 
   @Test
   @Tag("L2")
-  void keepsGeneratedUuidWhenOldCodeEdits() {
+  void keepsAssignedUuidWhenOldCodeEdits() {
     Upgrade<Named, Identified> upgrade =
         Upgrade.of(
             Named.class,
             Identified.class,
-            old -> new Identified(old.name(), UUID.randomUUID()),
+            old -> new Identified(old.name(), new UUID(0, 0)),
             value -> new Named(value.name()));
-    Identified written =
-        upgrade.newBuild().decode(upgrade.oldBuild().encode(new Named("a"), States.ONLY_V1, null));
+    Identified written = new Identified("a", UUID.randomUUID());
     assertThat(upgrade.readAfterEdit(written, new Named("b")))
         .isEqualTo(new Identified("b", written.id()));
   }
 
   @Test
-  void restoresFieldsWhenDownGeneratesAValue() {
+  void restoresFieldsWhenDownDerivesAValue() {
     Upgrade<Identified, Dollars> upgrade =
         Upgrade.of(
             Identified.class,
             Dollars.class,
             old -> new Dollars(old.name(), 0),
-            value -> new Identified(value.name(), UUID.randomUUID()));
+            value -> new Identified(value.name(), new UUID(0, Objects.hashCode(value.name()))));
     assertThat(upgrade.readAfterEdit(new Dollars("a", 7), new Identified("b", UUID.randomUUID())))
         .isEqualTo(new Dollars("b", 7));
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -195,6 +196,7 @@ class ShapeMergeTest {
   void mergesManyConflictingElementsInLessThanQuadraticTime() {
     int itemCount = 1000;
     AtomicLong convertedCount = new AtomicLong();
+    AtomicReference<Cart> lastArgument = new AtomicReference<>();
     Upgrade<OldCart, Cart> upgrade =
         Upgrade.of(
             JsonCodec.of(OldCart.class),
@@ -205,7 +207,12 @@ class ShapeMergeTest {
                         .map(item -> new Item(item.sku(), item.quantity() * 10, ""))
                         .toList()),
             value -> {
-              convertedCount.addAndGet(value.items().size());
+              // The purity check calls the function twice for each conversion of the merge.
+              if (lastArgument.compareAndSet(value, null)) {
+                convertedCount.addAndGet(value.items().size());
+              } else {
+                lastArgument.set(value);
+              }
               return new OldCart(
                   value.items().stream()
                       .map(item -> new ItemV1(item.sku(), item.quantity() / 10))

@@ -3,14 +3,19 @@ package io.phasegate.simulator.random;
 import io.phasegate.core.format.Codec;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
+import io.phasegate.core.store.BuildCompatibility;
 import io.phasegate.protocol.FleetState;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
-/** A release of the simulated application, with codecs for a range of versions of each format. */
-record Build(int oldestVersion, int newestVersion) {
+/**
+ * A release of the simulated application, with codecs for a range of versions of each format.
+ *
+ * @param converterVariant selects one of two pairs of converters between versions 1 and 2
+ */
+record Build(int oldestVersion, int newestVersion, int converterVariant) {
   /** Table rows and their cache entries. */
   static final String ACCOUNT = "account";
 
@@ -26,12 +31,33 @@ record Build(int oldestVersion, int newestVersion) {
   /** Formats are immutable and slow to define, so all runs share them. */
   private static final Map<String, Format<?>> FORMATS = new ConcurrentHashMap<>();
 
+  Build(int oldestVersion, int newestVersion) {
+    this(oldestVersion, newestVersion, 1);
+  }
+
+  /** Returns this build with the converter variant that {@code state} has pinned, if any. */
+  Build withPinnedConverters(FleetState state) {
+    return hasPinnedConverters(state)
+        ? this
+        : new Build(oldestVersion, newestVersion, converterVariant == 1 ? 2 : 1);
+  }
+
+  private boolean hasPinnedConverters(FleetState state) {
+    return FORMAT_NAMES.stream()
+        .filter(state::containsFormats)
+        .allMatch(
+            name ->
+                BuildCompatibility.findConflict(
+                        state.getFormatsOrThrow(name), getFormat(name).getCapability())
+                    .isEmpty());
+  }
+
   boolean hasCodec(int version) {
     return oldestVersion <= version && version <= newestVersion;
   }
 
   boolean isCapable(FleetState state) {
-    return streamLiveVersions(state).allMatch(this::hasCodec);
+    return streamLiveVersions(state).allMatch(this::hasCodec) && hasPinnedConverters(state);
   }
 
   static IntStream streamLiveVersions(FleetState state) {
@@ -44,7 +70,7 @@ record Build(int oldestVersion, int newestVersion) {
   Payload createPayload(long id) {
     return switch (newestVersion) {
       case 1 -> new Payload.V1(id, id, id);
-      case 2 -> new Payload.V2(id, id, id, id);
+      case 2 -> new Payload.V2(id, id, id, id, 0);
       default -> new Payload.V3(id, id, id);
     };
   }
@@ -68,8 +94,11 @@ record Build(int oldestVersion, int newestVersion) {
 
   private Format<Payload.V2> defineV2(String name) {
     Codec<Payload.V2> codec = JsonCodec.of(Payload.V2.class);
+    // One format only, because no build could match two formats pinned to different variants.
+    int variant = name.equals(ACCOUNT) ? converterVariant : 0;
     return hasCodec(1)
-        ? defineV1(name).addVersion(2, codec, Payload.V1::toV2, Payload.V2::toV1)
+        ? defineV1(name)
+            .addVersion(2, codec, old -> old.toV2(variant), value -> value.toV1(variant))
         : Format.define(name, 2, codec);
   }
 
@@ -82,6 +111,6 @@ record Build(int oldestVersion, int newestVersion) {
 
   @Override
   public String toString() {
-    return "v" + oldestVersion + "-v" + newestVersion;
+    return "v" + oldestVersion + "-v" + newestVersion + "-c" + converterVariant;
   }
 }

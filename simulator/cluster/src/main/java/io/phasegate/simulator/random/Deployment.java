@@ -24,6 +24,7 @@ final class Deployment {
   private final List<Application> applications = new ArrayList<>();
   private int startingCount;
   private int release = 1;
+  private int converterVariant = 1;
 
   Deployment(
       RunContext run,
@@ -57,6 +58,9 @@ final class Deployment {
   void changeFleet() {
     if (release == 1 || (release < Build.FINAL_VERSION && run.drawBoolean(0.06))) {
       release++;
+    }
+    if (run.drawBoolean(0.08)) {
+      converterVariant = converterVariant == 1 ? 2 : 1;
     }
     int processCount = applications.size() + startingCount;
     if (applications.size() > MIN_PROCESS_COUNT
@@ -97,6 +101,16 @@ final class Deployment {
             });
   }
 
+  /** Starts a build with every version. It retries, because a switch can pin other converters. */
+  CompletableFuture<Application> startFinalBuild() {
+    Build build =
+        new Build(1, Build.FINAL_VERSION).withPinnedConverters(checkers.fleet.getCommittedState());
+    return startApplication(build)
+        .exceptionallyCompose(
+            error ->
+                startApplication(build.withPinnedConverters(checkers.fleet.getCommittedState())));
+  }
+
   void stopApplication(Application application) {
     Participant participant = application.participant;
     applications.remove(application);
@@ -125,9 +139,13 @@ final class Deployment {
   private Build drawBuild() {
     if (run.drawBoolean(0.2)) {
       int newestVersion = run.random.nextInt(release) + 1;
-      return new Build(run.random.nextInt(newestVersion) + 1, newestVersion);
+      return new Build(
+          run.random.nextInt(newestVersion) + 1, newestVersion, run.random.nextInt(2) + 1);
     }
     return new Build(
-        Build.streamLiveVersions(checkers.fleet.getCommittedState()).min().orElseThrow(), release);
+            Build.streamLiveVersions(checkers.fleet.getCommittedState()).min().orElseThrow(),
+            release,
+            converterVariant)
+        .withPinnedConverters(checkers.fleet.getCommittedState());
   }
 }

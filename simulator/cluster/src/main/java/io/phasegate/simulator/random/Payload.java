@@ -15,8 +15,8 @@ interface Payload {
   Map<String, Long> toFields();
 
   record V1(long id, long onlyV1, long untilV2) implements Payload {
-    V2 toV2() {
-      return new V2(id, untilV2, 0, 0);
+    V2 toV2(int converterVariant) {
+      return new V2(id, untilV2, 0, 0, converterVariant);
     }
 
     @Override
@@ -25,9 +25,13 @@ interface Payload {
     }
   }
 
-  record V2(long id, long untilV2, long onlyV2, long sinceV2) implements Payload {
-    V1 toV1() {
-      return new V1(id, 0, untilV2);
+  /**
+   * {@code derivedBy} is the converter variant that derived the value, or 0 if a writer made it.
+   */
+  record V2(long id, long untilV2, long onlyV2, long sinceV2, int derivedBy) implements Payload {
+    /** Loses {@code untilV2} of a value that another variant derived. */
+    V1 toV1(int converterVariant) {
+      return new V1(id, 0, derivedBy == 0 || derivedBy == converterVariant ? untilV2 : 0);
     }
 
     V3 toV3() {
@@ -43,7 +47,7 @@ interface Payload {
 
   record V3(long id, long renamedSinceV2, long onlyV3) implements Payload {
     V2 toV2() {
-      return new V2(id, 0, 0, renamedSinceV2);
+      return new V2(id, 0, 0, renamedSinceV2, 0);
     }
 
     @Override

@@ -224,9 +224,12 @@ final class RandomRun {
   }
 
   private void finishChanges() {
-    run.simulation.awaitResult(deployment.startApplication(new Build(1, Build.FINAL_VERSION)));
+    Build finalBuild = run.simulation.awaitResult(deployment.startFinalBuild()).build;
     deployment.getApplications().stream()
-        .filter(application -> !application.build.hasCodec(Build.FINAL_VERSION))
+        .filter(
+            application ->
+                !application.build.hasCodec(Build.FINAL_VERSION)
+                    || application.build.converterVariant() != finalBuild.converterVariant())
         .forEach(deployment::stopApplication);
     waitUntilEmpty(
         "unfinishedChanges",

@@ -193,7 +193,7 @@ class TableBackfillTest {
         backfill.startWorker(
             Carts.createNewBuild(
                 name -> {
-                  if (conversionCount.incrementAndGet() == 1) {
+                  if ("old".equals(name) && conversionCount.incrementAndGet() == 1) {
                     // The whole rollback runs while this converter call is on the stack.
                     worker.get().pause();
                     if (evicted) {

@@ -45,6 +45,10 @@ class SafeguardTest {
             new MethodPatch(
                 "core.store.FenceRules", "findMissingCodec", "return java.util.Optional.empty();")),
         describeSafeguard(
+            "converter identity",
+            Property.P2,
+            new MethodPatch("core.store.BuildCompatibility", "areEquivalent", "return true;")),
+        describeSafeguard(
             "confirmation",
             Property.P7,
             new MethodPatch(

@@ -1,0 +1,160 @@
+package io.phasegate.core.format;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A converter's function that verifies its own purity. Each call runs the function twice and
+ * compares the results, and compares the argument before and after. Some calls also repeat an
+ * earlier conversion, which reveals a dependence on a clock or a lookup. Thread-safe.
+ */
+final class CheckedFunction implements Function<Object, Object> {
+  private static final int REFERENCE_COUNT = 8;
+
+  /** Each of the first calls repeats an earlier conversion; later, one in REPLAY_INTERVAL does. */
+  private static final int INITIAL_CALL_COUNT = 1024;
+
+  private static final int REPLAY_INTERVAL = 17;
+  private static final int REFERENCE_INTERVAL = 4099;
+
+  private final Version source;
+  private final Version target;
+  private final Function<Object, Object> function;
+
+  /** The first element stays, so that it spans the life of the process. */
+  private volatile List<Reference> references = List.of();
+
+  private volatile @Nullable String permanentViolation;
+
+  /** Not synchronized: a lost increment only shifts the next replay. */
+  private int callCount;
+
+  /** A private copy of an argument, and the field digests of its first result. */
+  @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+  private record Reference(Object argument, long[] resultDigests) {}
+
+  /** A converter is not a pure function. */
+  static final class ImpurityException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    ImpurityException(String message) {
+      super(message);
+    }
+
+    @Override
+    @SuppressWarnings("OverrideThrowableToString") // The class name means nothing to a user.
+    public String toString() {
+      return String.valueOf(getMessage());
+    }
+  }
+
+  CheckedFunction(Version source, Version target, Function<Object, Object> function) {
+    this.source = source;
+    this.target = target;
+    this.function = function;
+  }
+
+  @Override
+  public Object apply(Object argument) {
+    Object result = applyTwice(argument);
+    int callIndex = callCount++ & Integer.MAX_VALUE;
+    if (callIndex < INITIAL_CALL_COUNT || callIndex % REPLAY_INTERVAL == 0) {
+      replayReference(callIndex);
+    }
+    String violation = permanentViolation;
+    if (violation != null) {
+      throw new ImpurityException(violation);
+    }
+    if (callIndex < REFERENCE_COUNT || callIndex % REFERENCE_INTERVAL == 0) {
+      addReference(argument);
+    }
+    return result;
+  }
+
+  /** Returns the function's result, or throws if it varies or {@code argument} is modified. */
+  Object applyTwice(Object argument) {
+    long[] argumentDigests =
+        ValueDigests.isImmutable(argument) ? null : computeDigests(source, argument);
+    Object result = applyOnce(argument);
+    if (argumentDigests != null) {
+      checkDigests(source, argumentDigests, argument, "modifies field=%s of its argument");
+    }
+    Object repeated = applyOnce(argument);
+    if (!target.shape().hasExactEquals() || !result.equals(repeated)) {
+      checkDigests(
+          target,
+          computeDigests(target, result),
+          repeated,
+          "returns different values of field=%s for one argument");
+    }
+    return result;
+  }
+
+  /** Keeps a copy of {@code argument} with its result, for {@link #replayReference}. */
+  void addReference(Object argument) {
+    Reference reference;
+    try {
+      Object copy = source.codec().decode(source.codec().encode(argument));
+      reference = new Reference(copy, computeDigests(target, applyOnce(copy)));
+    } catch (IOException | RuntimeException notCopyable) {
+      // An intermediate value of a conversion need not be encodable.
+      return;
+    }
+    synchronized (this) {
+      List<Reference> updated = new ArrayList<>(references);
+      if (updated.size() == REFERENCE_COUNT) {
+        updated.remove(1);
+      }
+      updated.add(reference);
+      references = updated;
+    }
+  }
+
+  /** A changed result makes every later result suspect, so the violation is permanent. */
+  private void replayReference(int callIndex) {
+    List<Reference> candidates = references;
+    if (candidates.isEmpty()) {
+      return;
+    }
+    Reference reference = candidates.get(callIndex % candidates.size());
+    try {
+      checkUnchangedResult(reference.argument(), reference.resultDigests());
+    } catch (ImpurityException e) {
+      permanentViolation = e.getMessage();
+    } catch (RuntimeException failure) {
+      // A failure stores nothing, and says nothing about the result for another argument.
+    }
+  }
+
+  /** Throws unless the result for {@code argument} still has {@code resultDigests}. */
+  void checkUnchangedResult(Object argument, long[] resultDigests) {
+    checkDigests(
+        target,
+        resultDigests,
+        applyOnce(argument),
+        "returns another value of field=%s than earlier for one argument");
+  }
+
+  private Object applyOnce(Object argument) {
+    return Objects.requireNonNull(function.apply(argument), "a converter returned null");
+  }
+
+  private void checkDigests(Version version, long[] expected, Object value, String violation) {
+    Optional<String> field =
+        ValueDigests.findDifferingField(version.shape(), expected, computeDigests(version, value));
+    if (field.isPresent()) {
+      throw new ImpurityException(
+          "the converter from version=%d to version=%d %s; its result must depend only on its argument, which it must not modify"
+              .formatted(source.number(), target.number(), violation.formatted(field.get())));
+    }
+  }
+
+  private static long[] computeDigests(Version version, Object value) {
+    return ValueDigests.computeFieldDigests(version.shape(), value);
+  }
+}

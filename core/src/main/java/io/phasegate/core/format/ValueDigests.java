@@ -1,0 +1,223 @@
+package io.phasegate.core.format;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.MessageLite;
+import java.io.IOException;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Date;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hashes decoded values by content. A digest does not depend on class names, field order, the
+ * iteration order of maps and sets, or a codec's nonce. Pinned converter identities depend on it.
+ */
+final class ValueDigests {
+  private static final int MAX_REFLECTION_DEPTH = 16;
+
+  private static final Set<Class<?>> IMMUTABLE_TYPES =
+      Set.of(
+          String.class,
+          Boolean.class,
+          Character.class,
+          Byte.class,
+          Short.class,
+          Integer.class,
+          Long.class,
+          Float.class,
+          Double.class,
+          BigDecimal.class,
+          BigInteger.class,
+          UUID.class);
+
+  private static final ClassValue<Boolean> IMMUTABILITY =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return isImmutable(type, new HashSet<>());
+        }
+      };
+
+  private ValueDigests() {}
+
+  /** Returns whether no code can modify {@code value} or anything that it contains. */
+  static boolean isImmutable(Object value) {
+    return IMMUTABILITY.get(value.getClass());
+  }
+
+  private static boolean isImmutable(Class<?> type, Set<Class<?>> visitedTypes) {
+    if (type.isRecord()) {
+      return !visitedTypes.add(type)
+          || Arrays.stream(type.getRecordComponents())
+              .allMatch(component -> isImmutable(component.getType(), visitedTypes));
+    }
+    return type.isPrimitive()
+        || type.isEnum()
+        || IMMUTABLE_TYPES.contains(type)
+        || type.getPackageName().equals("java.time")
+        || Message.class.isAssignableFrom(type);
+  }
+
+  /** Returns one digest for each field of a struct, or a single digest for any other shape. */
+  static long[] computeFieldDigests(Shape shape, Object value) {
+    if (!(shape instanceof StructShape struct)) {
+      return new long[] {computeDigest(shape, value)};
+    }
+    long[] digests = new long[struct.getFields().size()];
+    int index = 0;
+    for (StructShape.Field field : struct.getFields()) {
+      digests[index++] = computeDigest(field.shape(), field.getter().apply(value));
+    }
+    return digests;
+  }
+
+  /** Returns the first field in which two results of {@link #computeFieldDigests} differ. */
+  static Optional<String> findDifferingField(Shape shape, long[] first, long[] second) {
+    int index = Arrays.mismatch(first, second);
+    if (index < 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        shape instanceof StructShape struct
+            ? List.copyOf(struct.getFields()).get(index).name()
+            : "<value>");
+  }
+
+  static long computeDigest(Shape shape, @Nullable Object value) {
+    if (value == null) {
+      return 0;
+    }
+    if (shape instanceof StructShape struct) {
+      long digest = 1;
+      for (StructShape.Field field : struct.getFields()) {
+        Object fieldValue = field.getter().apply(value);
+        if (fieldValue != null) {
+          digest +=
+              combineDigests(field.name().hashCode(), computeDigest(field.shape(), fieldValue));
+        }
+      }
+      return digest;
+    }
+    if (shape instanceof CollectionShape collection) {
+      return hashElements(value, element -> computeDigest(collection.element(), element));
+    }
+    return IMMUTABLE_TYPES.contains(value.getClass())
+        ? hashScalar(value)
+        : hashEncoding(shape.codec(), value);
+  }
+
+  private static long hashScalar(Object value) {
+    return combineDigests(1, value instanceof Long number ? number : value.hashCode());
+  }
+
+  private static long hashEncoding(Codec<Object> codec, Object value) {
+    if (value instanceof Map || value instanceof Collection || value instanceof JsonNode) {
+      return hashByReflection(value, 0);
+    }
+    try {
+      ByteString encoding = codec.encode(value);
+      boolean isRepeatable =
+          value instanceof Enum
+              || value instanceof EnumValueDescriptor
+              || encoding.equals(codec.encode(value));
+      return isRepeatable
+          ? combineDigests(1, Arrays.hashCode(encoding.toByteArray()))
+          : hashByReflection(value, 0);
+    } catch (IOException | RuntimeException encodedOnlyByItsParent) {
+      return hashByReflection(value, 0);
+    }
+  }
+
+  private static long hashElements(Object container, ToLongFunction<@Nullable Object> hashElement) {
+    long digest = 1;
+    if (container instanceof Map<?, ?> map) {
+      for (Map.Entry<?, ?> entry : map.entrySet()) {
+        digest +=
+            combineDigests(
+                hashByReflection(entry.getKey(), 0), hashElement.applyAsLong(entry.getValue()));
+      }
+    } else if (container instanceof Set<?> set) {
+      for (Object element : set) {
+        digest += combineDigests(1, hashElement.applyAsLong(element));
+      }
+    } else if (container instanceof Collection<?> collection) {
+      for (Object element : collection) {
+        digest = combineDigests(digest, hashElement.applyAsLong(element));
+      }
+    } else {
+      for (int index = 0; index < Array.getLength(container); index++) {
+        digest = combineDigests(digest, hashElement.applyAsLong(Array.get(container, index)));
+      }
+    }
+    return digest;
+  }
+
+  /** Hashes a value that has no shape, or whose encoding differs between calls. */
+  private static long hashByReflection(@Nullable Object value, int depth) {
+    if (value == null || depth > MAX_REFLECTION_DEPTH) {
+      return 0;
+    }
+    if (IMMUTABLE_TYPES.contains(value.getClass())) {
+      return hashScalar(value);
+    }
+    if (value instanceof Map || value instanceof Collection || value.getClass().isArray()) {
+      return hashElements(value, element -> hashByReflection(element, depth + 1));
+    }
+    if (value instanceof Optional<?> optional) {
+      return combineDigests(1, hashByReflection(optional.orElse(null), depth + 1));
+    }
+    if (value instanceof Enum<?> constant) {
+      return hashScalar(constant.name());
+    }
+    if (value instanceof JsonNode
+        || value instanceof ByteString
+        || value instanceof Date
+        || value.getClass().getPackageName().equals("java.time")) {
+      return hashScalar(value);
+    }
+    if (value instanceof MessageLite message) {
+      return hashScalar(message.toByteString());
+    }
+    return hashInstanceFields(value, depth);
+  }
+
+  private static long hashInstanceFields(Object value, int depth) {
+    long digest = 1;
+    for (Class<?> type = value.getClass(); type != null; type = type.getSuperclass()) {
+      for (Field field : type.getDeclaredFields()) {
+        if ((field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0
+            && !field.isSynthetic()
+            && field.trySetAccessible()) {
+          try {
+            digest +=
+                combineDigests(
+                    field.getName().hashCode(), hashByReflection(field.get(value), depth + 1));
+          } catch (IllegalAccessException e) {
+            throw new IllegalStateException("cannot read field=" + field, e);
+          }
+        }
+      }
+    }
+    return digest;
+  }
+
+  static long combineDigests(long first, long second) {
+    long mixed = (first * 0x9e3779b97f4a7c15L + second) * 0xbf58476d1ce4e5b9L;
+    return mixed ^ (mixed >>> 31);
+  }
+}

@@ -1,0 +1,149 @@
+package io.phasegate.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
+import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.Blocker;
+import io.phasegate.protocol.Hold;
+import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.PromoteChange;
+import java.time.Duration;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ConverterAdmissionTest extends AccountFixture {
+  private static final AccountV1 ORIGINAL = new AccountV1(25, "fax");
+
+  @Test
+  void impureConverterIsRefusedWithFieldName() {
+    Format<AccountV2> format =
+        OLD_BUILD.addVersion(
+            2,
+            JsonCodec.of(AccountV2.class),
+            old -> new AccountV2(old.balance(), UUID.randomUUID().toString()),
+            account -> new AccountV1(account.balance(), ""));
+
+    assertThatThrownBy(() -> startApplication("impure", format))
+        .hasMessageContainingAll("NOT_ADMITTED", "field=email");
+  }
+
+  @Test
+  void correctedConverterIsRefusedFromSwitchUntilRollbackEnds() {
+    writeOriginalRow();
+    Application<AccountV2> faulty = startApplication("faulty", createBuild(1_000));
+    cluster.startChange(FORMAT, 2);
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
+    faulty.stop();
+    assertThatThrownBy(() -> startApplication("early", createBuild(100)))
+        .hasMessageContainingAll("NOT_ADMITTED", "roll the change back");
+    cluster.rollBackChange(FORMAT);
+    assertThatThrownBy(() -> startApplication("during", createBuild(100)))
+        .hasMessageContaining("NOT_ADMITTED");
+
+    Application<AccountV2> worker = startApplication("worker", createBuild(1_000));
+    cluster.runUntilPhase(FORMAT, Phase.ROLLED_BACK);
+    worker.stop();
+    Application<AccountV2> corrected = startApplication("corrected", createBuild(100));
+    runUpgrade();
+
+    assertThat(corrected.get("key")).contains(new AccountV2(2_500, ""));
+  }
+
+  @Test
+  void correctedConverterIsAdmittedBeforeSwitchWhichWaitsForAgreement() {
+    writeOriginalRow();
+    Application<AccountV2> faulty = startApplication("faulty", createBuild(1_000));
+    cluster.startChange(FORMAT, 2, Hold.BEFORE_SWITCH);
+    cluster.runUntilPhase(FORMAT, Phase.EXPANDED);
+    faulty.put("key", faulty.get("key").orElseThrow()).getOrThrow();
+    Application<AccountV2> corrected = startApplication("corrected", createBuild(100));
+    cluster.executeCommand(
+        AdminCommand.newBuilder().setPromote(PromoteChange.newBuilder().setFormat(FORMAT)));
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.getChangeStatus(FORMAT).getBlockersList())
+        .extracting(Blocker::getKind)
+        .containsExactly(Blocker.Kind.CONVERTERS);
+
+    faulty.stop();
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
+
+    assertThat(corrected.get("key")).contains(new AccountV2(2_500, ""));
+  }
+
+  @Test
+  void buildsWithDifferentChainsAreRefusedTogether() {
+    JsonCodec<AccountV2> codec = JsonCodec.of(AccountV2.class);
+    Format<AccountV2> stepwise =
+        DUAL_BUILD.addVersion(3, codec, account -> account, account -> account);
+    Format<AccountV2> direct =
+        OLD_BUILD.addVersion(
+            3,
+            codec,
+            old -> new AccountV2(old.balance(), ""),
+            account -> new AccountV1(account.balance(), ""));
+    Application<AccountV2> running = startApplication("direct", direct);
+    assertThatThrownBy(() -> startApplication("together", stepwise))
+        .hasMessageContainingAll("NOT_ADMITTED", "[1, 2, 3]", "[1, 3]");
+
+    running.stop();
+    startApplication("stepwise", stepwise).stop();
+
+    assertThatThrownBy(() -> startApplication("later", direct))
+        .hasMessageContaining("through version=2");
+  }
+
+  @Test
+  void shardRefusesOtherLayoutOrConverterDuringOutage() {
+    startApplication("running", createBuild(1_000));
+    cluster.startChange(FORMAT, 2);
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
+    killCoordinator();
+
+    assertThatThrownBy(() -> startApplication("layout", createOtherLayout()))
+        .hasMessageContainingAll("NOT_ADMITTED", "fingerprint of version=2");
+    assertThatThrownBy(() -> startApplication("converter", createBuild(100)))
+        .hasMessageContainingAll("NOT_ADMITTED", "converters");
+    assertThat(startApplication("same", createBuild(1_000)).get("key")).isEmpty();
+  }
+
+  @Test
+  void shardChecksVersionsThatAreNotLiveYet() {
+    startApplication("canary", DUAL_BUILD);
+    killCoordinator();
+    Format<AccountV2> unregistered =
+        DUAL_BUILD.addVersion(
+            3, JsonCodec.of(AccountV2.class), account -> account, account -> account);
+
+    assertThatThrownBy(() -> startApplication("layout", createOtherLayout()))
+        .hasMessageContaining("fingerprint of version=2");
+    assertThatThrownBy(() -> startApplication("unregistered", unregistered))
+        .hasMessageStartingWith("UNAVAILABLE");
+  }
+
+  private void killCoordinator() {
+    simulation.runFor(Duration.ofSeconds(3));
+    cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
+  }
+
+  private void writeOriginalRow() {
+    Application<AccountV1> old = startApplication("old", OLD_BUILD);
+    old.put("key", ORIGINAL).getOrThrow();
+    old.stop();
+  }
+
+  private static Format<AccountV1> createOtherLayout() {
+    return OLD_BUILD.addVersion(
+        2, JsonCodec.of(AccountV1.class), account -> account, account -> account);
+  }
+
+  private static Format<AccountV2> createBuild(long factor) {
+    return OLD_BUILD.addVersion(
+        2,
+        JsonCodec.of(AccountV2.class),
+        old -> new AccountV2(old.balance() * factor, ""),
+        account -> new AccountV1(account.balance() / factor, ""));
+  }
+}
