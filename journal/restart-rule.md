@@ -33,6 +33,19 @@ cost is that a new cluster needs every replica running once.
 **Known loss.** An empty or corrupt log is flagged until it has caught up. If a majority is flagged,
 the group waits for `trust-disk`. Old images on a majority cannot be detected.
 
+## No exemption for a clean stop
+
+Two cleanly stopped replicas of three wait while the third is down. Three ways to let them serve were examined, and none built:
+
+| Option | Counterexample |
+|---|---|
+| A marker written at a clean stop | A backup of a stopped node has the marker. One restored disk loses writes |
+| Any peer confirms that the marker is of the replica's latest start | A restarts with B's confirmation and they commit. A is restored, B fails, and C, which missed that start, confirms |
+| The marker names the one peer that may confirm | Safe with one old disk. But images of both stopped nodes equal their intact disks byte for byte, so they would serve without the writes that C holds and that today's rule recovers |
+
+No rule can tell the last two situations apart from the disks alone, so a clean stop cannot be proved. `trust-disk` is the
+operator's statement of it.
+
 ## What the fault tests found
 
 | Found by | Defect | Fix |

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.phasegate.consensus.protocol.PeerMessage;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.rpc.Priority;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -166,6 +167,18 @@ final class Leader<R> {
     if (barrierInFlight != null) {
       barrierInFlight.completeExceptionally(refusal);
     }
+  }
+
+  /** Asks the most advanced follower to replace this stopped leader without awaiting a timeout. */
+  void requestElection() {
+    PeerMessage request =
+        group
+            .createMessage(term)
+            .setElectionRequest(group.log().getPosition(group.log().getLastIndex()))
+            .build();
+    feeds.keySet().stream()
+        .max(Comparator.comparingLong(peerId -> getFeed(peerId).getMatchIndex()))
+        .ifPresent(peerId -> group.getChannel(peerId).send(RaftMethods.DELIVER_MESSAGE, request));
   }
 
   private void advanceTransfer() {
