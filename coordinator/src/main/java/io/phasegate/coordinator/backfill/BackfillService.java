@@ -102,18 +102,25 @@ public final class BackfillService implements AutoCloseable {
       return BackfillProgress.getDefaultInstance();
     }
     BackfillProgress.Builder progress =
-        job.getProgress().setWorkerCount(scheduler.countWorkers(job));
+        job.getProgress()
+            .setWorkerCount(scheduler.countWorkers(job))
+            .setLacksWorker(scheduler.lacksWorker(job));
     return progress
         .setThrottleReason(
             progress.getRemainingRecordCount() > 0 ? scheduler.describeLimit(job) : "")
         .build();
   }
 
-  /** Returns the latest number of records of each version, over the shards that have answered. */
+  /**
+   * Returns the latest number of records of each version, or none until every table and queue shard
+   * has answered.
+   */
   public Map<Integer, Long> getRecordCounts(String format) {
     Map<Integer, Long> totals = new TreeMap<>();
     FormatJob job = jobs.get(format);
-    if (job != null) {
+    if (job != null
+        && job.getShards().stream()
+            .allMatch(shard -> shard.hasCounts() || shard.id.store() == StoreKind.CACHE)) {
       for (ShardJob shard : job.getShards()) {
         shard
             .getCounts()

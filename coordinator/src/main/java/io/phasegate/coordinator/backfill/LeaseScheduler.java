@@ -151,7 +151,7 @@ final class LeaseScheduler {
       return failure;
     }
     if (formatLeaseCounts.getOrDefault(job.format, 0) == 0) {
-      return job.getShards().stream().anyMatch(ShardJob::hasAvailableRange)
+      return lacksWorker(job)
           ? "no backfill worker with codecs for versions="
               + job.target.getLiveVersionsList()
               + " is available"
@@ -161,6 +161,12 @@ final class LeaseScheduler {
       return "an operator set maxRecordsPerSecond=" + job.getPolicy().maxRecordsPerSecond();
     }
     return job.getPolicy().unthrottled() ? "" : budget.getThrottleReason();
+  }
+
+  boolean lacksWorker(FormatJob job) {
+    return job.isRunnable()
+        && formatLeaseCounts.getOrDefault(job.format, 0) == 0
+        && job.getShards().stream().anyMatch(ShardJob::hasAvailableRange);
   }
 
   private void recordProgress(Lease lease, LeaseReport report) {

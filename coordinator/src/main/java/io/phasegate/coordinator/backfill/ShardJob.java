@@ -65,6 +65,10 @@ final class ShardJob {
     return counts;
   }
 
+  boolean hasCounts() {
+    return counts.getFenceEpoch() > 0;
+  }
+
   long getRemainingCount() {
     return remainingCount;
   }
