@@ -60,6 +60,18 @@ final class StatusText {
     addSection(lines, "Blocking every advance", formatBlockers(status.getBlockersList()));
     addSection(lines, "Builds", formatBuilds(status.getBuildsList()));
     addSection(
+        lines,
+        "Codecs that can be deleted",
+        status.getBuildsList().stream()
+            .flatMap(
+                build ->
+                    build.getDeletableCodecsList().stream()
+                        .map(
+                            codecs ->
+                                build.getBuild().getService() + ": " + formatCapability(codecs)))
+            .distinct()
+            .toList());
+    addSection(
         lines, "Queues", status.getQueuesList().stream().map(StatusText::formatQueue).toList());
     addSection(
         lines,

@@ -94,6 +94,7 @@ final class Leader implements MembershipListener, AutoCloseable {
     term.setEvaluator(this::evaluateState);
     evaluateState();
     scheduleRepeatedly(timing.getTickInterval(), this::checkTimeouts);
+    scheduleRepeatedly(timing.getTickInterval(), new RevertWindowTimer(term)::recordElapsedTime);
     scheduleRepeatedly(FailureRateMonitor.WINDOW, failureRates::closeWindow);
   }
 

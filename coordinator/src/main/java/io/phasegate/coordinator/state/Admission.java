@@ -80,6 +80,19 @@ public final class Admission {
     }
   }
 
+  /** Registers the formats and versions of a build that is about to run, or throws its refusal. */
+  void registerBuild(ServiceBuild build, long timeMillis) {
+    Optional<PhasegateException> refusal = findRefusal(build);
+    if (refusal.isPresent()) {
+      throw refusal.get();
+    }
+    members.checkCapacity(build);
+    registerDefinitions(
+        RegisterRequest.newBuilder().addAllCapabilities(build.getCapabilitiesList()).build(),
+        timeMillis);
+    cancelUnsupportedProposal(build);
+  }
+
   /** Makes a member of a process that a shard admitted, so that steps and verdicts include it. */
   void importProcess(UnregisteredProcess process) {
     long sessionId = process.getIdentity().getSessionId();

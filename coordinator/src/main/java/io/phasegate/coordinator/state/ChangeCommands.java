@@ -68,10 +68,7 @@ final class ChangeCommands {
           "targetVersion=%d of format=%s must be above version=%d; use rollback to return to a live version"
               .formatted(targetVersion, format, fromVersion));
     }
-    Limits.checkSize(
-        "unfinishedChangeCount",
-        changes.listUnfinishedChanges(format).size() + 1L,
-        MAX_CHAIN_LENGTH);
+    checkChainLength(format, 1);
     Set<Hold> holds = new TreeSet<>(command.getHoldsList());
     if (!command.hasContractDelayMillis()) {
       holds.add(Hold.BEFORE_CONTRACT);
@@ -90,6 +87,13 @@ final class ChangeCommands {
             "started the change from version=%d to version=%d with holds=%s"
                 .formatted(fromVersion, targetVersion, holds))
         .setChange(change);
+  }
+
+  void checkChainLength(String format, int addedChangeCount) {
+    Limits.checkSize(
+        "unfinishedChangeCount",
+        (long) changes.listUnfinishedChanges(format).size() + addedChangeCount,
+        MAX_CHAIN_LENGTH);
   }
 
   AdminResult.Builder promoteChange(PromoteChange command) {
@@ -250,7 +254,9 @@ final class ChangeCommands {
   }
 
   private static Change.Builder releaseHold(Change change, Hold hold) {
-    return change.toBuilder()
+    return (hold == Hold.BEFORE_EXPAND
+            ? change.toBuilder().clearRevertWindow()
+            : change.toBuilder())
         .clearHolds()
         .addAllHolds(change.getHoldsList().stream().filter(other -> other != hold).toList());
   }

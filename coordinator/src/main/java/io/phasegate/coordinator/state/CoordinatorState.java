@@ -31,6 +31,7 @@ public final class CoordinatorState {
   private final StepTransitions transitions;
   private final ChangeCommands changeCommands;
   private final FleetCommands fleetCommands;
+  private final Releases releases;
   private final BackfillState backfill = new BackfillState();
   private long termCount;
 
@@ -58,6 +59,7 @@ public final class CoordinatorState {
     transitions = new StepTransitions(steps, versions, changes, planner);
     changeCommands = new ChangeCommands(steps, members, changes, transitions);
     fleetCommands = new FleetCommands(steps, members, transitions);
+    releases = new Releases(steps, members, changes, admission, changeCommands);
     backfill.restore(snapshot.getBackfill());
   }
 
@@ -141,10 +143,12 @@ public final class CoordinatorState {
       case COMPLETE -> transitions.completeStep(command.getComplete(), timeMillis);
       case ZERO_COUNT -> transitions.recordZeroCount(command.getZeroCount(), timeMillis);
       case BACKFILL -> applyBackfillCommand(command.getBackfill(), timeMillis);
+      case WINDOW_PROGRESS -> releases.recordProgress(command.getWindowProgress());
       case ADMIN -> result = applyAdminCommand(command);
       case ACTION_NOT_SET ->
           throw new IllegalStateException("the log has a command that this release does not know");
     }
+    releases.updateWindows();
     transitions.proposeReadyStep(timeMillis);
     return result;
   }
@@ -194,6 +198,7 @@ public final class CoordinatorState {
     AdminResult.Builder result =
         switch (command.getActionCase()) {
           case START -> changeCommands.startChange(command.getStart(), timeMillis);
+          case APPLY -> releases.applyBuild(command.getApply(), timeMillis);
           case PROMOTE -> changeCommands.promoteChange(command.getPromote());
           case CONTRACT -> changeCommands.contractChange(command.getContract());
           case ROLLBACK -> changeCommands.rollBackChange(command.getRollback(), timeMillis);

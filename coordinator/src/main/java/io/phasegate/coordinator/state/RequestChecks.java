@@ -74,7 +74,7 @@ public final class RequestChecks {
     Limits.checkSize(
         "commandBytes",
         command.getSerializedSize(),
-        command.hasRecordBuild() ? MAX_REQUEST_BYTES : MAX_COMMAND_BYTES);
+        command.hasRecordBuild() || command.hasApply() ? MAX_REQUEST_BYTES : MAX_COMMAND_BYTES);
     Limits.checkSize("operatorLength", command.getOperator().length(), MAX_NAME_LENGTH);
     switch (command.getActionCase()) {
       case START -> {
@@ -94,6 +94,10 @@ public final class RequestChecks {
                 || !evict.getInstance().isEmpty()
                 || !evict.getHost().isEmpty(),
             "evict needs a sessionId, an instance or a host");
+      }
+      case APPLY -> {
+        checkBuild(command.getApply().getBuild());
+        checkNotNegative("revertWindowMillis", command.getApply().getRevertWindowMillis());
       }
       case RECORD_BUILD -> checkBuild(command.getRecordBuild());
       case REPLACE_CACHE_REPLICA -> checkAddress(command.getReplaceCacheReplica().getAddress());

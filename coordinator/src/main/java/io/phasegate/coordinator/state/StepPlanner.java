@@ -82,12 +82,26 @@ public final class StepPlanner {
 
   private boolean canExpand(Change change) {
     return !change.getHoldsList().contains(Hold.BEFORE_EXPAND)
+        && !isInRevertWindow(change)
         && members
             .streamBuilds()
             .noneMatch(
                 build -> Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion()))
         && findTargetLayout(change).isPresent()
         && ConverterRules.findDisagreeingBuilds(members, change).isEmpty();
+  }
+
+  /** An earlier change's running window counts, because expanding this version would end it. */
+  private boolean isInRevertWindow(Change change) {
+    return changes.listChangesInRevertWindow().stream()
+        .filter(
+            other ->
+                other.getId() == change.getId()
+                    || (other.getFormat().equals(change.getFormat())
+                        && other.getId() < change.getId()
+                        && other.getRevertWindow().getRunning()))
+        .map(Change::getRevertWindow)
+        .anyMatch(window -> window.getElapsedMillis() < window.getDurationMillis());
   }
 
   private Optional<Operation> planSwitch(Change change) {

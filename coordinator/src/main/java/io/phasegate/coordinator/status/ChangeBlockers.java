@@ -10,8 +10,11 @@ import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ChangeStatus;
 import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.RevertWindow;
 import io.phasegate.protocol.ServiceBuild;
+import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -66,6 +69,7 @@ final class ChangeBlockers {
 
   private void addExpandBlockers() {
     addHold(Hold.BEFORE_EXPAND, "promote");
+    addRevertWindow();
     addConverterBlocker();
     MemberRegistry members = state.getMembers();
     int version = change.getTargetVersion();
@@ -98,6 +102,24 @@ final class ChangeBlockers {
         && members.streamBuilds().noneMatch(lacksCodec)) {
       blockers.add(
           Blocker.Kind.MISSING_CODEC, "no build has a codec for version=" + version, deployAction);
+    }
+  }
+
+  private void addRevertWindow() {
+    RevertWindow window = change.getRevertWindow();
+    long remainingMillis = window.getDurationMillis() - window.getElapsedMillis();
+    if (remainingMillis > 0) {
+      String remaining =
+          Duration.ofSeconds((remainingMillis - 1) / 1000 + 1)
+              .toString()
+              .substring("PT".length())
+              .toLowerCase(Locale.ROOT);
+      blockers.add(
+          Blocker.Kind.REVERT_WINDOW,
+          window.getRunning()
+              ? "the revert window ends in about " + remaining
+              : "the revert window of " + remaining + " starts when the last old build is gone",
+          "wait, or run `phasegate promote " + format + "`");
     }
   }
 

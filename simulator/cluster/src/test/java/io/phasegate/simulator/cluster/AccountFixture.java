@@ -12,6 +12,7 @@ import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.ServiceBuild;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
@@ -84,6 +85,15 @@ abstract class AccountFixture {
   <T> void setEntry(Cache<T> cache, T value) {
     simulation.awaitResult(cache.setAsync("key", value)).getOrThrow();
     simulation.runFor(Duration.ofMillis(10));
+  }
+
+  /** Returns the build that {@link #startApplication} registers for {@code format}. */
+  static ServiceBuild describeBuild(Format<?> format) {
+    return ServiceBuild.newBuilder()
+        .setService("application")
+        .setBuild(format.toString())
+        .addCapabilities(format.getCapability())
+        .build();
   }
 
   void runUpgrade() {
