@@ -46,6 +46,7 @@ public final class PhasegateCommand {
           QuarantineCommand.class,
           DeadLettersCommand.class,
           WorkerCommand.class,
+          JobCommand.class,
           PlanCommand.class,
           ManifestCommand.class,
           CanDeployCommand.class,

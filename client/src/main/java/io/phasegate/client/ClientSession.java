@@ -2,6 +2,7 @@ package io.phasegate.client;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.phasegate.client.backfill.BackfillWorker;
+import io.phasegate.client.backfill.RowJobSet;
 import io.phasegate.client.operation.ClientMetrics;
 import io.phasegate.client.operation.EpochTracker;
 import io.phasegate.client.operation.OperationRunner;
@@ -80,7 +81,7 @@ final class ClientSession {
   }
 
   /** Runs a backfill worker from the session's admission until it closes. */
-  void addBackfillWorker(List<Format<?>> formats, int threadCount) {
+  void addBackfillWorker(List<Format<?>> formats, RowJobSet jobs, int threadCount) {
     ChannelPool channels = resources.addOwnedResource(new ChannelPool(resources.transport));
     LeaderClient coordinator =
         new LeaderClient(environment, channels, cluster.coordinator().nodes());
@@ -88,7 +89,7 @@ final class ClientSession {
         () ->
             addCloseListener(
                 BackfillWorker.start(
-                        runner, coordinator, resources.stores.getAll(), formats, threadCount)
+                        runner, coordinator, resources.stores.getAll(), formats, jobs, threadCount)
                     ::close));
   }
 

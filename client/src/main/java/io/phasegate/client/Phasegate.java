@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.phasegate.client.backfill.RowJob;
+import io.phasegate.client.backfill.RowJobSet;
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.cache.CacheQuorum;
 import io.phasegate.client.cache.CommittedRows;
@@ -24,6 +26,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.RecordPasses;
 import io.phasegate.core.store.Stores;
 import io.phasegate.membership.SessionSecrets;
 import io.phasegate.membership.TrackingTransport;
@@ -40,6 +43,7 @@ import io.phasegate.rpc.Transport;
 import io.phasegate.rpc.config.ClusterFile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +51,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -232,6 +237,7 @@ public final class Phasegate implements AutoCloseable {
     private final MemberIdentity.Builder identity = MemberIdentity.newBuilder();
     private final Map<String, Format<?>> formats = new TreeMap<>();
     private final Set<CacheBinding> cacheBindings = new LinkedHashSet<>();
+    private final Map<List<String>, RowJob<?>> jobs = new LinkedHashMap<>();
     private @Nullable ClusterConfig cluster;
     private @Nullable Environment environment;
     private @Nullable Transport transport;
@@ -306,6 +312,24 @@ public final class Phasegate implements AutoCloseable {
     public Builder backfill(boolean enabled) {
       backfill = enabled;
       return this;
+    }
+
+    /**
+     * Declares {@code format}, enables {@link #backfill}, and offers a job that {@code phasegate
+     * job start} runs. It stores {@code function} of each row's key and value, once for each row.
+     * The function may block for up to 5 s and need not be pure; it can be called again for a row,
+     * but only one result is stored.
+     */
+    public <T> Builder backfillJob(
+        Format<T> format, String name, BiFunction<String, T, T> function) {
+      RecordPasses.checkJobName(name);
+      checkArgument(
+          jobs.putIfAbsent(
+                  List.of(format.getName(), name),
+                  new RowJob<>(format, name, requireNonNull(function)))
+              == null,
+          "jobName=" + name + " is already declared for format=" + format.getName());
+      return format(format).backfill(true);
     }
 
     /** Limits the threads of {@link #backfill}. The default is half of the processors. */
@@ -387,13 +411,15 @@ public final class Phasegate implements AutoCloseable {
         RegisterRequest registration = createRegistration(config, resources.environment);
         ClientSession session =
             new ClientSession(config, resources, registration, meterRegistry, stateListener);
+        Phasegate client = new Phasegate(session, registration, resources);
         if (backfill) {
           int defaultThreadCount = (resources.environment.getProcessorCount() + 1) / 2;
           session.addBackfillWorker(
               List.copyOf(formats.values()),
+              new RowJobSet(List.copyOf(jobs.values()), client::getRowCommitter),
               requireNonNullElse(backfillThreadCount, defaultThreadCount));
         }
-        Phasegate client = new Phasegate(session, registration, resources);
+
         CompletableFuture<Phasegate> connection =
             session.requestAdmission(connectTimeout).thenApply(unused -> client);
         connection.whenComplete(

@@ -26,6 +26,7 @@ import io.phasegate.core.store.Stores;
 import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetStatus;
+import io.phasegate.protocol.HaltCause;
 import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.MemberList;
 import io.phasegate.protocol.ProbeReport;
@@ -95,7 +96,7 @@ final class Leader implements MembershipListener, AutoCloseable {
     evaluateState();
     scheduleRepeatedly(timing.getTickInterval(), this::checkTimeouts);
     scheduleRepeatedly(timing.getTickInterval(), new RevertWindowTimer(term)::recordElapsedTime);
-    scheduleRepeatedly(FailureRateMonitor.WINDOW, failureRates::closeWindow);
+    scheduleRepeatedly(FailureRateMonitor.WINDOW, this::closeFailureWindow);
   }
 
   /** Returns the response to a registration that has been applied. */
@@ -193,14 +194,24 @@ final class Leader implements MembershipListener, AutoCloseable {
   private void checkTimeouts() {
     connections.checkTimeouts();
     evaluateState();
+    backfill.updatePasses(backfillControl.listPasses());
     barrier.sweepShards();
+  }
+
+  private void closeFailureWindow() {
+    backfillControl.resumeHaltedChanges(HaltCause.FAILURE_RATE, failureRates::hasFewFailures);
+    backfillControl.resumeHaltedChanges(
+        HaltCause.QUARANTINE_SIZE,
+        format -> backfill.getProgress(format).getQuarantinedRecordCount() == 0);
+    failureRates.closeWindow();
   }
 
   private void recordFailures(String format, int failureCount) {
     if (state.getSteps().getCommittedState().containsFormats(format)) {
       failureRates
           .recordFailures(format, Integer.toUnsignedLong(failureCount))
-          .ifPresent(reason -> backfillControl.haltChange(format, reason));
+          .ifPresent(reason -> backfillControl.haltChange(format, reason, HaltCause.FAILURE_RATE));
+      backfill.repeatFinishedChecks(format);
     }
   }
 

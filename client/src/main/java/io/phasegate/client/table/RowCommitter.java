@@ -13,6 +13,7 @@ import io.phasegate.core.store.TableStore;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.RowWrite;
 import java.time.Duration;
 import java.util.List;
@@ -59,6 +60,34 @@ public final class RowCommitter {
                     extension.andThen((attempt, request) -> deadline.recordSend()))
                 .start()
                 .thenApply(Exchange::response));
+  }
+
+  /**
+   * Commits the only write of {@code request}, which was encoded for {@code expectedState}, and
+   * invalidates its cache entries. Fails with FAILED_PRECONDITION if the format has another state.
+   */
+  public CompletableFuture<CommitResponse> commitEncodedRow(
+      CommitRequest request, FormatState expectedState) {
+    String format = request.getWrites(0).getFormat();
+    return runner
+        .run(
+            attempt -> {
+              if (!attempt.getFormatState(format).equals(expectedState)) {
+                throw new PhasegateException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "format=%s has other versions at epoch=%d"
+                        .formatted(format, attempt.state().getEpoch()));
+              }
+              CommitRequest.Builder fenced = request.toBuilder().setHeader(attempt.header());
+              CacheInvalidator.addInvalidations(attempt.state(), fenced);
+              CommitRequest sent = fenced.build();
+              return table.commit(sent).thenApply(response -> new Exchange(sent, response));
+            })
+        .thenCompose(
+            exchange ->
+                invalidator
+                    .invalidateCommit(exchange.request(), exchange.response())
+                    .thenApply(unused -> exchange.response()));
   }
 
   /** Commits {@code mutations} as one foreground write. The future never fails. */

@@ -11,6 +11,7 @@ import io.phasegate.protocol.AdminResult;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ContractChange;
 import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.HaltCause;
 import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.PauseChange;
 import io.phasegate.protocol.Phase;
@@ -133,17 +134,20 @@ final class ChangeCommands {
         command.getReason().isEmpty() ? "requested by an operator" : command.getReason();
     return updateChanges(
         command.getFormat(),
-        change -> change.getPauseReason().isEmpty(),
+        change ->
+            change.getPauseReason().isEmpty()
+                || (change.getHaltCause() != HaltCause.NOT_HALTED
+                    && command.getHaltCause() == HaltCause.NOT_HALTED),
         "paused: " + reason,
-        change -> change.toBuilder().setPauseReason(reason));
+        change -> change.toBuilder().setPauseReason(reason).setHaltCause(command.getHaltCause()));
   }
 
   AdminResult.Builder resumeChange(ResumeChange command) {
     return updateChanges(
         command.getFormat(),
-        change -> true,
+        change -> !command.getOnlyHalt() || change.getHaltCause() != HaltCause.NOT_HALTED,
         "resumed",
-        change -> change.toBuilder().clearPauseReason());
+        change -> change.toBuilder().clearPauseReason().clearHaltCause());
   }
 
   AdminResult.Builder throttleChange(ThrottleChange command) {
@@ -188,7 +192,12 @@ final class ChangeCommands {
       Phase phase = isExpanded(change) ? Phase.ROLLING_BACK : Phase.ROLLED_BACK;
       steps.abandonOperations(change);
       changes.putChange(
-          change.toBuilder().clearHolds().clearPauseReason().clearMaxRecordsPerSecond().build());
+          change.toBuilder()
+              .clearHolds()
+              .clearPauseReason()
+              .clearHaltCause()
+              .clearMaxRecordsPerSecond()
+              .build());
       changes.setPhase(change.getId(), phase, timeMillis);
     }
     // The step runs even if the write version stays: it raises the fence that the count needs,

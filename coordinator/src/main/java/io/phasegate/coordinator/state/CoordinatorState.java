@@ -4,11 +4,13 @@ import io.phasegate.coordinator.backfill.BackfillState;
 import io.phasegate.coordinator.log.CoordinatorSnapshot;
 import io.phasegate.coordinator.log.Eviction;
 import io.phasegate.coordinator.log.LogCommand;
+import io.phasegate.core.store.RecordPasses;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.AdminResult;
 import io.phasegate.protocol.BackfillCommand;
 import io.phasegate.protocol.MemberKind;
 import io.phasegate.protocol.MemberStatus.Verdict;
+import io.phasegate.protocol.RecordPass;
 import java.util.Optional;
 
 /**
@@ -54,7 +56,7 @@ public final class CoordinatorState {
     auditLog = new AuditLog(snapshot.getAuditEntriesList(), steps);
     changes = new ChangeRegistry(snapshot.getChangesList(), steps, auditLog);
     recentRequestIds = new RecentIds(snapshot.getRecentRequestIdsList());
-    planner = new StepPlanner(steps, members, changes);
+    planner = new StepPlanner(steps, members, changes, backfill);
     admission = new Admission(steps, members, versions, changes, auditLog);
     transitions = new StepTransitions(steps, versions, changes, planner);
     changeCommands = new ChangeCommands(steps, members, changes, transitions);
@@ -175,6 +177,17 @@ public final class CoordinatorState {
     }
   }
 
+  private AdminResult.Builder configureJob(RecordPass job) {
+    steps.checkFormat(job.getFormat());
+    return AdminResults.createUnchanged(
+            "job=%s is %s with maxRecordsPerSecond=%d"
+                .formatted(
+                    RecordPasses.formatKey(job),
+                    job.getPaused() ? "paused" : "started",
+                    job.getMaxRecordsPerSecond()))
+        .setChanged(backfill.configureJob(job));
+  }
+
   private void evictMember(Eviction eviction, long timeMillis) {
     Optional<Member> member = members.findMember(eviction.getSessionId());
     member.ifPresent(members::removeMember);
@@ -199,6 +212,7 @@ public final class CoordinatorState {
         switch (command.getActionCase()) {
           case START -> changeCommands.startChange(command.getStart(), timeMillis);
           case APPLY -> releases.applyBuild(command.getApply(), timeMillis);
+          case CONFIGURE_JOB -> configureJob(command.getConfigureJob());
           case PROMOTE -> changeCommands.promoteChange(command.getPromote());
           case CONTRACT -> changeCommands.contractChange(command.getContract());
           case ROLLBACK -> changeCommands.rollBackChange(command.getRollback(), timeMillis);

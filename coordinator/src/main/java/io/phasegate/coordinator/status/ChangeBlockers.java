@@ -70,6 +70,7 @@ final class ChangeBlockers {
   private void addExpandBlockers() {
     addHold(Hold.BEFORE_EXPAND, "promote");
     addRevertWindow();
+    addQuarantine(state.getPlanner().countBlockingRecords(change));
     addConverterBlocker();
     MemberRegistry members = state.getMembers();
     int version = change.getTargetVersion();
@@ -102,6 +103,15 @@ final class ChangeBlockers {
         && members.streamBuilds().noneMatch(lacksCodec)) {
       blockers.add(
           Blocker.Kind.MISSING_CODEC, "no build has a codec for version=" + version, deployAction);
+    }
+  }
+
+  private void addQuarantine(long recordCount) {
+    if (recordCount > 0) {
+      blockers.add(
+          Blocker.Kind.QUARANTINE,
+          "recordCount=" + recordCount + " could not be converted",
+          "run `phasegate quarantine list " + format + "`, then repair, retry or discard them");
     }
   }
 
@@ -153,12 +163,7 @@ final class ChangeBlockers {
   private void addBackfillBlockers(Predicate<Integer> isObsoleteVersion) {
     addHold(Hold.BEFORE_BACKFILL, "promote");
     long quarantinedCount = status.getBackfill().getQuarantinedRecordCount();
-    if (quarantinedCount > 0) {
-      blockers.add(
-          Blocker.Kind.QUARANTINE,
-          "recordCount=" + quarantinedCount + " could not be converted",
-          "run `phasegate quarantine list " + format + "`, then repair, retry or discard them");
-    }
+    addQuarantine(quarantinedCount);
     long remainingCount =
         status.getRecordCountsMap().entrySet().stream()
             .filter(entry -> isObsoleteVersion.test(entry.getKey()))

@@ -37,6 +37,17 @@ public final class DeploymentCheck {
               .getAdmission()
               .findRefusal(
                   build.toBuilder().clearCapabilities().addCapabilities(capability).build());
+      int failureCount = state.getBackfill().countCheckFailures(capability);
+      if (failureCount > 0) {
+        temporary = false;
+        response.addBlockers(
+            Blockers.createBlocker(
+                Blocker.Kind.QUARANTINE,
+                "the build's converters fail on recordCount=%d of format=%s"
+                    .formatted(failureCount, format),
+                "run `phasegate quarantine list %s` and repair them, or correct the converter and raise its revision"
+                    .formatted(format)));
+      }
       if (refusal.isPresent()) {
         temporary &= willBeAdmitted(state, capability);
         boolean isConverterConflict =

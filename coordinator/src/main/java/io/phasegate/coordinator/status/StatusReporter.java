@@ -71,6 +71,7 @@ public final class StatusReporter {
             .setCompletedEpoch(steps.getCompletedState().getEpoch())
             .setSessionCount(members.countApplicationSessions())
             .addAllBlockers(verdictBlockers)
+            .addAllPasses(backfill.listPasses(format))
             .setLastConfirmRoundMicros(
                 TimeUnit.MICROSECONDS.convert(barrier.getLastRoundDuration()))
             .putAllForegroundP99Micros(backfill.getForegroundP99Micros());
