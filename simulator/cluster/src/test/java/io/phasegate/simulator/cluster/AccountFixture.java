@@ -96,6 +96,19 @@ abstract class AccountFixture {
         .build();
   }
 
+  /** Lets {@code host} reserve an order on two replicas, after which it reaches only cache-1. */
+  void confineNextWriteToFirstReplica(String host) {
+    simulation.getNetwork().dropTraffic(host, "cache-3");
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              if (call.request() instanceof EntryBatch batch && batch.getShard() == 1) {
+                simulation.getNetwork().dropTraffic(host, "cache-2");
+              }
+            });
+  }
+
   void runUpgrade() {
     cluster.startChange(FORMAT, 2);
     cluster.contractChange(FORMAT);
