@@ -191,7 +191,10 @@ final class Leader<R> {
       return;
     }
     LeadershipBalancer balancer = group.host().balancer();
-    Optional<String> fasterLeaderId = balancer.claimFasterLeader(group, this::canLead);
+    Optional<String> fasterLeaderId =
+        group.host().delayMonitor().isSlow()
+            ? balancer.selectSuccessor(group, this::canLead)
+            : balancer.claimFasterLeader(group, this::canLead);
     targetLeaderId = fasterLeaderId.orElse(group.getPreferredLeaderId());
     if (fasterLeaderId.isPresent()) {
       // The balancer has waited already, and a busy peer is rarely ready for the whole delay.
@@ -209,7 +212,8 @@ final class Leader<R> {
         && !transferring
         && feed.isReady()
         && feed.getMatchIndex() >= commitIndexAtLastTick
-        && !group.host().peerMonitor().isSuspected(nodeId);
+        && !group.host().peerMonitor().isSuspected(nodeId)
+        && !group.host().peerMonitor().isSlow(nodeId);
   }
 
   private boolean isDraining() {

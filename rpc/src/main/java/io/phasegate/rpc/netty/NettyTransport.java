@@ -57,6 +57,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,7 @@ public final class NettyTransport implements Transport {
           BACKGROUND_THREAD_COUNT, new BackgroundThreadFactory("phasegate-io-background"));
 
   private final @Nullable TlsCredentials credentials;
+  private volatile @Nullable LongSupplier writeDelayMillis;
 
   /** Creates a plaintext transport, which can listen only on loopback addresses. */
   public NettyTransport(int threadCount) {
@@ -281,7 +283,14 @@ public final class NettyTransport implements Transport {
     };
   }
 
-  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
+  /**
+   * Delays the writes of every later socket by the current {@code delayMillis}, for fault tests.
+   */
+  public void injectWriteDelay(LongSupplier delayMillis) {
+    writeDelayMillis = delayMillis;
+  }
+
+  private ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -296,6 +305,9 @@ public final class NettyTransport implements Transport {
           channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS);
         }
         initializer.accept(channel);
+        if (writeDelayMillis != null) {
+          channel.pipeline().addFirst(new WriteDelayHandler(writeDelayMillis));
+        }
       }
     };
   }

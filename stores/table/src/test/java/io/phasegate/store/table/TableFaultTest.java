@@ -23,6 +23,7 @@ import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RowWrite;
 import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.simulator.SimulatedNetwork;
+import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
 import io.phasegate.store.replicated.storage.MemoryStorage;
 import java.io.IOException;
@@ -86,6 +87,24 @@ class TableFaultTest extends SimulatedTableFixture {
 
     assertThat(awaitResult(delete).getOutcome()).isEqualTo(Outcome.COMMITTED);
     table.cluster.waitUntilReady();
+  }
+
+  @Test
+  void starvedLeaderDelaysNoWriteAfterThreeSeconds() {
+    table = SimulatedTable.startInMemory(1);
+    raiseFence(1, 1, 1);
+    SimulatedProcess leader = table.cluster.getProcess(table.getReplicas("a").get(0));
+
+    for (int cycle = 0; cycle < 200; cycle++) {
+      leader.pause();
+      CompletableFuture<CommitResponse> write = commit(1, createPut("a", OLD_ROW));
+      table.simulation.runFor(Duration.ofMillis(80));
+      if (cycle >= 30) {
+        assertThat(write).as("cycle=" + cycle).isCompleted();
+      }
+      leader.resume();
+      table.simulation.runFor(Duration.ofMillis(20));
+    }
   }
 
   private static KeyValueStorage failWritesWhile(AtomicBoolean diskFull, KeyValueStorage storage) {
