@@ -64,6 +64,10 @@ final class StatusText {
         lines,
         "Checks and jobs",
         status.getPassesList().stream().map(StatusText::formatPass).toList());
+    addSection(
+        lines,
+        "Obsolete columns that cannot be dropped",
+        List.copyOf(status.getCleanupErrorsMap().values()));
     addSection(lines, "Builds", formatBuilds(status.getBuildsList()));
     addSection(
         lines,

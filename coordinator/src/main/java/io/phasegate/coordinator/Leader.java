@@ -35,6 +35,8 @@ import io.phasegate.protocol.StatusRequest;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.Peer;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
 
 /** The services that a replica runs while it leads. Confined to the coordinator's loop. */
 final class Leader implements MembershipListener, AutoCloseable {
@@ -52,6 +54,7 @@ final class Leader implements MembershipListener, AutoCloseable {
   private final StaleWriterLog staleWriters = new StaleWriterLog();
   private final QueueMonitor queues;
   private final HealthMonitor health;
+  private final Optional<SchemaMonitor> schemaMonitor;
   private final StatusReporter statusReporter;
 
   Leader(NodeContext context, LeaderTerm term, Stores stores, OrchestratorHook hook) {
@@ -90,6 +93,7 @@ final class Leader implements MembershipListener, AutoCloseable {
     failureRates = new FailureRateMonitor(state.getChanges());
     queues = new QueueMonitor(term, stores);
     health = new HealthMonitor(term, roster, detector, stores.getAll());
+    schemaMonitor = SchemaMonitor.start(term, stores);
     statusReporter = new StatusReporter(term, roster, detector, barrier, backfill);
     state.getMembers().setListener(this);
     term.setEvaluator(this::evaluateState);
@@ -141,6 +145,7 @@ final class Leader implements MembershipListener, AutoCloseable {
         .setLeaderNodeId(nodeId)
         .addAllUnreadyNodes(health.listUnreadyNodes())
         .addAllStoreErrors(health.listStoreErrors())
+        .putAllCleanupErrors(schemaMonitor.map(SchemaMonitor::getCleanupErrors).orElse(Map.of()))
         .addAllStaleWriters(staleWriters.listWriters())
         .addAllQueues(queues.listQueues(request.getFormat()))
         .build();

@@ -7,6 +7,7 @@ import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.TableStore;
@@ -167,6 +168,10 @@ public final class RowCommitter {
           exchange ->
               invalidator
                   .invalidateCommit(exchange.request(), exchange.response())
+                  .thenCompose(
+                      unused ->
+                          invalidator.invalidateChangedRows(
+                              runner.getState(), shard, exchange.response().getChangedRows()))
                   .thenApply(unused -> exchange));
     }
 
@@ -201,11 +206,30 @@ public final class RowCommitter {
               encodedWrites -> {
                 CommitRequest.Builder request =
                     CommitRequest.newBuilder().setHeader(attempt.header()).setShard(shard);
-                encodedWrites.forEach(request::addWrites);
+                for (int index = 0; index < mutations.size(); index++) {
+                  request.addWrites(
+                      addOlderForms(
+                          attempt, mutations.get(index).format, encodedWrites.get(index)));
+                }
                 CacheInvalidator.addInvalidations(attempt.state(), request);
                 extension.accept(attempt, request);
                 return request.build();
               });
+    }
+
+    private RowWrite.Builder addOlderForms(
+        Attempt attempt, Format<?> format, RowWrite.Builder write) {
+      if (write.hasPut() && table.needsOlderForms(format.getName())) {
+        FormatState state = attempt.getFormatState(format.getName());
+        for (int version : state.getLiveVersionsList()) {
+          if (version < state.getWriteVersion()) {
+            write.addOlderForms(
+                0,
+                format.convert(write.getPut(), state.toBuilder().setWriteVersion(version).build()));
+          }
+        }
+      }
+      return write;
     }
 
     private void checkShard(RowMutation mutation) {

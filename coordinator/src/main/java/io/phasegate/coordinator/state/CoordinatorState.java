@@ -143,6 +143,11 @@ public final class CoordinatorState {
           transitions.commitProposal(command.getLegacyCommitProposalId(), timeMillis);
       case FENCE_EPOCH -> steps.recordFence(command.getFenceEpoch());
       case COMPLETE -> transitions.completeStep(command.getComplete(), timeMillis);
+      case CANCEL_PROPOSAL_ID -> {
+        if (command.getCancelProposalId() == steps.getProposalId()) {
+          steps.cancelProposal();
+        }
+      }
       case ZERO_COUNT -> transitions.recordZeroCount(command.getZeroCount(), timeMillis);
       case BACKFILL -> applyBackfillCommand(command.getBackfill(), timeMillis);
       case WINDOW_PROGRESS -> releases.recordProgress(command.getWindowProgress());
