@@ -55,7 +55,13 @@ final class ClientSession {
             cluster.coordinator(),
             registration,
             resources.transport.getPeerChecker(),
-            new ApplicationMember(epochs, resources.stores, metrics, stateListener, admission));
+            new ApplicationMember(
+                new SessionIdentity(cluster, resources.transport),
+                epochs,
+                resources.stores,
+                metrics,
+                stateListener,
+                admission));
     runner = new OperationRunner(environment, epochs, member::handleFence, metrics);
   }
 

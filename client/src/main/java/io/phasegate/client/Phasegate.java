@@ -4,6 +4,7 @@ import static io.phasegate.client.operation.BlockingCalls.awaitResult;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.phasegate.client.backfill.RowJob;
@@ -24,6 +25,7 @@ import io.phasegate.client.table.RowMutation;
 import io.phasegate.client.table.Table;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.RecordPasses;
@@ -238,7 +240,7 @@ public final class Phasegate implements AutoCloseable {
     private final Map<String, Format<?>> formats = new TreeMap<>();
     private final Set<CacheBinding> cacheBindings = new LinkedHashSet<>();
     private final Map<List<String>, RowJob<?>> jobs = new LinkedHashMap<>();
-    private @Nullable ClusterConfig cluster;
+    private final ClusterSource clusterSource = new ClusterSource();
     private @Nullable Environment environment;
     private @Nullable Transport transport;
     private @Nullable Stores stores;
@@ -255,7 +257,32 @@ public final class Phasegate implements AutoCloseable {
     }
 
     public Builder cluster(ClusterConfig cluster) {
-      this.cluster = requireNonNull(cluster);
+      clusterSource.cluster = requireNonNull(cluster);
+      return this;
+    }
+
+    /**
+     * Sets the {@code host:port} of each coordinator, in place of a cluster file. The leader then
+     * supplies the other nodes, so connecting needs a leader.
+     */
+    public Builder coordinators(String... addresses) {
+      checkArgument(addresses.length > 0, "coordinators needs at least one address");
+      clusterSource.setCoordinators(List.of(addresses));
+      return this;
+    }
+
+    /** Sets the directory of {@code ca.crt} and the application's certificate and key. */
+    public Builder tlsDirectory(Path directory) {
+      clusterSource.tlsDirectory = requireNonNull(directory);
+      return this;
+    }
+
+    /** Sets the {@code type} and {@code options} of an adapter's store, as a cluster file would. */
+    public Builder externalStore(StoreKind kind, String type, Map<String, ?> options) {
+      checkArgument(
+          !type.equals(StoreConfig.BUILT_IN), "type=" + type + " is not that of an adapter");
+      clusterSource.externalStores.put(
+          kind, new StoreConfig(type, 1, 1, List.of(), new ObjectMapper().valueToTree(options)));
       return this;
     }
 
@@ -398,14 +425,18 @@ public final class Phasegate implements AutoCloseable {
     }
 
     /**
-     * Like {@link #connect}. It opens a port, so an I/O thread must not call it. Cancelling the
-     * future closes the session.
+     * Like {@link #connect}. It blocks to open a port, and to discover the stores if the settings
+     * name none, so an I/O thread must not call it. Cancelling the future closes the session.
      */
     public CompletableFuture<Phasegate> connectAsync() {
-      checkArgument(cluster != null, "cluster or clusterFile must be set");
+      checkArgument(
+          clusterSource.cluster != null, "coordinators, cluster or clusterFile must be set");
       checkArgument(!identity.getService().isEmpty(), "service must be set");
       checkArgument(!identity.getBuild().isEmpty(), "buildName must be set");
-      ClusterConfig config = requireNonNull(cluster);
+      ClusterConfig config =
+          clusterSource.needsDiscovery() && stores == null
+              ? clusterSource.discoverConfig(connectTimeout)
+              : clusterSource.getLocalConfig();
       ClientResources resources = new ClientResources(config, environment, transport, stores);
       try {
         RegisterRequest registration = createRegistration(config, resources.environment);

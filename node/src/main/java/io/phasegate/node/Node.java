@@ -77,7 +77,7 @@ public final class Node implements AutoCloseable {
               ? new NodeContext(cluster, node.config(), environment, transport)
               : new NodeContext(
                   cluster, node.config(), environment, transport, new RpcHandlers(), meters);
-      service = node.kind().startService(context);
+      service = IdentifiedService.start(context, node);
       listener = transport.listen(node.config().address(), context.handlers());
       NodeHttpServer httpServer =
           meters == null ? null : NodeHttpServer.start(context, role, service, meters);

@@ -125,6 +125,9 @@ public final class CoordinatorState {
       case BEGIN_TERM -> {
         termCount++;
         startCountInTerm = 0;
+        if (command.hasCluster()) {
+          new ClusterBinding(steps, auditLog).bindCluster(command.getCluster(), timeMillis);
+        }
         admission.commitInitialState();
       }
       case REGISTER -> {
