@@ -3,6 +3,7 @@ package io.phasegate.client;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.phasegate.client.backfill.BackfillWorker;
 import io.phasegate.client.backfill.RowJobSet;
+import io.phasegate.client.maintenance.StoreMaintenance;
 import io.phasegate.client.operation.ClientMetrics;
 import io.phasegate.client.operation.EpochTracker;
 import io.phasegate.client.operation.OperationRunner;
@@ -63,6 +64,14 @@ final class ClientSession {
                 stateListener,
                 admission));
     runner = new OperationRunner(environment, epochs, member::handleFence, metrics);
+    if (registration.getCacheBindingsCount() > 0) {
+      admission.thenRun(
+          () ->
+              addCloseListener(
+                  StoreMaintenance.startInvalidationReplay(
+                          runner, resources.stores, member::isCoordinatorUnavailable)
+                      ::close));
+    }
   }
 
   /** Completes when the session is admitted. If the future fails, the session closes itself. */

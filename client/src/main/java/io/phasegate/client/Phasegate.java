@@ -119,17 +119,29 @@ public final class Phasegate implements AutoCloseable {
 
   /** Returns the entries of {@code format} that have no table behind them. */
   public <T> Cache<T> getCache(Format<T> format) {
-    return new Cache<>(runner, getCacheQuorum(), checkDeclared(format));
+    return new Cache<>(
+        runner, getCacheQuorum(), checkDeclared(format), registration.getCacheBindingsList());
   }
 
   /** Returns the cache of the rows of {@code format} that {@link Builder#cacheBinding} declared. */
   public <T> ReadThroughCache<T> getReadThroughCache(Format<T> format, String keyPrefix) {
-    return getReadThroughCache(format, format, keyPrefix, Function.identity());
+    return createReadThroughCache(
+        format, format, keyPrefix, Function.identity(), /* copiesRows= */ true);
   }
 
   /** Returns a declared cache whose entries are {@code derive} of a row. */
   public <R, T> ReadThroughCache<T> getReadThroughCache(
       Format<R> tableFormat, Format<T> cacheFormat, String keyPrefix, Function<R, T> derive) {
+    return createReadThroughCache(
+        tableFormat, cacheFormat, keyPrefix, derive, /* copiesRows= */ false);
+  }
+
+  private <R, T> ReadThroughCache<T> createReadThroughCache(
+      Format<R> tableFormat,
+      Format<T> cacheFormat,
+      String keyPrefix,
+      Function<R, T> derive,
+      boolean copiesRows) {
     checkArgument(
         registration
             .getCacheBindingsList()
@@ -138,7 +150,11 @@ public final class Phasegate implements AutoCloseable {
             .formatted(tableFormat.getName(), cacheFormat.getName(), keyPrefix));
     RowSource<T> source =
         new RowSource<>(
-            stores.getTable(), checkDeclared(tableFormat), checkDeclared(cacheFormat), derive);
+            stores.getTable(),
+            checkDeclared(tableFormat),
+            checkDeclared(cacheFormat),
+            derive,
+            copiesRows);
     return new ReadThroughCache<>(runner, getCacheQuorum(), source, keyPrefix);
   }
 

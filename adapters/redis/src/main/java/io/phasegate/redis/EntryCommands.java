@@ -44,7 +44,8 @@ final class EntryCommands {
                   new FunctionCall("fill_entry")
                       .addAddress(command)
                       .addToken(EntryBatches.getCommandToken(batch, command))
-                      .addIdentifier(command.getRevision()),
+                      .addIdentifier(command.getRevision())
+                      .addIdentifier(command.getDerivations()),
                   command)
               .thenApply(reply -> EntryReply.getDefaultInstance());
       case INVALIDATE ->
@@ -130,7 +131,8 @@ final class EntryCommands {
           .setRevision(elements.readIdentifier())
           .setTableBacked(elements.readFlag())
           .setEnvelope(elements.readBytes())
-          .setWriterVersion(elements.hasRemaining() ? (int) elements.readNumber() : 0);
+          .setWriterVersion(elements.hasRemaining() ? (int) elements.readNumber() : 0)
+          .setDerivations(elements.hasRemaining() ? elements.readIdentifier() : 0);
     }
     return reply.build();
   }

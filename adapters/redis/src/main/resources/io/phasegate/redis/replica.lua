@@ -48,12 +48,12 @@ end
 -- The optional argument 'envelope' also fetches that field.
 local function get_entry(control, key, ...)
   local fields = redis.call('HMGET', key, 'incarnation', 'revision', 'version', 'residuals',
-    'table_backed', 'write_order', 'writer_version', ...)
+    'table_backed', 'write_order', 'writer_version', 'derivations', ...)
   if fields[1] == control.incarnation then
     return {
       revision = fields[2], version = tonumber(fields[3]), residuals = fields[4],
       table_backed = fields[5], order = fields[6] or NO_ORDER, writer_version = fields[7] or 0,
-      envelope = fields[8],
+      derivations = fields[8] or ZERO, envelope = fields[9],
     }
   elseif fields[1] then
     redis.call('DEL', key)
@@ -126,18 +126,19 @@ local function read_entry(control, key, slot)
   local entry = get_entry(control, key, 'envelope')
   local reply = {control.incarnation, control.counter, get_key_order(control, key, slot, entry)}
   if entry then
-    reply[4], reply[5], reply[6], reply[7] =
-      entry.version, entry.revision, entry.table_backed, entry.envelope
+    reply[4], reply[5], reply[6], reply[7], reply[8], reply[9] = entry.version, entry.revision,
+      entry.table_backed, entry.envelope, 0, entry.derivations
   end
   return reply
 end
 
-local function fill_entry(control, key, slot, incarnation, counter, revision, ...)
+local function fill_entry(control, key, slot, incarnation, counter, revision, derivations, ...)
   local entry = get_entry(control, key)
-  local has_newer_row = entry and entry.table_backed == '1' and is_higher(entry.revision, revision)
+  local keeps_entry = entry and (entry.table_backed == '0' or is_higher(entry.revision, revision))
   if incarnation == control.incarnation and tonumber(counter) >= get_min_counter(slot)
-      and not has_newer_row then
+      and not keeps_entry then
     store_entry(control, key, revision, 1, NO_ORDER, 0, ...)
+    redis.call('HSET', key, 'derivations', derivations)
   end
   return {}
 end

@@ -12,8 +12,8 @@ import io.phasegate.core.format.Format;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.FleetState;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -30,10 +30,16 @@ public final class Cache<T> {
   private final OperationRunner runner;
   private final CacheQuorum quorum;
   private final Format<T> format;
+  private final List<CacheBinding> declaredBindings;
   private final HitDecoder<T> decoder;
 
   /** Applications get an instance from {@code Phasegate.getCache}. */
-  public Cache(OperationRunner runner, CacheQuorum quorum, Format<T> format) {
+  public Cache(
+      OperationRunner runner,
+      CacheQuorum quorum,
+      Format<T> format,
+      List<CacheBinding> declaredBindings) {
+    this.declaredBindings = declaredBindings;
     this.runner = runner;
     this.quorum = quorum;
     this.format = format;
@@ -98,7 +104,7 @@ public final class Cache<T> {
 
   private ReadResult<T> createResult(Attempt attempt, String key, Replies replies) {
     EntryReply current = ReadRules.findCurrentReply(replies);
-    return current != null && Replies.hasEnvelope(current)
+    return current != null && Replies.hasEnvelope(current) && !current.getTableBacked()
         ? decoder.decodeHit(attempt, replies.getGroup(), key, current)
         : new ReadResult.Miss<>();
   }
@@ -107,14 +113,15 @@ public final class Cache<T> {
     return runner.runWithRetries(
         Destination.forKey(OperationType.CACHE_WRITE, format, key, quorum.getGroupCount()),
         attempt -> {
-          checkCacheOnly(attempt.state(), key);
+          checkCacheOnly(key);
           return quorum.writeEntry(attempt, format, key, value, ttlMillis);
         },
         WriteResult::fromError);
   }
 
-  private void checkCacheOnly(FleetState state, String key) {
-    for (CacheBinding binding : state.getCacheBindingsList()) {
+  /** The binding of another build must not break this one. */
+  private void checkCacheOnly(String key) {
+    for (CacheBinding binding : declaredBindings) {
       if (binding.getCacheFormat().equals(format.getName())
           && key.startsWith(binding.getKeyPrefix())) {
         throw new PhasegateException(

@@ -52,7 +52,10 @@ public final class CacheInvalidator {
         if ((write.hasPut() || write.hasDelete())
             && binding.getTableFormat().equals(write.getFormat())) {
           String cacheKey = binding.getKeyPrefix() + write.getKey();
-          Limits.checkKey(cacheKey);
+          if (!Limits.isWithinKeyLimit(cacheKey)) {
+            // No reader caches this row.
+            continue;
+          }
           request.addInvalidations(
               CacheKey.newBuilder().setFormat(binding.getCacheFormat()).setKey(cacheKey));
         }

@@ -17,6 +17,7 @@ import io.phasegate.protocol.UnregisteredProcess;
 import io.phasegate.protocol.VersionLayout;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Admits processes, and registers the formats and cache bindings that they introduce. */
 public final class Admission {
@@ -176,6 +177,7 @@ public final class Admission {
     FleetState.Builder state = committedState.toBuilder();
     for (CacheBinding binding : newBindings) {
       state.getCacheBindingsList().forEach(other -> checkDisjointKeys(binding, other));
+      state.getRemovedCacheBindingsList().forEach(other -> checkDisjointKeys(binding, other));
       state.addCacheBindings(binding);
     }
     for (FormatCapability capability : newFormats) {
@@ -236,7 +238,9 @@ public final class Admission {
   }
 
   private boolean isBindingRegistered(CacheBinding binding) {
-    return steps.getCommittedState().getCacheBindingsList().stream()
+    FleetState state = steps.getCommittedState();
+    return Stream.concat(
+            state.getCacheBindingsList().stream(), state.getRemovedCacheBindingsList().stream())
         .anyMatch(
             other ->
                 other.getTableFormat().equals(binding.getTableFormat())

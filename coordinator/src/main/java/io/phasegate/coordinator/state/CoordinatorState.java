@@ -234,6 +234,8 @@ public final class CoordinatorState {
               logCommand.getKeepsRecordedBuild()
                   ? fleetCommands.recordBuild(command.getRecordBuild())
                   : fleetCommands.replaceRememberedBuild(command.getRecordBuild());
+          case REMOVE_CACHE_BINDING ->
+              BindingRemoval.disableBinding(steps, command.getRemoveCacheBinding());
           case REPLACE_CACHE_REPLICA ->
               fleetCommands.replaceCacheReplica(command.getReplaceCacheReplica());
           case ACTION_NOT_SET ->

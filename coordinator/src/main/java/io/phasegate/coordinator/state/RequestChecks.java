@@ -109,6 +109,8 @@ public final class RequestChecks {
         checkNotNegative("maxRecordsPerSecond", job.getMaxRecordsPerSecond());
       }
       case RECORD_BUILD -> checkBuild(command.getRecordBuild());
+      case REMOVE_CACHE_BINDING ->
+          checkName("cacheFormat", command.getRemoveCacheBinding().getFormat());
       case REPLACE_CACHE_REPLICA -> checkAddress(command.getReplaceCacheReplica().getAddress());
       case ACTION_NOT_SET ->
           throw new PhasegateException(

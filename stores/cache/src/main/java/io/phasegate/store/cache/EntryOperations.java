@@ -99,7 +99,10 @@ final class EntryOperations {
           .build();
     }
     entry.setFlag(Flag.REFERENCED, true);
-    return reply.setEnvelope(entry.copyEnvelopeBytes()).build();
+    return reply
+        .setDerivations(entry.getField(Field.DERIVATIONS))
+        .setEnvelope(entry.copyEnvelopeBytes())
+        .build();
   }
 
   private EntryReply.Builder describeKey(EntryCommand command, Target target) {
@@ -118,12 +121,13 @@ final class EntryOperations {
 
   private EntryReply fillEntry(FillToken token, EntryCommand command, Target target) {
     StoredEntry stored = target.entry;
-    if (stored != null && !stored.hasFlag(Flag.TABLE_BACKED)) {
-      // The entry was set before the key had a binding. The next fill succeeds.
-      target.segment.deleteEntry(stored);
-    } else if ((stored == null || stored.getField(Field.REVISION) <= command.getRevision())
+    if ((stored == null
+            || (stored.hasFlag(Flag.TABLE_BACKED)
+                && stored.getField(Field.REVISION) <= command.getRevision()))
         && isTokenValid(token, target)) {
-      target.storeEntry(command, /* tableBacked= */ true);
+      target
+          .storeEntry(command, /* tableBacked= */ true)
+          .setField(Field.DERIVATIONS, command.getDerivations());
     }
     return EntryReply.getDefaultInstance();
   }
@@ -139,7 +143,9 @@ final class EntryOperations {
         && command.getRevision() != 0) {
       if (target.entry.getField(Field.REVISION) >= command.getRevision()) {
         current = target.entry;
-      } else if (command.hasEnvelope() && isWritePermitted(state, command)) {
+      } else if (command.hasEnvelope()
+          && target.entry.getField(Field.DERIVATIONS) == 0
+          && isWritePermitted(state, command)) {
         current = target.storeEntry(command, /* tableBacked= */ true);
       }
     }

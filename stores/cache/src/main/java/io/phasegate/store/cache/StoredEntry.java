@@ -26,6 +26,7 @@ final class StoredEntry {
     ORDER_START_NUMBER,
     ORDER_SEQUENCE,
     WRITER_VERSION,
+    DERIVATIONS,
     MIN_TOKEN_COUNTER,
     /** Nanoseconds since the start of the replica. */
     EXPIRY_NANOS
