@@ -32,8 +32,6 @@
     <module>harness/checker</module>
     <module>examples/marketplace</module>
     <module>harness/runner</module>
-    <module>testing/consumers/spring-boot</module>
-    <module>testing/consumers/old-protobuf</module>
     <module>cli</module>
     <module>harness/audit</module>
   </modules>
@@ -42,8 +40,6 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
-    <!-- For the generated code that applications load, which then runs on Protobuf 3.25 and on 4. -->
-    <protobuf.oldest.version>3.25.8</protobuf.oldest.version>
     <google-java-format.version>1.28.0</google-java-format.version>
     <!-- FutureReturnValueIgnored reports every terminal whenComplete() callback. -->
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
@@ -290,7 +286,7 @@
                   <target>
                     <mkdir dir="target"/>
                     <dependset>
-                      <srcfileset dir="." includes="pom.xml src/*/protobuf/**"/>
+                      <srcfileset dir="src" includes="*/protobuf/**"/>
                       <targetfileset dir="target" includes="generated-*/protobuf/** protobuf-maven-plugin/**/*.json"/>
                     </dependset>
                   </target>

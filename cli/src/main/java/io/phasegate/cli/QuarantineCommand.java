@@ -7,7 +7,6 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.membership.AdminClient;
 import io.phasegate.membership.backfill.BackfillMethods;
 import io.phasegate.node.OwnerOnlyFiles;
-import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.ListQuarantineRequest;
@@ -38,8 +37,6 @@ import picocli.CommandLine.Parameters;
       QuarantineCommand.ListRecords.class,
       QuarantineCommand.Show.class,
       QuarantineCommand.Repair.class,
-      BulkQuarantineCommand.Export.class,
-      BulkQuarantineCommand.Import.class,
       QuarantineCommand.Retry.class,
       QuarantineCommand.Discard.class
     })
@@ -58,23 +55,6 @@ final class QuarantineCommand {
           .setOperator(System.getProperty("user.name"));
     }
 
-    final void invalidateEntries(AdminClient admin, List<CacheKey> keys) {
-      if (!keys.isEmpty()) {
-        FleetState state = admin.getStatus(format).join().getCommittedState();
-        callStores(
-            (environment, stores) ->
-                new CacheQuorum(environment, stores.getCache()).invalidate(state, keys).join());
-      }
-    }
-
-    final ListQuarantineResponse listRecords(AdminClient admin) {
-      return admin
-          .call(
-              BackfillMethods.LIST_QUARANTINE,
-              ListQuarantineRequest.newBuilder().setFormat(format).build())
-          .join();
-    }
-
     static QuarantineResponse sendRequest(AdminClient admin, QuarantineRequest.Builder request) {
       return admin.manageQuarantine(request.build()).join();
     }
@@ -88,7 +68,14 @@ final class QuarantineCommand {
     final int replaceRecord(AdminClient admin, QuarantineRequest.Builder request, String outcome)
         throws IOException {
       QuarantineResponse response = sendRequest(admin, request);
-      invalidateEntries(admin, response.getInvalidationsList());
+      if (response.getInvalidationsCount() > 0) {
+        FleetState state = admin.getStatus(format).join().getCommittedState();
+        callStores(
+            (environment, stores) ->
+                new CacheQuorum(environment, stores.getCache())
+                    .invalidate(state, response.getInvalidationsList())
+                    .join());
+      }
       printResult(response, List.of(outcome + " key=" + response.getKey()));
       return ExitCode.SUCCESS;
     }
@@ -98,7 +85,12 @@ final class QuarantineCommand {
   static final class ListRecords extends FormatCommand {
     @Override
     int runCommand(AdminClient admin) throws IOException {
-      ListQuarantineResponse response = listRecords(admin);
+      ListQuarantineResponse response =
+          admin
+              .call(
+                  BackfillMethods.LIST_QUARANTINE,
+                  ListQuarantineRequest.newBuilder().setFormat(format).build())
+              .join();
       TextTable table = new TextTable("ID", "STORE", "SHARD", "VERSION", "FAILURE");
       for (QuarantinedRecord record : response.getRecordsList()) {
         table.addRow(

@@ -1,6 +1,5 @@
 package io.phasegate.cli;
 
-import io.phasegate.membership.AdminClient;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.StartChange;
@@ -56,10 +55,5 @@ final class StartCommand extends ChangeCommand {
     if (contractDelay != null) {
       start.setContractDelayMillis(contractDelay.toMillis());
     }
-  }
-
-  @Override
-  void checkPreconditions(AdminClient admin) {
-    inspectTable(targetVersion);
   }
 }

@@ -10,7 +10,6 @@ import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.StoreKind;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -22,7 +21,6 @@ import org.slf4j.LoggerFactory;
  * @param admission completed by the first response or refusal
  */
 record ApplicationMember(
-    SessionIdentity identity,
     EpochTracker epochs,
     Stores stores,
     ClientMetrics metrics,
@@ -33,12 +31,6 @@ record ApplicationMember(
 
   @Override
   public CompletableFuture<Void> adoptState(FleetState state) {
-    Optional<Failure> mismatch = identity.bindCluster(state);
-    if (mismatch.isPresent()) {
-      epochs.refuseOperationsPermanently(mismatch.get());
-      admission.completeExceptionally(new PhasegateException(mismatch.get()));
-      return epochs.adoptState(state);
-    }
     if (stores.getAll().containsKey(StoreKind.CACHE)) {
       stores.getCache().adoptReplicaMap(state.getCacheReplicaMap());
     }

@@ -24,7 +24,6 @@ record HostResources(
     RaftOptions options,
     SharedLog sharedLog,
     PeerMonitor peerMonitor,
-    DelayMonitor delayMonitor,
     LeadershipBalancer balancer,
     WorkerPool backgroundPool,
     ChannelPool snapshotChannels,

@@ -1,7 +1,6 @@
 package io.phasegate.consensus;
 
 import io.phasegate.consensus.log.SharedLog;
-import io.phasegate.consensus.protocol.NodePing;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
@@ -57,8 +56,6 @@ final class ReplicaHost implements RaftHost {
     channels = new ChannelPool(transport);
     loopCount = Math.max(MIN_THREAD_COUNT, environment.getProcessorCount());
     LeadershipBalancer balancer = new LeadershipBalancer();
-    SharedLog sharedLog = new SharedLog(environment, disk, logDirectory, options.segmentBytes());
-    PeerMonitor peerMonitor = new PeerMonitor(transport, environment, balancer, this::checkLeaders);
     host =
         new HostResources(
             environment,
@@ -66,9 +63,8 @@ final class ReplicaHost implements RaftHost {
             disk,
             context.getDataDirectory(),
             options,
-            sharedLog,
-            peerMonitor,
-            new DelayMonitor(environment, sharedLog, peerMonitor, createDetector(context)),
+            new SharedLog(environment, disk, logDirectory, options.segmentBytes()),
+            new PeerMonitor(transport, nodeId, balancer, this::checkLeaders),
             balancer,
             environment.createWorkerPool(
                 "raft-background", Math.min(loopCount, MAX_BACKGROUND_THREAD_COUNT)),
@@ -117,21 +113,18 @@ final class ReplicaHost implements RaftHost {
     }
     runHostTick();
     sampleLoad();
-    host.delayMonitor().scheduleSample();
   }
 
   @Override
   public Optional<String> findUnreadyReason() {
     return replicas.values().stream()
         .flatMap(replica -> replica.findUnreadyReason().stream())
-        .findFirst()
-        .or(host.delayMonitor()::findUnreadyReason);
+        .findFirst();
   }
 
   @Override
   public void close() {
     closed = true;
-    host.delayMonitor().close();
     host.peerMonitor().close();
     loops.forEach(EventLoop::close);
     host.backgroundPool().close();
@@ -140,13 +133,6 @@ final class ReplicaHost implements RaftHost {
     channels.close();
     host.snapshotChannels().close();
     replicas.values().forEach(Replica::close);
-  }
-
-  private static SlownessDetector createDetector(NodeContext context) {
-    return new SlownessDetector(
-        context.cluster().coordinator().nodes().contains(context.node())
-            ? SlownessDetector.COORDINATOR_WINDOW_COUNT
-            : SlownessDetector.STORE_WINDOW_COUNT);
   }
 
   /** One leader's groups append together, so on one loop their messages share a wakeup. */
@@ -183,14 +169,7 @@ final class ReplicaHost implements RaftHost {
     host.environment().schedule(TICK_INTERVAL, this::runHostTick);
     // A node that cannot write its log stays silent, so that its peers elect other leaders.
     if (host.sharedLog().findFailure().isEmpty()) {
-      host.peerMonitor()
-          .sendPings(
-              NodePing.newBuilder()
-                  .setSenderId(host.nodeId())
-                  .setLoad(host.balancer().getLoad())
-                  .setDelays(host.delayMonitor().getDelays())
-                  .setSlow(host.delayMonitor().isSlow())
-                  .build());
+      host.peerMonitor().sendPings();
     }
     compactor.compactLog();
   }

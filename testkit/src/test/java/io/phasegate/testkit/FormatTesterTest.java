@@ -53,16 +53,14 @@ class FormatTesterTest {
   void rejectsMergeThatLosesNewField(FormatTester tester) {
     Build<UserV2> build = createNewBuild(UP.withMerge((converted, previous) -> converted), DOWN);
 
-    assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, build))
-        .hasMessageContaining("field=tags");
+    assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, build)).hasMessageContaining("'tags'");
   }
 
   @Test
   void rejectsMergeThatLosesOldFieldInRollback(FormatTester tester) {
     Build<UserV2> build = createNewBuild(UP, DOWN.withMerge((converted, previous) -> converted));
 
-    assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, build))
-        .hasMessageContaining("field=fax");
+    assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, build)).hasMessageContaining("'fax'");
   }
 
   @Test

@@ -25,9 +25,7 @@ record SchemaMigrator(List<String> scripts) {
                   // Release 0.1.0
                   "initial.sql",
                   // Release 0.2.0
-                  "server-check.sql",
-                  "row-triggers.sql",
-                  "column-types.sql")
+                  "server-check.sql")
               .map(SchemaMigrator::readScript)
               .toList());
 

@@ -25,7 +25,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** The fenced store requests of one lease. Thread-safe. */
-final class ShardAccess implements LeaseWork {
+final class ShardAccess {
   private final OperationRunner runner;
   private final FencedStore store;
   private final Format<?> format;
@@ -42,9 +42,7 @@ final class ShardAccess implements LeaseWork {
         .forEach(record -> quarantinedRevisions.put(record.getLocator(), record.getRevision()));
   }
 
-  @Override
-  public CompletableFuture<ScanResponse> scanRecords(
-      ByteString start, ByteString end, int maxBytes) {
+  CompletableFuture<ScanResponse> scanRecords(ByteString start, ByteString end, int maxBytes) {
     return runner.run(
         attempt ->
             store.scanRecords(
@@ -53,10 +51,7 @@ final class ShardAccess implements LeaseWork {
                     .setShard(lease.getShard())
                     .setFormat(format.getName())
                     .setRange(LocatorRange.newBuilder().setStart(start).setEnd(end))
-                    .setTargetVersion(
-                        lease.hasPass()
-                            ? format.getNewestVersion()
-                            : lease.getExpectedState().getWriteVersion())
+                    .setTargetVersion(lease.getExpectedState().getWriteVersion())
                     .setMinResidualVersion(lease.getExpectedState().getLiveVersions(0))
                     .setMaxBytes(maxBytes)
                     .addAllReadableVersions(format.getVersions())
@@ -64,8 +59,7 @@ final class ShardAccess implements LeaseWork {
   }
 
   /** Returns the conversion of the scanned records that are not quarantined. */
-  @Override
-  public BatchConversion createConversion(ScanResponse scan) {
+  BatchConversion createConversion(ScanResponse scan) {
     List<ScannedRecord> records = scan.getRecordsList();
     if (!quarantinedRevisions.isEmpty()) {
       records =
@@ -80,9 +74,7 @@ final class ShardAccess implements LeaseWork {
   }
 
   /** Stores the converted records of a batch. */
-  @Override
-  public CompletableFuture<BatchResult> writeBatch(
-      ByteString scanToken, BatchConversion.Result batch) {
+  CompletableFuture<BatchResult> writeBatch(ByteString scanToken, BatchConversion.Result batch) {
     return writeRecords(scanToken, batch.records())
         .thenApply(BatchResult.ofFailures(batch.failures())::combineWith);
   }

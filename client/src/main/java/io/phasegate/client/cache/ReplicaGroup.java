@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
@@ -23,11 +24,11 @@ final class ReplicaGroup {
   final int replicaCount;
   final int quorumSize;
   final MinorityTimer minorityTimer;
-
+  final RepairQueue repairs = new RepairQueue(command -> startCall(QuorumCall.of(command)));
   private final CacheStore store;
   private final int firstShard;
   private final List<ReplicaLink> links;
-
+  private final AtomicLong startNumber = new AtomicLong();
   private final Deque<QuorumCall<?>> unsentCalls = new ArrayDeque<>();
   private final BatchWindow window = new BatchWindow();
   private boolean sendScheduled;
@@ -69,8 +70,9 @@ final class ReplicaGroup {
     return Arrays.asList(tokens);
   }
 
-  ReplicaLink getLink(int replicaIndex) {
-    return links.get(replicaIndex);
+  /** Returns the highest start number that a replica has reported. */
+  long getStartNumber() {
+    return startNumber.get();
   }
 
   /** Runs {@code task} on a replica's I/O thread, once that has read every ready socket. */
@@ -118,6 +120,7 @@ final class ReplicaGroup {
     List<QuorumCall<?>> calls = takeBatch();
     EntryBatch.Builder batch = EntryBatch.newBuilder();
     calls.forEach(call -> batch.addCommands(call.command));
+    repairs.raiseEpoch(calls.get(0).command.getHeader().getEpoch());
     BatchRound round = new BatchRound(this, calls);
     for (int index = 0; index < replicaCount; index++) {
       sendBatch(round, index, batch);
@@ -130,7 +133,12 @@ final class ReplicaGroup {
         .get(replicaIndex)
         .sendBatch(
             batch,
-            response -> round.recordResponse(replicaIndex, response),
+            response -> {
+              if (response.getStartNumber() > startNumber.get()) {
+                startNumber.accumulateAndGet(response.getStartNumber(), Math::max);
+              }
+              round.recordResponse(replicaIndex, response);
+            },
             failure -> round.recordFailure(replicaIndex, failure));
   }
 }

@@ -75,8 +75,7 @@ public final class EpochTracker {
     }
   }
 
-  /** Makes every later attempt fail with {@code failure}. */
-  public synchronized void refuseOperationsPermanently(Failure failure) {
+  synchronized void refuseOperationsPermanently(Failure failure) {
     refusal = failure;
     closed = true;
   }
@@ -105,11 +104,7 @@ public final class EpochTracker {
 
   private Epoch createEpoch(FleetState state) {
     RequestHeader header =
-        RequestHeader.newBuilder()
-            .setEpoch(state.getEpoch())
-            .setSessionId(sessionId)
-            .setClusterId(state.getCluster().getId())
-            .build();
+        RequestHeader.newBuilder().setEpoch(state.getEpoch()).setSessionId(sessionId).build();
     return new Epoch(new Attempt(state, header), new ReferenceCount());
   }
 

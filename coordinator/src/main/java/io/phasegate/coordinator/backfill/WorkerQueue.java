@@ -75,7 +75,6 @@ final class WorkerQueue {
             .setTaskId(context.environment().nextRandomLong())
             .setFormat(job.format)
             .setState(job.target)
-            .setChecksNewestVersion(job.pass != null)
             .setEnvelope(envelope)
             .build();
     Repair repair = new Repair(job, store, task, new CompletableFuture<>(), context.getNowNanos());
@@ -154,8 +153,6 @@ final class WorkerQueue {
             .anyMatch(
                 format ->
                     format.getFormat().equals(job.format)
-                        && (job.pass == null
-                            || format.getPassNamesList().contains(job.pass.getName()))
                         && format.getVersionsList().containsAll(job.target.getLiveVersionsList()));
   }
 }

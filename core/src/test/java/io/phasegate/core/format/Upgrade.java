@@ -23,12 +23,8 @@ record Upgrade<O, N>(Format<O> oldBuild, Format<N> newBuild) {
    */
   Envelope writeThenEdit(N written, O edited) {
     Envelope stored = newBuild.encode(written, States.ONLY_V1, null);
-    assertThat(newBuild.decode(stored))
-        .satisfiesAnyOf(
-            read ->
-                assertThat(newBuild.encode(read, States.CONTRACTED, null))
-                    .isEqualTo(newBuild.encode(written, States.CONTRACTED, null)),
-            read -> assertThat(read).usingRecursiveComparison().isEqualTo(written));
+    assertThat(newBuild.encode(newBuild.decode(stored), States.CONTRACTED, null))
+        .isEqualTo(newBuild.encode(written, States.CONTRACTED, null));
     return oldBuild.encode(edited, States.ONLY_V1, stored);
   }
 

@@ -9,7 +9,6 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
-import io.phasegate.rpc.LocalIdentity;
 import io.phasegate.rpc.RpcHandlers;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,8 +37,7 @@ final class ClientConnection extends Connection {
       Address address,
       RpcHandlers pushHandlers,
       AdmissionControl admissionControl) {
-    super(
-        channel, pushHandlers, admissionControl, channel.eventLoop(), () -> LocalIdentity.UNKNOWN);
+    super(channel, pushHandlers, admissionControl, channel.eventLoop());
     this.address = address;
     getCloseReason().thenAccept(this::failPendingCalls);
   }

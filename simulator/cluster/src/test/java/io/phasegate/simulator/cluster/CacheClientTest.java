@@ -140,17 +140,15 @@ class CacheClientTest extends AccountFixture {
   }
 
   @Test
-  void reportsStaleWriteButNotStaleRead() {
+  void reportsStaleWriteButNotLateRepair() {
     startApplication("web", OLD_BUILD);
     simulation.runFor(Duration.ofSeconds(1));
-    EntryCommand.Builder write = EntryCommand.newBuilder().setKind(EntryCommand.Kind.RESERVE);
+    EntryCommand.Builder write = EntryCommand.newBuilder().setKind(EntryCommand.Kind.DELETE);
     EntryBatch batch =
         EntryBatch.newBuilder()
             .addCommands(write.setHeader(RequestHeader.newBuilder().setSessionId(1)))
             .addCommands(
-                write
-                    .setHeader(RequestHeader.newBuilder().setSessionId(2))
-                    .setKind(EntryCommand.Kind.READ))
+                write.setHeader(RequestHeader.newBuilder().setSessionId(2)).setOrderConfirmed(true))
             .build();
 
     cluster.getStores().getCache().runBatch(batch);
@@ -309,27 +307,13 @@ class CacheClientTest extends AccountFixture {
   }
 
   @Test
-  void refusesDeleteThatReachesNoMajority() {
+  void reportsUnknownOutcomeOfDeleteThatOneReplicaApplied() {
     Cache<AccountV1> readerCache = startCache("reader", OLD_BUILD);
     setEntry(readerCache, new AccountV1(1, ""));
     simulation.getNetwork().rejectTraffic("writer", "cache-2");
     Cache<AccountV1> writerCache = startCache("writer", OLD_BUILD);
     cluster.getNode("cache-3").getProcess().kill();
     assertThat(getEntry(readerCache)).isPresent();
-
-    WriteResult result = simulation.awaitResult(writerCache.deleteAsync("key"));
-
-    assertThat(getEntry(readerCache)).isPresent();
-    assertRefused(result, ErrorCode.UNAVAILABLE);
-  }
-
-  @Test
-  void reportsUnknownOutcomeOfDeleteThatOneReplicaApplied() {
-    Cache<AccountV1> readerCache = startCache("reader", OLD_BUILD);
-    Cache<AccountV1> writerCache = startCache("writer", OLD_BUILD);
-    setEntry(readerCache, new AccountV1(1, ""));
-    cluster.getNode("cache-3").getProcess().kill();
-    confineNextWriteToFirstReplica("writer");
 
     WriteResult result = simulation.awaitResult(writerCache.deleteAsync("key"));
 

@@ -29,9 +29,6 @@ final class BackfillOperations {
   }
 
   VersionCounts countVersions(CountVersionsRequest request) {
-    if (memory.isAwaitingCopies()) {
-      throw new PhasegateException(ErrorCode.UNAVAILABLE, EntryCopier.COPYING_REASON);
-    }
     VersionCounts.Builder counts =
         VersionCounts.newBuilder().setFenceEpoch(fence.getFence().getEpoch());
     memory.visitSegments(segment -> segment.addCounts(request.getFormat(), counts));

@@ -3,7 +3,6 @@ package io.phasegate.store.cache;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UInt64Value;
-import com.sun.management.HotSpotDiagnosticMXBean;
 import io.micrometer.core.instrument.Gauge;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.NodeConfig;
@@ -20,7 +19,6 @@ import io.phasegate.rpc.NodeService;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.store.driver.CacheMethods;
 import io.phasegate.store.driver.StoreMethods;
-import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,21 +32,16 @@ public final class CacheNode implements NodeService {
   private final ReplicaFence fence;
   private final StartNumbers startNumbers = new StartNumbers();
   final ReplicaRecovery recovery;
-  private final EntryCopier copier;
   private final NodeMember member;
   private final EventLoop controlLoop;
   private final ChannelPool peerChannels;
 
-  private CacheNode(NodeContext context, ReplicaMemory memory, List<NodeConfig> peers) {
+  private CacheNode(NodeContext context, ReplicaFence fence, List<NodeConfig> peers) {
     this.context = context;
-    this.fence = new ReplicaFence(memory);
+    this.fence = fence;
     this.controlLoop = context.environment().createEventLoop("cache-control");
     this.peerChannels = new ChannelPool(context.transport());
-    this.copier =
-        new EntryCopier(context, controlLoop, peers, peerChannels, memory, fence, startNumbers);
-    this.recovery =
-        new ReplicaRecovery(
-            controlLoop, peers, peerChannels, fence, startNumbers, copier::startCopying);
+    this.recovery = new ReplicaRecovery(controlLoop, peers, peerChannels, fence, startNumbers);
     this.member = NodeMember.start(context, recovery::adoptStart);
     member.setReadiness(this::findUnreadyReason);
   }
@@ -57,10 +50,7 @@ public final class CacheNode implements NodeService {
   public static CacheNode start(NodeContext context) {
     StoreConfig config = context.cluster().getStore(StoreKind.CACHE);
     long maxBytes = getMaxBytes(config.options());
-    ReplicaMemory memory =
-        new ReplicaMemory(
-            context.environment(),
-            MemoryLayout.create(maxBytes, Runtime.getRuntime().maxMemory(), getMaxDirectBytes()));
+    ReplicaMemory memory = new ReplicaMemory(context.environment(), maxBytes);
     Gauge.builder("phasegate.cache.used.bytes", memory::getUsedBytes)
         .register(context.meterRegistry());
     Gauge.builder("phasegate.cache.max.bytes", () -> maxBytes).register(context.meterRegistry());
@@ -69,7 +59,7 @@ public final class CacheNode implements NodeService {
         config.getReplicas(shard / config.replicaCount()).stream()
             .filter(peer -> !peer.equals(context.node()))
             .toList();
-    CacheNode node = new CacheNode(context, memory, peers);
+    CacheNode node = new CacheNode(context, new ReplicaFence(memory), peers);
     BatchHandler batchHandler =
         new BatchHandler(
             memory,
@@ -88,18 +78,9 @@ public final class CacheNode implements NodeService {
     node.registerStoreMethods(
         new BackfillOperations(memory, node.fence),
         new EntryScanner(memory, node.fence, shard % config.replicaCount()));
-    node.registerRecoveryMethods(new CopySource(memory, node.fence, node.startNumbers, peers));
+    node.registerRecoveryMethods();
     node.recovery.recoverFromPeers();
     return node;
-  }
-
-  private static long getMaxDirectBytes() {
-    long limitBytes =
-        Long.parseLong(
-            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .getVMOption("MaxDirectMemorySize")
-                .getValue());
-    return limitBytes == 0 ? Runtime.getRuntime().maxMemory() : limitBytes;
   }
 
   private static long getMaxBytes(JsonNode options) {
@@ -115,9 +96,7 @@ public final class CacheNode implements NodeService {
     return size.longValue() << 20;
   }
 
-  private void registerRecoveryMethods(CopySource copySource) {
-    registerMethod(CacheMethods.LIST_KEYS, copySource::listKeys);
-    registerMethod(CacheMethods.FETCH_ENTRIES, copySource::fetchEntries);
+  private void registerRecoveryMethods() {
     registerMethod(CacheMethods.GET_FENCE, request -> fence.getFence());
     registerMethod(
         CacheMethods.GET_START_NUMBER,
@@ -163,7 +142,7 @@ public final class CacheNode implements NodeService {
             (peer, request) ->
                 CompletableFuture.supplyAsync(
                     () -> operations.countVersions(request), controlLoop));
-    registerMethod(StoreMethods.SPLIT_RANGE, scanner::splitRange);
+    registerMethod(StoreMethods.SPLIT_RANGE, EntryScanner::splitRange);
     registerMethod(StoreMethods.INSPECT_RECORD, operations::inspectRecord);
     registerMethod(StoreMethods.REPAIR_RECORD, operations::repairRecord);
     registerMethod(StoreMethods.SCAN_RECORDS, scanner::scanRecords);
@@ -180,9 +159,7 @@ public final class CacheNode implements NodeService {
 
   @Override
   public Optional<String> findUnreadyReason() {
-    return fence.isRecovered()
-        ? copier.findUnreadyReason()
-        : Optional.of(ReplicaFence.UNRECOVERED_REASON);
+    return fence.isRecovered() ? Optional.empty() : Optional.of(ReplicaFence.UNRECOVERED_REASON);
   }
 
   @Override

@@ -2,8 +2,6 @@ package io.phasegate.store.cache;
 
 import io.phasegate.core.store.WriteOrders;
 import io.phasegate.protocol.WriteOrder;
-import org.agrona.collections.LongHashSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Upper bounds of the orders of the cache-only entries that a segment has removed, in fixed memory.
@@ -11,22 +9,15 @@ import org.jspecify.annotations.Nullable;
  * Not thread-safe.
  */
 final class RemovedOrders {
-  private static final int MAX_TRACKED_KEYS_PER_SLOT = 2;
   private static final int ORDER_LENGTH = 3;
   private static final int TOMBSTONE_OFFSET = 1;
   private static final int SHARED_OFFSET = TOMBSTONE_OFFSET + ORDER_LENGTH;
   private static final int SLOT_LENGTH = SHARED_OFFSET + ORDER_LENGTH;
-  static final int SLOT_BYTES = SLOT_LENGTH * Long.BYTES;
 
   private final int slotCount;
 
   /** For each slot: the tombstone's key hash, its order, and the shared bound. */
   private long[] slots = {};
-
-  /**
-   * The hash of every removed key, until the replica has copied its entries or they are too many.
-   */
-  private @Nullable LongHashSet removedKeyHashes = new LongHashSet();
 
   RemovedOrders(int slotCount) {
     this.slotCount = slotCount;
@@ -51,31 +42,11 @@ final class RemovedOrders {
         && readOrder(index + TOMBSTONE_OFFSET).equals(order);
   }
 
-  boolean mayHaveRemoved(long keyHash) {
-    return removedKeyHashes != null
-        ? removedKeyHashes.contains(keyHash)
-        : getUpperBound(keyHash).getSequence() != 0;
-  }
-
-  void stopTrackingKeys() {
-    removedKeyHashes = null;
-  }
-
-  private void trackKey(long keyHash) {
-    if (removedKeyHashes != null
-        && removedKeyHashes.add(keyHash)
-        && removedKeyHashes.size() > slotCount * MAX_TRACKED_KEYS_PER_SLOT) {
-      stopTrackingKeys();
-    }
-  }
-
   void recordEviction(long keyHash, WriteOrder order) {
-    trackKey(keyHash);
     raiseOrder(allocateSlot(keyHash) + SHARED_OFFSET, order);
   }
 
   void recordDeletion(long keyHash, WriteOrder order) {
-    trackKey(keyHash);
     int index = allocateSlot(keyHash);
     if (slots[index] == keyHash) {
       raiseOrder(index + TOMBSTONE_OFFSET, order);
@@ -94,11 +65,7 @@ final class RemovedOrders {
   }
 
   private int getSlotIndex(long keyHash) {
-    return getSlot(keyHash, slotCount) * SLOT_LENGTH;
-  }
-
-  static int getSlot(long keyHash, int slotCount) {
-    return (int) ((keyHash >>> Short.SIZE) % slotCount);
+    return (int) ((keyHash >>> Short.SIZE) % slotCount) * SLOT_LENGTH;
   }
 
   private WriteOrder readOrder(int index) {
@@ -112,6 +79,6 @@ final class RemovedOrders {
   private void writeOrder(int index, WriteOrder order) {
     slots[index] = order.getGeneration();
     slots[index + 1] = order.getStartNumber();
-    slots[index + 2] = order.getSequence();
+    slots[index + 2] = order.getTimestampMicros();
   }
 }

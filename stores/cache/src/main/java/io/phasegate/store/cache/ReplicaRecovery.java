@@ -34,16 +34,13 @@ final class ReplicaRecovery {
   private final ChannelPool channels;
   private final ReplicaFence fence;
   private final StartNumbers startNumbers;
-  private final Runnable recoveryListener;
 
   ReplicaRecovery(
       EventLoop eventLoop,
       List<NodeConfig> peers,
       ChannelPool channels,
       ReplicaFence fence,
-      StartNumbers startNumbers,
-      Runnable recoveryListener) {
-    this.recoveryListener = recoveryListener;
+      StartNumbers startNumbers) {
     this.eventLoop = eventLoop;
     this.peers = peers;
     this.channels = channels;
@@ -63,7 +60,6 @@ final class ReplicaRecovery {
       startNumbers.markAnnounced();
     }
     peers.forEach(this::announceUntilReceived);
-    recoveryListener.run();
   }
 
   /**

@@ -24,9 +24,7 @@ final class StoredEntry {
     REVISION,
     ORDER_GENERATION,
     ORDER_START_NUMBER,
-    ORDER_SEQUENCE,
-    WRITER_VERSION,
-    DERIVATIONS,
+    ORDER_TIMESTAMP_MICROS,
     MIN_TOKEN_COUNTER,
     /** Nanoseconds since the start of the replica. */
     EXPIRY_NANOS
@@ -98,22 +96,17 @@ final class StoredEntry {
     setField(field, Math.max(value, getField(field)));
   }
 
-  void setExpiry(long expiryNanos) {
-    setField(Field.EXPIRY_NANOS, expiryNanos);
-    chunk.expiryCheckNanos = Math.min(chunk.expiryCheckNanos, expiryNanos);
-  }
-
   WriteOrder getOrder() {
     return WriteOrders.createOrder(
         getField(Field.ORDER_GENERATION),
         getField(Field.ORDER_START_NUMBER),
-        getField(Field.ORDER_SEQUENCE));
+        getField(Field.ORDER_TIMESTAMP_MICROS));
   }
 
   void setOrder(WriteOrder order) {
     setField(Field.ORDER_GENERATION, order.getGeneration());
     setField(Field.ORDER_START_NUMBER, order.getStartNumber());
-    setField(Field.ORDER_SEQUENCE, order.getSequence());
+    setField(Field.ORDER_TIMESTAMP_MICROS, order.getTimestampMicros());
   }
 
   boolean hasFlag(Flag flag) {
@@ -192,7 +185,6 @@ final class StoredEntry {
         .buffer
         .put(target.offset, buffer, offset, getSize())
         .putInt(target.offset + CAPACITY_OFFSET, capacity);
-    target.setExpiry(getField(Field.EXPIRY_NANOS));
   }
 
   private ByteString copyBytes(int start, int length) {

@@ -58,8 +58,7 @@ public final class StoreConnector {
 
   private static StoreProvider findProvider(String type) {
     List<String> knownTypes = new ArrayList<>(List.of(StoreConfig.BUILT_IN));
-    for (StoreProvider provider :
-        ServiceLoader.load(StoreProvider.class, StoreConnector.class.getClassLoader())) {
+    for (StoreProvider provider : ServiceLoader.load(StoreProvider.class)) {
       if (provider.getType().equals(type)) {
         return provider;
       }

@@ -7,15 +7,10 @@ import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.rpc.SystemEnvironment;
 import java.time.Duration;
 
-/** The system's environment, with a wall clock that can jump and a Raft log that can be slow. */
-final class FaultyEnvironment implements Environment {
+/** The system's environment, with a wall clock that can jump. */
+final class OffsetClockEnvironment implements Environment {
   private final Environment system = new SystemEnvironment();
   private volatile long offsetMillis;
-  private volatile Duration logDelay = Duration.ZERO;
-
-  void setLogDelay(Duration logDelay) {
-    this.logDelay = logDelay;
-  }
 
   void setOffsetMillis(long offsetMillis) {
     this.offsetMillis = offsetMillis;
@@ -48,8 +43,7 @@ final class FaultyEnvironment implements Environment {
 
   @Override
   public EventLoop createEventLoop(String name) {
-    EventLoop loop = system.createEventLoop(name);
-    return name.equals("raft-log") ? new DelayedLoop(loop) : loop;
+    return system.createEventLoop(name);
   }
 
   @Override
@@ -70,33 +64,5 @@ final class FaultyEnvironment implements Environment {
   @Override
   public int getProcessorCount() {
     return system.getProcessorCount();
-  }
-
-  @Override
-  public double sampleRetransmissionRatio() {
-    return system.sampleRetransmissionRatio();
-  }
-
-  private final class DelayedLoop implements EventLoop {
-    private final EventLoop loop;
-
-    DelayedLoop(EventLoop loop) {
-      this.loop = loop;
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      loop.schedule(logDelay, task);
-    }
-
-    @Override
-    public Cancellable schedule(Duration delay, Runnable task) {
-      return loop.schedule(delay, task);
-    }
-
-    @Override
-    public void close() {
-      loop.close();
-    }
   }
 }
