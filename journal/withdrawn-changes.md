@@ -23,7 +23,7 @@ A merge that changes no file keeps these commits. Cherry-pick them; none has pas
 | Last commit | Content |
 |---|---|
 | 9962de4, with its two parents | Fresh link evidence for each forward decision, sessions that are not members, and an elapsed contract delay |
-| 689d971 | Each step applied once across handlers that differ |
+| 689d971 | Each step applied once across handlers that differ. It fails the static checks, and `PostgresQueueTest` may hang |
 | f9c1be1, with its two parents | Listing and purging residuals, and a `release-week` scenario that has never run |
 
 ## Known gaps of the withdrawn code
