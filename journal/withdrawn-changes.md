@@ -33,3 +33,14 @@ A merge that changes no file keeps these commits. Cherry-pick them; none has pas
 - Cache: the new write protocol has no throughput measurement. `setAsync` encodes after it returns. A rolling restart of Redis loses cache-only entries.
 - PostgreSQL: no `checkHealth`. A quarantine repair leaves older columns unchanged. An old primary that still runs as one is not detected.
 - Changed or deleted tests of the cache protocol and the test kit had no independent review.
+
+## What the withdrawal left unused
+
+No adapter implements `FencedStore.checkHealth`, and no codec `Codec.describeEncodings`. So the extended fingerprint covers nothing more than the old one, yet
+the coordinator pins it. If this code is released, restoring the stored-value checks changes pinned values, and needs a migration.
+
+## A design for recovery from older state (not built)
+
+`trust-disk` raises the Raft term to the next multiple of 2^20, and a shard whose state is from a lower multiple refuses fenced operations. PostgreSQL does the
+same after its system identifier or a table's OID changes, or if its fence is below the completed epoch. The leader then commits a new generation, clears the
+zero counts, drops table-backed cache entries, and resumes the shard with a lower bound for revisions and sequences. Clients fetch new history positions and producers.
