@@ -32,6 +32,8 @@
     <module>harness/checker</module>
     <module>examples/marketplace</module>
     <module>harness/runner</module>
+    <module>testing/consumers/spring-boot</module>
+    <module>testing/consumers/old-protobuf</module>
     <module>cli</module>
     <module>harness/audit</module>
   </modules>
@@ -40,6 +42,8 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- For the generated code that applications load, which then runs on Protobuf 3.25 and on 4. -->
+    <protobuf.oldest.version>3.25.8</protobuf.oldest.version>
     <google-java-format.version>1.28.0</google-java-format.version>
     <!-- FutureReturnValueIgnored reports every terminal whenComplete() callback. -->
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
@@ -286,7 +290,7 @@
                   <target>
                     <mkdir dir="target"/>
                     <dependset>
-                      <srcfileset dir="src" includes="*/protobuf/**"/>
+                      <srcfileset dir="." includes="pom.xml src/*/protobuf/**"/>
                       <targetfileset dir="target" includes="generated-*/protobuf/** protobuf-maven-plugin/**/*.json"/>
                     </dependset>
                   </target>

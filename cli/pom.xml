@@ -63,6 +63,21 @@
       <type>pom</type>
       <scope>test</scope>
     </dependency>
+    <!-- Builds their class path files before TutorialTest runs. -->
+    <dependency>
+      <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-consumer-spring-boot</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-consumer-old-protobuf</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.seleniumhq.selenium</groupId>
       <artifactId>selenium-chrome-driver</artifactId>

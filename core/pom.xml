@@ -10,6 +10,10 @@
   <artifactId>phasegate-core</artifactId>
   <description>Envelope, formats, fleet state and store interfaces. Performs no I/O.</description>
 
+  <properties>
+    <protobuf.version>${protobuf.oldest.version}</protobuf.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.google.protobuf</groupId>

@@ -11,6 +11,11 @@
   <description>JUnit extension that tests the formats of an application.</description>
 
   <dependencies>
+    <!-- The version for an application that chooses none. -->
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.phasegate</groupId>
       <artifactId>phasegate-core</artifactId>

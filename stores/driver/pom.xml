@@ -10,6 +10,10 @@
   <artifactId>phasegate-store-driver</artifactId>
   <description>Client-side drivers of the built-in stores.</description>
 
+  <properties>
+    <protobuf.version>${protobuf.oldest.version}</protobuf.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.phasegate</groupId>

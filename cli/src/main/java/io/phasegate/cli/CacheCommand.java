@@ -6,8 +6,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "cache",
-    description = "Manages the replicas of the built-in cache.",
-    subcommands = CacheCommand.Replace.class)
+    description = "Manages cache bindings and the replicas of the built-in cache.",
+    subcommands = {CacheCommand.Replace.class, CacheCommand.Unbind.class})
 final class CacheCommand {
   private CacheCommand() {}
 
@@ -34,6 +34,29 @@ final class CacheCommand {
     @Override
     void setAction(AdminCommand.Builder command) {
       command.getReplaceCacheReplicaBuilder().setNodeId(nodeId).setAddress(address);
+    }
+  }
+
+  @Command(
+      name = "unbind",
+      description = {
+        "Removes a cache binding permanently.",
+        "A build that still declares it reads the table."
+      },
+      footer = {"%nExample:", "  phasegate cache unbind listing card:"})
+  static final class Unbind extends MutatingCommand {
+    @Parameters(
+        index = "0",
+        paramLabel = "CACHE_FORMAT",
+        description = "The format of the entries.")
+    private String cacheFormat;
+
+    @Parameters(index = "1", paramLabel = "KEY_PREFIX", description = "The binding's key prefix.")
+    private String keyPrefix;
+
+    @Override
+    void setAction(AdminCommand.Builder command) {
+      command.getRemoveCacheBindingBuilder().setFormat(cacheFormat).setKey(keyPrefix);
     }
   }
 }

@@ -27,6 +27,11 @@ final class CanDeployCommand extends OperatorCommand {
   int runCommand(AdminClient admin) {
     ServiceBuild build = buildOptions.readBuildWithService();
     CanDeployResponse response = admin.checkDeployment(build).join();
+    printResult(response, formatResponse(build, response));
+    return response.getDeployable() ? ExitCode.SUCCESS : ExitCode.REFUSED;
+  }
+
+  static List<String> formatResponse(ServiceBuild build, CanDeployResponse response) {
     List<String> lines = new ArrayList<>();
     lines.add(
         "build %s of service %s %s be deployed now"
@@ -37,7 +42,6 @@ final class CanDeployCommand extends OperatorCommand {
       lines.add("  next: " + blocker.getNextAction());
     }
     response.getWarningsList().forEach(warning -> lines.add("warning: " + warning));
-    printResult(response, lines);
-    return response.getDeployable() ? ExitCode.SUCCESS : ExitCode.REFUSED;
+    return lines;
   }
 }

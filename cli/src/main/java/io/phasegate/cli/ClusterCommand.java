@@ -91,6 +91,26 @@ final class ClusterCommand {
         loadLocalNodes(options).stopNodes(options.getTimeout(Duration.ofSeconds(30))));
   }
 
+  @Command(
+      name = "reconfigure",
+      description = {
+        "Lets this host's stopped nodes start with a cluster file that changes the cache or adds a store.",
+        "Stop every node of the cluster first, and run it on every host."
+      })
+  void reconfigureNodes(@Mixin CommonOptions options) throws IOException {
+    ClusterConfig cluster = options.loadCluster();
+    boolean changed =
+        ClusterInitializer.reconfigureNodes(cluster, new LocalNodes(cluster).getNodes());
+    PrintWriter output = spec.commandLine().getOut();
+    if (options.isJson()) {
+      output.println(JsonNodeFactory.instance.objectNode().put("changed", changed));
+    } else {
+      output.printf(
+          "%s. Next: phasegate cluster up%n",
+          changed ? "Stored the new layout" : "The layout is unchanged");
+    }
+  }
+
   private static LocalNodes loadLocalNodes(CommonOptions options) throws IOException {
     return new LocalNodes(options.loadCluster());
   }

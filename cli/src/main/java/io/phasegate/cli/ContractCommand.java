@@ -1,6 +1,14 @@
 package io.phasegate.cli;
 
+import io.phasegate.core.PhasegateException;
+import io.phasegate.membership.AdminClient;
 import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.Change;
+import io.phasegate.protocol.ChangeStatus;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Phase;
+import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -15,6 +23,9 @@ import picocli.CommandLine.Option;
       "  phasegate contract cart --to 2 && phasegate wait cart --until stable"
     })
 final class ContractCommand extends ChangeCommand {
+  private static final Set<Phase> ADVANCING_PHASES =
+      Set.of(Phase.PENDING, Phase.EXPANDED, Phase.MIGRATING, Phase.MIGRATED);
+
   @Option(
       names = "--to",
       paramLabel = "VERSION",
@@ -25,5 +36,24 @@ final class ContractCommand extends ChangeCommand {
   @Override
   void setAction(AdminCommand.Builder command) {
     command.getContractBuilder().setFormat(format).setTargetVersion(targetVersion);
+  }
+
+  @Override
+  void checkPreconditions(AdminClient admin) {
+    List<String> blockers =
+        admin.getStatus(format).join().getChangesList().stream()
+            .map(ChangeStatus::getChange)
+            .filter(change -> ADVANCING_PHASES.contains(change.getPhase()))
+            .map(Change::getTargetVersion)
+            .filter(version -> targetVersion == 0 || version <= targetVersion)
+            .max(Integer::compare)
+            .map(this::inspectTable)
+            .orElse(List.of());
+    if (!blockers.isEmpty()) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "the contract of format=%s would drop columns that are in use: %s. Create each object on the new columns, and drop the old one"
+              .formatted(format, String.join("; ", blockers)));
+    }
   }
 }

@@ -12,8 +12,12 @@ import java.util.List;
 abstract class MutatingCommand extends OperatorCommand {
   abstract void setAction(AdminCommand.Builder command);
 
+  /** Throws if the command must not be sent. */
+  void checkPreconditions(AdminClient admin) {}
+
   @Override
   final int runCommand(AdminClient admin) throws IOException {
+    checkPreconditions(admin);
     AdminCommand.Builder command = AdminCommand.newBuilder();
     setAction(command);
     AdminResult result = admin.executeCommand(command).join();

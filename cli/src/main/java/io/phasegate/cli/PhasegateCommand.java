@@ -30,6 +30,7 @@ import picocli.CommandLine.TypeConversionException;
 public final class PhasegateCommand {
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
+          ApplyCommand.class,
           StartCommand.class,
           StatusCommand.class,
           WaitCommand.class,
@@ -44,6 +45,8 @@ public final class PhasegateCommand {
           HistoryCommand.class,
           QuarantineCommand.class,
           DeadLettersCommand.class,
+          WorkerCommand.class,
+          JobCommand.class,
           PlanCommand.class,
           ManifestCommand.class,
           CanDeployCommand.class,

@@ -35,6 +35,10 @@ final class PlanText {
       lines.add(
           "  v%d %s: %,d records".formatted(field.version(), field.path(), field.recordCount()));
     }
+    if (!report.contractBlockers().isEmpty()) {
+      lines.add("the contract is refused until these are moved to the new columns, or dropped:");
+      report.contractBlockers().forEach(blocker -> lines.add("  " + blocker));
+    }
     if (report.currentBytes() > 0) {
       lines.add(
           "size of the checked records: %,d bytes, %+.1f%% when converted, %+.1f%% after the contract"

@@ -7,6 +7,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.membership.AdminClient;
 import io.phasegate.membership.backfill.BackfillMethods;
 import io.phasegate.node.OwnerOnlyFiles;
+import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.ListQuarantineRequest;
@@ -37,6 +38,8 @@ import picocli.CommandLine.Parameters;
       QuarantineCommand.ListRecords.class,
       QuarantineCommand.Show.class,
       QuarantineCommand.Repair.class,
+      BulkQuarantineCommand.Export.class,
+      BulkQuarantineCommand.Import.class,
       QuarantineCommand.Retry.class,
       QuarantineCommand.Discard.class
     })
@@ -55,6 +58,23 @@ final class QuarantineCommand {
           .setOperator(System.getProperty("user.name"));
     }
 
+    final void invalidateEntries(AdminClient admin, List<CacheKey> keys) {
+      if (!keys.isEmpty()) {
+        FleetState state = admin.getStatus(format).join().getCommittedState();
+        callStores(
+            (environment, stores) ->
+                new CacheQuorum(environment, stores.getCache()).invalidate(state, keys).join());
+      }
+    }
+
+    final ListQuarantineResponse listRecords(AdminClient admin) {
+      return admin
+          .call(
+              BackfillMethods.LIST_QUARANTINE,
+              ListQuarantineRequest.newBuilder().setFormat(format).build())
+          .join();
+    }
+
     static QuarantineResponse sendRequest(AdminClient admin, QuarantineRequest.Builder request) {
       return admin.manageQuarantine(request.build()).join();
     }
@@ -68,14 +88,7 @@ final class QuarantineCommand {
     final int replaceRecord(AdminClient admin, QuarantineRequest.Builder request, String outcome)
         throws IOException {
       QuarantineResponse response = sendRequest(admin, request);
-      if (response.getInvalidationsCount() > 0) {
-        FleetState state = admin.getStatus(format).join().getCommittedState();
-        callStores(
-            (environment, stores) ->
-                new CacheQuorum(environment, stores.getCache())
-                    .invalidate(state, response.getInvalidationsList())
-                    .join());
-      }
+      invalidateEntries(admin, response.getInvalidationsList());
       printResult(response, List.of(outcome + " key=" + response.getKey()));
       return ExitCode.SUCCESS;
     }
@@ -85,12 +98,7 @@ final class QuarantineCommand {
   static final class ListRecords extends FormatCommand {
     @Override
     int runCommand(AdminClient admin) throws IOException {
-      ListQuarantineResponse response =
-          admin
-              .call(
-                  BackfillMethods.LIST_QUARANTINE,
-                  ListQuarantineRequest.newBuilder().setFormat(format).build())
-              .join();
+      ListQuarantineResponse response = listRecords(admin);
       TextTable table = new TextTable("ID", "STORE", "SHARD", "VERSION", "FAILURE");
       for (QuarantinedRecord record : response.getRecordsList()) {
         table.addRow(

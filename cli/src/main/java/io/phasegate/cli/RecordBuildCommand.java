@@ -7,7 +7,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "record-build",
     description = {
-      "Records the deployed build of a service that has no running process.",
+      "Records the deployed build of a service, until another is recorded.",
       "A change waits until the recorded build has the new codec."
     },
     footer = {"%nExample:", "  phasegate record-build report.jar --service monthly-report"})

@@ -1,5 +1,6 @@
 package io.phasegate.cli;
 
+import io.phasegate.membership.AdminClient;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.StartChange;
@@ -55,5 +56,10 @@ final class StartCommand extends ChangeCommand {
     if (contractDelay != null) {
       start.setContractDelayMillis(contractDelay.toMillis());
     }
+  }
+
+  @Override
+  void checkPreconditions(AdminClient admin) {
+    inspectTable(targetVersion);
   }
 }

@@ -1,5 +1,6 @@
 package io.phasegate.cli;
 
+import io.phasegate.core.store.RecordPasses;
 import io.phasegate.membership.ChangePhases;
 import io.phasegate.protocol.BackfillProgress;
 import io.phasegate.protocol.Blocker;
@@ -9,6 +10,7 @@ import io.phasegate.protocol.ChangeStatus;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FleetStatus;
 import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.PassStatus;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.QueueStatus;
 import io.phasegate.protocol.ServiceBuild;
@@ -58,7 +60,27 @@ final class StatusText {
       addIndentedLines(lines, formatBlockers(change.getBlockersList()));
     }
     addSection(lines, "Blocking every advance", formatBlockers(status.getBlockersList()));
+    addSection(
+        lines,
+        "Checks and jobs",
+        status.getPassesList().stream().map(StatusText::formatPass).toList());
+    addSection(
+        lines,
+        "Obsolete columns that cannot be dropped",
+        List.copyOf(status.getCleanupErrorsMap().values()));
     addSection(lines, "Builds", formatBuilds(status.getBuildsList()));
+    addSection(
+        lines,
+        "Codecs that can be deleted",
+        status.getBuildsList().stream()
+            .flatMap(
+                build ->
+                    build.getDeletableCodecsList().stream()
+                        .map(
+                            codecs ->
+                                build.getBuild().getService() + ": " + formatCapability(codecs)))
+            .distinct()
+            .toList());
     addSection(
         lines, "Queues", status.getQueuesList().stream().map(StatusText::formatQueue).toList());
     addSection(
@@ -184,6 +206,17 @@ final class StatusText {
               .collect(Collectors.joining(" ")));
     }
     return builds.isEmpty() ? List.of() : table.formatLines();
+  }
+
+  private static String formatPass(PassStatus status) {
+    BackfillProgress progress = status.getProgress();
+    return "%s: %s, %,d records, %,d quarantined%s"
+        .formatted(
+            RecordPasses.formatKey(status.getPass()),
+            status.getFinished() ? "finished" : "unfinished",
+            progress.getConvertedRecordCount(),
+            progress.getQuarantinedRecordCount(),
+            progress.getThrottleReason().isEmpty() ? "" : "; " + progress.getThrottleReason());
   }
 
   private static String formatQueue(QueueStatus queue) {

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.phasegate.client.Phasegate;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,7 @@ class DashboardTest {
 
       cluster.runSuccessfully("contract rating");
       waitForText(".change .current", "STABLE");
+      waitForText("#latency", "No traffic");
     }
     assertThat(
             (List<?>)
@@ -77,9 +79,36 @@ class DashboardTest {
         .allSatisfy(resource -> assertThat(resource).asString().startsWith(url));
 
     cluster.stopNode("queue-1");
-    waitForText("#alerts", "0 of 1 queue nodes");
+    waitForText("#alerts", "node queue-1 is not ready");
     cluster.stopNodes();
-    waitForText(".stale #connection", "Not updated since");
+    waitForText(".stale #connection", "Not updated since", "this coordinator does not answer");
+    assertThat(browser.getTitle()).startsWith("No status");
+  }
+
+  @Test
+  void explainsARollbackWithoutWorkerOnANarrowScreen(@TempDir Path directory) throws Exception {
+    browser = Browser.startHeadless();
+    cluster = TestCluster.start(directory);
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+    browser.get(cluster.getHttpUri("coordinator-1", "/").toString());
+    Ratings.writeOldRows(cluster, "1", "2", "3");
+    try (Phasegate unused = cluster.connectClient("web", Ratings.NEW_FORMAT)) {
+      cluster.runSuccessfully("start rating --to 2");
+      waitForText(".change .current", "MIGRATED");
+    }
+
+    cluster.runSuccessfully("rollback rating");
+
+    waitForText(".change h2", "v2 → v1 (rollback)");
+    waitForText("#alerts", "rating: no backfill worker");
+    waitForText("#deployable", "builds with v1 and v2");
+    waitForText("#history", "started the change", "requested a rollback");
+    waitForText("#latency", "No traffic");
+    assertThat(readText(".change")).doesNotContain("Throttled", "rollback is possible");
+    assertThat(browser.executeScript("return document.documentElement.scrollWidth <= innerWidth"))
+        .isEqualTo(true);
   }
 
   private void waitForText(String selector, String... expectedTexts) {

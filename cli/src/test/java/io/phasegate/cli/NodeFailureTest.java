@@ -5,14 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.phasegate.client.Phasegate;
+import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.client.table.Table;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.protocol.ErrorCode;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +51,53 @@ class NodeFailureTest {
       cluster.startNode("table-1");
       cluster.startNode("table-2");
       waitUntilAllNodesAreReady(cluster);
+    }
+  }
+
+  @Test
+  void leaderWithCorruptFileFailsOverAndRecovers() throws Exception {
+    try (TestCluster cluster = TestCluster.startReplicated(directory);
+        Phasegate client = cluster.connectClient("web", ITEM)) {
+      Table<Item> table = client.getTable(ITEM);
+      List<String> keys = IntStream.range(0, 2_000).mapToObj(index -> "key" + index).toList();
+      keys.stream()
+          .map(
+              key ->
+                  table.putAsync(
+                      key,
+                      new Item(new BigInteger(4_000, new Random(key.hashCode())).toString(36))))
+          .toList()
+          .forEach(write -> write.join().getOrThrow());
+      cluster.stopNode("table-1");
+      Path shardDirectory = cluster.config.dataDirectory().resolve("table-1/shards/0");
+      corruptTableFiles(shardDirectory);
+      cluster.startNode("table-1");
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () -> {
+                assertThat(keys.stream().map(table::getAsync).toList())
+                    .allSatisfy(
+                        read -> assertThat(read.join()).isInstanceOf(ReadResult.Value.class));
+                return Files.exists(shardDirectory.resolveSibling("0.corrupt"));
+              });
+      waitUntilAllNodesAreReady(cluster);
+      cluster.stopNode("table-2");
+      keys.stream()
+          .map(key -> table.updateAsync(key, Optional::orElseThrow))
+          .toList()
+          .forEach(write -> write.join().getOrThrow());
+    }
+  }
+
+  private static void corruptTableFiles(Path shardDirectory) throws IOException {
+    try (Stream<Path> files = Files.list(shardDirectory)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".sst")).toList()) {
+        byte[] contents = Files.readAllBytes(file);
+        contents[contents.length / 2] ^= 1;
+        Files.write(file, contents);
+      }
     }
   }
 

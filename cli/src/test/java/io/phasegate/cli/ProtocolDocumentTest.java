@@ -8,6 +8,7 @@ import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.core.store.Sharding;
 import io.phasegate.membership.AdminMethods;
+import io.phasegate.membership.ClusterDiscovery;
 import io.phasegate.membership.SessionMethods;
 import io.phasegate.membership.backfill.BackfillMethods;
 import io.phasegate.protocol.FleetState;
@@ -66,6 +67,7 @@ class ProtocolDocumentTest {
         List.of(
             LeaderMethods.class,
             SessionMethods.class,
+            ClusterDiscovery.class,
             BackfillMethods.class,
             AdminMethods.class,
             StoreMethods.class,
@@ -114,7 +116,7 @@ class ProtocolDocumentTest {
 
   @Test
   void givesFrameVectors() throws IOException {
-    String request = "0301022a0000000700000000";
+    String request = "0401022a0000000700000000";
     RpcHandlers handlers = new RpcHandlers();
     handlers.register(
         CacheMethods.GET_FENCE,

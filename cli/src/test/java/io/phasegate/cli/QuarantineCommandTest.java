@@ -11,6 +11,8 @@ import io.phasegate.core.format.Format;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,38 @@ class QuarantineCommandTest {
       assertThat(client.getTable(Ratings.NEW_FORMAT).get("key-four").getOrThrow())
           .contains(new NumericRating(4));
       assertThat(cluster.runSuccessfully("history rating")).containsIgnoringCase("repair");
+    }
+  }
+
+  @Test
+  void exportsAndRepairsManyRecordsAndKeepsThoseThatStillFail() throws IOException {
+    Ratings.writeOldRows(
+        cluster, IntStream.range(0, 70).mapToObj(index -> "x" + index).toArray(String[]::new));
+    Path exported = directory.resolve("exported");
+    try (Phasegate client = cluster.connectClient("web", Ratings.NEW_FORMAT)) {
+      waitForQuarantinedRecords(71);
+      assertThat(cluster.runSuccessfully("quarantine export rating " + exported))
+          .contains("exported 71 of 71");
+      try (Stream<Path> files = Files.list(exported)) {
+        for (Path file : files.toList()) {
+          Files.writeString(file, Files.readString(file).replace("x", "") + "\r\n");
+        }
+      }
+      cluster.runCommand("quarantine export rating " + exported).expectExitCode(ExitCode.USAGE);
+
+      assertThat(
+              cluster
+                  .runCommand("quarantine import rating " + exported)
+                  .expectExitCode(ExitCode.FAILURE)
+                  .errors())
+          .hasLineCount(1)
+          .contains("four");
+
+      waitForQuarantinedRecords(1);
+      for (int index = 0; index < 70; index++) {
+        assertThat(client.getTable(Ratings.NEW_FORMAT).get("key-x" + index).getOrThrow())
+            .contains(new NumericRating(index));
+      }
     }
   }
 
@@ -86,13 +120,14 @@ class QuarantineCommandTest {
 
   /** Returns the arguments that select the record. */
   private String waitForQuarantinedRecord() {
-    JsonNode records =
-        await()
-            .atMost(TestCluster.TIMEOUT)
-            .until(
-                () ->
-                    cluster.runCommand("quarantine list rating --json").parseJson().path("records"),
-                list -> list.size() == 1);
-    return "rating " + records.at("/0/id").asText();
+    return "rating " + waitForQuarantinedRecords(1).at("/0/id").asText();
+  }
+
+  private JsonNode waitForQuarantinedRecords(int recordCount) {
+    return await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> cluster.runCommand("quarantine list rating --json").parseJson().path("records"),
+            list -> list.size() == recordCount);
   }
 }

@@ -106,7 +106,7 @@ class RelayRolesTest {
         "test",
         directory,
         directory,
-        new CoordinatorConfig(List.of(), TIMEOUT),
+        new CoordinatorConfig(List.of(new NodeConfig("coordinator-1", storeAddress, 0)), TIMEOUT),
         Map.of(StoreKind.CACHE, cache),
         new RelayConfig(List.of(relay), 1, Duration.ofMillis(5)));
   }

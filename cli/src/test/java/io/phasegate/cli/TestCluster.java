@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.function.Function;
 
 /** One node of each kind in this JVM, on real sockets and with HTTP ports. */
@@ -169,5 +170,16 @@ final class TestCluster implements AutoCloseable {
               .formatted(kind, number, FreePorts.allocatePort(), FreePorts.allocatePort()));
     }
     return nodes;
+  }
+
+  /** Polls {@code condition}, and fails if it does not hold within {@link #TIMEOUT}. */
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.call()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new AssertionError("the condition did not hold within timeout=" + TIMEOUT);
+      }
+      Thread.sleep(50);
+    }
   }
 }

@@ -11,9 +11,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the files and commands of docs/tutorial.md, with only the client on the class path. */
 class TutorialTest {
@@ -28,24 +28,19 @@ class TutorialTest {
 
   @TempDir Path directory;
 
-  @Test
-  void completesChange() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"spring-boot, protobuf-java-4.32", "old-protobuf, protobuf-java-3.25.5"})
+  void completesChange(String consumer, String expectedJar) throws Exception {
     String tutorial = Files.readString(Path.of("../docs/tutorial.md"));
     for (MatchResult file : findMatches(tutorial, "`(src/\\S+)`:\n\n```java\n(.*?)```")) {
       Files.createDirectories(directory.resolve(file.group(1)).getParent());
       Files.writeString(directory.resolve(file.group(1)), file.group(2));
     }
     Path classPath =
-        Files.copy(Path.of("../client/target/classpath.txt"), directory.resolve("classpath.txt"));
-    assertThat(classPath).content().doesNotContain("rocksdb", "microraft");
-    try (Stream<Path> files = Files.list(Path.of("../client/target"))) {
-      Path clientJar =
-          files
-              .filter(file -> file.toString().matches(".*phasegate-client-[0-9.]+jar"))
-              .findFirst()
-              .orElseThrow();
-      Files.writeString(classPath, clientJar.toAbsolutePath() + ":" + Files.readString(classPath));
-    }
+        Files.copy(
+            Path.of("../testing/consumers", consumer, "target/classpath.txt"),
+            directory.resolve("classpath.txt"));
+    assertThat(classPath).content().contains(expectedJar).doesNotContain("rocksdb", "microraft");
     writeClusterFileWithFreePorts();
 
     String output =

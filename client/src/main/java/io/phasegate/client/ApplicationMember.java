@@ -10,6 +10,7 @@ import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.StoreKind;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
  * @param admission completed by the first response or refusal
  */
 record ApplicationMember(
+    SessionIdentity identity,
     EpochTracker epochs,
     Stores stores,
     ClientMetrics metrics,
@@ -31,6 +33,12 @@ record ApplicationMember(
 
   @Override
   public CompletableFuture<Void> adoptState(FleetState state) {
+    Optional<Failure> mismatch = identity.bindCluster(state);
+    if (mismatch.isPresent()) {
+      epochs.refuseOperationsPermanently(mismatch.get());
+      admission.completeExceptionally(new PhasegateException(mismatch.get()));
+      return epochs.adoptState(state);
+    }
     if (stores.getAll().containsKey(StoreKind.CACHE)) {
       stores.getCache().adoptReplicaMap(state.getCacheReplicaMap());
     }

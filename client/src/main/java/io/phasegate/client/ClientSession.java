@@ -2,6 +2,8 @@ package io.phasegate.client;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.phasegate.client.backfill.BackfillWorker;
+import io.phasegate.client.backfill.RowJobSet;
+import io.phasegate.client.maintenance.StoreMaintenance;
 import io.phasegate.client.operation.ClientMetrics;
 import io.phasegate.client.operation.EpochTracker;
 import io.phasegate.client.operation.OperationRunner;
@@ -54,8 +56,22 @@ final class ClientSession {
             cluster.coordinator(),
             registration,
             resources.transport.getPeerChecker(),
-            new ApplicationMember(epochs, resources.stores, metrics, stateListener, admission));
+            new ApplicationMember(
+                new SessionIdentity(cluster, resources.transport),
+                epochs,
+                resources.stores,
+                metrics,
+                stateListener,
+                admission));
     runner = new OperationRunner(environment, epochs, member::handleFence, metrics);
+    if (registration.getCacheBindingsCount() > 0) {
+      admission.thenRun(
+          () ->
+              addCloseListener(
+                  StoreMaintenance.startInvalidationReplay(
+                          runner, resources.stores, member::isCoordinatorUnavailable)
+                      ::close));
+    }
   }
 
   /** Completes when the session is admitted. If the future fails, the session closes itself. */
@@ -80,7 +96,7 @@ final class ClientSession {
   }
 
   /** Runs a backfill worker from the session's admission until it closes. */
-  void addBackfillWorker(List<Format<?>> formats, int threadCount) {
+  void addBackfillWorker(List<Format<?>> formats, RowJobSet jobs, int threadCount) {
     ChannelPool channels = resources.addOwnedResource(new ChannelPool(resources.transport));
     LeaderClient coordinator =
         new LeaderClient(environment, channels, cluster.coordinator().nodes());
@@ -88,7 +104,7 @@ final class ClientSession {
         () ->
             addCloseListener(
                 BackfillWorker.start(
-                        runner, coordinator, resources.stores.getAll(), formats, threadCount)
+                        runner, coordinator, resources.stores.getAll(), formats, jobs, threadCount)
                     ::close));
   }
 

@@ -4,8 +4,11 @@ import static io.phasegate.client.operation.BlockingCalls.awaitResult;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.phasegate.client.backfill.RowJob;
+import io.phasegate.client.backfill.RowJobSet;
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.cache.CacheQuorum;
 import io.phasegate.client.cache.CommittedRows;
@@ -22,8 +25,10 @@ import io.phasegate.client.table.RowMutation;
 import io.phasegate.client.table.Table;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.RecordPasses;
 import io.phasegate.core.store.Stores;
 import io.phasegate.membership.SessionSecrets;
 import io.phasegate.membership.TrackingTransport;
@@ -40,6 +45,7 @@ import io.phasegate.rpc.Transport;
 import io.phasegate.rpc.config.ClusterFile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +53,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -112,17 +119,29 @@ public final class Phasegate implements AutoCloseable {
 
   /** Returns the entries of {@code format} that have no table behind them. */
   public <T> Cache<T> getCache(Format<T> format) {
-    return new Cache<>(runner, getCacheQuorum(), checkDeclared(format));
+    return new Cache<>(
+        runner, getCacheQuorum(), checkDeclared(format), registration.getCacheBindingsList());
   }
 
   /** Returns the cache of the rows of {@code format} that {@link Builder#cacheBinding} declared. */
   public <T> ReadThroughCache<T> getReadThroughCache(Format<T> format, String keyPrefix) {
-    return getReadThroughCache(format, format, keyPrefix, Function.identity());
+    return createReadThroughCache(
+        format, format, keyPrefix, Function.identity(), /* copiesRows= */ true);
   }
 
   /** Returns a declared cache whose entries are {@code derive} of a row. */
   public <R, T> ReadThroughCache<T> getReadThroughCache(
       Format<R> tableFormat, Format<T> cacheFormat, String keyPrefix, Function<R, T> derive) {
+    return createReadThroughCache(
+        tableFormat, cacheFormat, keyPrefix, derive, /* copiesRows= */ false);
+  }
+
+  private <R, T> ReadThroughCache<T> createReadThroughCache(
+      Format<R> tableFormat,
+      Format<T> cacheFormat,
+      String keyPrefix,
+      Function<R, T> derive,
+      boolean copiesRows) {
     checkArgument(
         registration
             .getCacheBindingsList()
@@ -131,7 +150,11 @@ public final class Phasegate implements AutoCloseable {
             .formatted(tableFormat.getName(), cacheFormat.getName(), keyPrefix));
     RowSource<T> source =
         new RowSource<>(
-            stores.getTable(), checkDeclared(tableFormat), checkDeclared(cacheFormat), derive);
+            stores.getTable(),
+            checkDeclared(tableFormat),
+            checkDeclared(cacheFormat),
+            derive,
+            copiesRows);
     return new ReadThroughCache<>(runner, getCacheQuorum(), source, keyPrefix);
   }
 
@@ -232,7 +255,8 @@ public final class Phasegate implements AutoCloseable {
     private final MemberIdentity.Builder identity = MemberIdentity.newBuilder();
     private final Map<String, Format<?>> formats = new TreeMap<>();
     private final Set<CacheBinding> cacheBindings = new LinkedHashSet<>();
-    private @Nullable ClusterConfig cluster;
+    private final Map<List<String>, RowJob<?>> jobs = new LinkedHashMap<>();
+    private final ClusterSource clusterSource = new ClusterSource();
     private @Nullable Environment environment;
     private @Nullable Transport transport;
     private @Nullable Stores stores;
@@ -249,7 +273,32 @@ public final class Phasegate implements AutoCloseable {
     }
 
     public Builder cluster(ClusterConfig cluster) {
-      this.cluster = requireNonNull(cluster);
+      clusterSource.cluster = requireNonNull(cluster);
+      return this;
+    }
+
+    /**
+     * Sets the {@code host:port} of each coordinator, in place of a cluster file. The leader then
+     * supplies the other nodes, so connecting needs a leader.
+     */
+    public Builder coordinators(String... addresses) {
+      checkArgument(addresses.length > 0, "coordinators needs at least one address");
+      clusterSource.setCoordinators(List.of(addresses));
+      return this;
+    }
+
+    /** Sets the directory of {@code ca.crt} and the application's certificate and key. */
+    public Builder tlsDirectory(Path directory) {
+      clusterSource.tlsDirectory = requireNonNull(directory);
+      return this;
+    }
+
+    /** Sets the {@code type} and {@code options} of an adapter's store, as a cluster file would. */
+    public Builder externalStore(StoreKind kind, String type, Map<String, ?> options) {
+      checkArgument(
+          !type.equals(StoreConfig.BUILT_IN), "type=" + type + " is not that of an adapter");
+      clusterSource.externalStores.put(
+          kind, new StoreConfig(type, 1, 1, List.of(), new ObjectMapper().valueToTree(options)));
       return this;
     }
 
@@ -306,6 +355,24 @@ public final class Phasegate implements AutoCloseable {
     public Builder backfill(boolean enabled) {
       backfill = enabled;
       return this;
+    }
+
+    /**
+     * Declares {@code format}, enables {@link #backfill}, and offers a job that {@code phasegate
+     * job start} runs. It stores {@code function} of each row's key and value, once for each row.
+     * The function may block for up to 5 s and need not be pure; it can be called again for a row,
+     * but only one result is stored.
+     */
+    public <T> Builder backfillJob(
+        Format<T> format, String name, BiFunction<String, T, T> function) {
+      RecordPasses.checkJobName(name);
+      checkArgument(
+          jobs.putIfAbsent(
+                  List.of(format.getName(), name),
+                  new RowJob<>(format, name, requireNonNull(function)))
+              == null,
+          "jobName=" + name + " is already declared for format=" + format.getName());
+      return format(format).backfill(true);
     }
 
     /** Limits the threads of {@link #backfill}. The default is half of the processors. */
@@ -374,26 +441,32 @@ public final class Phasegate implements AutoCloseable {
     }
 
     /**
-     * Like {@link #connect}. It opens a port, so an I/O thread must not call it. Cancelling the
-     * future closes the session.
+     * Like {@link #connect}. It blocks to open a port, and to discover the stores if the settings
+     * name none, so an I/O thread must not call it. Cancelling the future closes the session.
      */
     public CompletableFuture<Phasegate> connectAsync() {
-      checkArgument(cluster != null, "cluster or clusterFile must be set");
+      checkArgument(
+          clusterSource.cluster != null, "coordinators, cluster or clusterFile must be set");
       checkArgument(!identity.getService().isEmpty(), "service must be set");
       checkArgument(!identity.getBuild().isEmpty(), "buildName must be set");
-      ClusterConfig config = requireNonNull(cluster);
+      ClusterConfig config =
+          clusterSource.needsDiscovery() && stores == null
+              ? clusterSource.discoverConfig(connectTimeout)
+              : clusterSource.getLocalConfig();
       ClientResources resources = new ClientResources(config, environment, transport, stores);
       try {
         RegisterRequest registration = createRegistration(config, resources.environment);
         ClientSession session =
             new ClientSession(config, resources, registration, meterRegistry, stateListener);
+        Phasegate client = new Phasegate(session, registration, resources);
         if (backfill) {
           int defaultThreadCount = (resources.environment.getProcessorCount() + 1) / 2;
           session.addBackfillWorker(
               List.copyOf(formats.values()),
+              new RowJobSet(List.copyOf(jobs.values()), client::getRowCommitter),
               requireNonNullElse(backfillThreadCount, defaultThreadCount));
         }
-        Phasegate client = new Phasegate(session, registration, resources);
+
         CompletableFuture<Phasegate> connection =
             session.requestAdmission(connectTimeout).thenApply(unused -> client);
         connection.whenComplete(

@@ -24,6 +24,7 @@ record HostResources(
     RaftOptions options,
     SharedLog sharedLog,
     PeerMonitor peerMonitor,
+    DelayMonitor delayMonitor,
     LeadershipBalancer balancer,
     WorkerPool backgroundPool,
     ChannelPool snapshotChannels,

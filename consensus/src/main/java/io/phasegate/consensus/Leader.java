@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.phasegate.consensus.protocol.PeerMessage;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.rpc.Priority;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -168,6 +169,18 @@ final class Leader<R> {
     }
   }
 
+  /** Asks the most advanced follower to replace this stopped leader without awaiting a timeout. */
+  void requestElection() {
+    PeerMessage request =
+        group
+            .createMessage(term)
+            .setElectionRequest(group.log().getPosition(group.log().getLastIndex()))
+            .build();
+    feeds.keySet().stream()
+        .max(Comparator.comparingLong(peerId -> getFeed(peerId).getMatchIndex()))
+        .ifPresent(peerId -> group.getChannel(peerId).send(RaftMethods.DELIVER_MESSAGE, request));
+  }
+
   private void advanceTransfer() {
     if (isDraining()) {
       // Commands wait for the entry in flight in any case, so that time is not part of the drain.
@@ -178,7 +191,10 @@ final class Leader<R> {
       return;
     }
     LeadershipBalancer balancer = group.host().balancer();
-    Optional<String> fasterLeaderId = balancer.claimFasterLeader(group, this::canLead);
+    Optional<String> fasterLeaderId =
+        group.host().delayMonitor().isSlow()
+            ? balancer.selectSuccessor(group, this::canLead)
+            : balancer.claimFasterLeader(group, this::canLead);
     targetLeaderId = fasterLeaderId.orElse(group.getPreferredLeaderId());
     if (fasterLeaderId.isPresent()) {
       // The balancer has waited already, and a busy peer is rarely ready for the whole delay.
@@ -196,7 +212,8 @@ final class Leader<R> {
         && !transferring
         && feed.isReady()
         && feed.getMatchIndex() >= commitIndexAtLastTick
-        && !group.host().peerMonitor().isSuspected(nodeId);
+        && !group.host().peerMonitor().isSuspected(nodeId)
+        && !group.host().peerMonitor().isSlow(nodeId);
   }
 
   private boolean isDraining() {

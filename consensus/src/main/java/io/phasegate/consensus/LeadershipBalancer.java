@@ -4,6 +4,7 @@ import io.phasegate.consensus.protocol.NodeLoad;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -42,6 +43,7 @@ final class LeadershipBalancer {
   private double decayedBulkBytes;
   private double decayedUtilization;
   private int saturatedSampleCount;
+  private int successorCount;
 
   synchronized NodeLoad getLoad() {
     return load;
@@ -107,6 +109,17 @@ final class LeadershipBalancer {
             .max(Comparator.comparingDouble(this::estimateGroupCapacity));
     peerId.ifPresent(id -> recordTransfer(group, id));
     return peerId;
+  }
+
+  /** Returns the next leader of a group that must leave this node. The peers take turns. */
+  synchronized Optional<String> selectSuccessor(GroupContext group, Predicate<String> canLead) {
+    if (canLead.test(group.getPreferredLeaderId())) {
+      return Optional.of(group.getPreferredLeaderId());
+    }
+    List<String> peerIds = group.getPeerIds().stream().filter(canLead).sorted().toList();
+    return peerIds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(peerIds.get(Math.floorMod(successorCount++, peerIds.size())));
   }
 
   private boolean isFasterLeader(String peerId) {

@@ -18,8 +18,11 @@ import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.protocol.LeaderProbeResponse;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.RpcChannel;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,15 +42,18 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
   /** How long requests wait for an election before they are refused. */
   private static final int MAX_HOLD_TICKS = 4;
 
+  private static final Duration REOPEN_DELAY = Duration.ofSeconds(3);
+
   private final GroupContext group;
   private final GroupLog log;
   private final LeadershipListener listener;
   private final StateApplier<R> applier;
   private final SnapshotExporter exporter;
-  private final RestartRecovery recovery;
+
   private final SnapshotInstaller installer;
   private final RequestQueues<R> requests;
   private final TermVerifier termVerifier;
+  private RestartRecovery recovery;
   private @Nullable Engine engine;
   private @Nullable Leader<R> leader;
   private long engineTickCount;
@@ -71,8 +77,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
     this.listener = listener;
     this.applier = new StateApplier<>(group, stateMachine);
     this.exporter = new SnapshotExporter(group, applier);
-    this.recovery =
-        new RestartRecovery(group, this::createReport, floor -> restartEngine(floor.term()));
+    this.recovery = createRecovery();
     this.installer = new SnapshotInstaller(group, applier, this);
     this.requests = new RequestQueues<>(group, () -> runOrStop(this::serveRequests));
     this.termVerifier = new TermVerifier(group);
@@ -147,6 +152,8 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
     if (applier.getAppliedIndex() < log.getCommitIndex()) {
       applier.applyEntry(applier.getAppliedIndex() + 1, result -> {});
       executeTask(this::replayLog);
+    } else if (recovery.findWaitReason().isEmpty()) {
+      restartEngine(/* minimumTerm= */ 0);
     } else {
       recovery.surveyPeers();
     }
@@ -209,6 +216,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
   }
 
   void handleTick() {
+    applier.checkHealth();
     if (engine != null) {
       engineTickCount++;
       leaderlessTickCount = findLiveLeaderId() == null ? leaderlessTickCount + 1 : 0;
@@ -310,7 +318,61 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
   public void onFailure(Throwable error) {
     LOGGER.error(
         "Replica of group={} on node={} has stopped", group.groupId(), group.getNodeId(), error);
-    stop("stopped until the node restarts: " + error);
+    if (stopReason != null) {
+      return;
+    }
+    Leader<R> failedLeader = leader;
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    if (cause instanceof UncheckedIOException && applier.canReopenState()) {
+      stop("storage failed and is being reopened: " + cause.getMessage());
+      group.loop().schedule(REOPEN_DELAY, this::reopenStorage);
+    } else {
+      stop("stopped until the node restarts: " + error);
+    }
+    if (failedLeader != null) {
+      failedLeader.requestElection();
+    }
+  }
+
+  private void reopenStorage() {
+    if (installer.isRunning() || applier.isFlushing()) {
+      group.loop().schedule(REOPEN_DELAY, this::reopenStorage);
+      return;
+    }
+    if (recovery.findWaitReason().isPresent()) {
+      recovery.cancel();
+      recovery = createRecovery();
+    }
+    applier
+        .reopenState()
+        .whenCompleteAsync(
+            (unused, error) -> {
+              if (error == null) {
+                resumeAfterReopen();
+              } else {
+                LOGGER.warn(
+                    "Reopening group={} failed and is retried: {}",
+                    group.groupId(),
+                    error.toString());
+                group.loop().schedule(REOPEN_DELAY, this::reopenStorage);
+              }
+            },
+            group.loop());
+  }
+
+  /** A replica whose log was reset has forgotten acknowledgements, so the restart rule applies. */
+  private void resumeAfterReopen() {
+    if (log.getState().getDataLost()) {
+      recovery = createRecovery();
+    }
+    caughtUp = false;
+    publishReadiness();
+    stopReason = null;
+    runOrStop(this::replayLog);
+  }
+
+  private RestartRecovery createRecovery() {
+    return new RestartRecovery(group, this::createReport, floor -> restartEngine(floor.term()));
   }
 
   /** Runs {@code task} unless the replica has stopped, and stops the replica if it throws. */

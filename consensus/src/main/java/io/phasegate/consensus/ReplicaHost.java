@@ -1,6 +1,7 @@
 package io.phasegate.consensus;
 
 import io.phasegate.consensus.log.SharedLog;
+import io.phasegate.consensus.protocol.NodePing;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
@@ -56,6 +57,8 @@ final class ReplicaHost implements RaftHost {
     channels = new ChannelPool(transport);
     loopCount = Math.max(MIN_THREAD_COUNT, environment.getProcessorCount());
     LeadershipBalancer balancer = new LeadershipBalancer();
+    SharedLog sharedLog = new SharedLog(environment, disk, logDirectory, options.segmentBytes());
+    PeerMonitor peerMonitor = new PeerMonitor(transport, environment, balancer, this::checkLeaders);
     host =
         new HostResources(
             environment,
@@ -63,8 +66,9 @@ final class ReplicaHost implements RaftHost {
             disk,
             context.getDataDirectory(),
             options,
-            new SharedLog(environment, disk, logDirectory, options.segmentBytes()),
-            new PeerMonitor(transport, nodeId, balancer, this::checkLeaders),
+            sharedLog,
+            peerMonitor,
+            new DelayMonitor(environment, sharedLog, peerMonitor, createDetector(context)),
             balancer,
             environment.createWorkerPool(
                 "raft-background", Math.min(loopCount, MAX_BACKGROUND_THREAD_COUNT)),
@@ -113,18 +117,21 @@ final class ReplicaHost implements RaftHost {
     }
     runHostTick();
     sampleLoad();
+    host.delayMonitor().scheduleSample();
   }
 
   @Override
   public Optional<String> findUnreadyReason() {
     return replicas.values().stream()
         .flatMap(replica -> replica.findUnreadyReason().stream())
-        .findFirst();
+        .findFirst()
+        .or(host.delayMonitor()::findUnreadyReason);
   }
 
   @Override
   public void close() {
     closed = true;
+    host.delayMonitor().close();
     host.peerMonitor().close();
     loops.forEach(EventLoop::close);
     host.backgroundPool().close();
@@ -133,6 +140,13 @@ final class ReplicaHost implements RaftHost {
     channels.close();
     host.snapshotChannels().close();
     replicas.values().forEach(Replica::close);
+  }
+
+  private static SlownessDetector createDetector(NodeContext context) {
+    return new SlownessDetector(
+        context.cluster().coordinator().nodes().contains(context.node())
+            ? SlownessDetector.COORDINATOR_WINDOW_COUNT
+            : SlownessDetector.STORE_WINDOW_COUNT);
   }
 
   /** One leader's groups append together, so on one loop their messages share a wakeup. */
@@ -169,7 +183,14 @@ final class ReplicaHost implements RaftHost {
     host.environment().schedule(TICK_INTERVAL, this::runHostTick);
     // A node that cannot write its log stays silent, so that its peers elect other leaders.
     if (host.sharedLog().findFailure().isEmpty()) {
-      host.peerMonitor().sendPings();
+      host.peerMonitor()
+          .sendPings(
+              NodePing.newBuilder()
+                  .setSenderId(host.nodeId())
+                  .setLoad(host.balancer().getLoad())
+                  .setDelays(host.delayMonitor().getDelays())
+                  .setSlow(host.delayMonitor().isSlow())
+                  .build());
     }
     compactor.compactLog();
   }

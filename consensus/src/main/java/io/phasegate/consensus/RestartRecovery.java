@@ -64,6 +64,11 @@ final class RestartRecovery {
         .whenCompleteAsync((unused, error) -> evaluateSurvey(calls), group.loop());
   }
 
+  /** Makes the surveys in progress have no effect. */
+  void cancel() {
+    complete = true;
+  }
+
   boolean allowsMessage(PeerMessage message) {
     return complete || (floor != null && floor.allowsMessage(message));
   }
@@ -151,6 +156,9 @@ final class RestartRecovery {
   }
 
   private void adoptFloor(List<ReplicaReport> reports) {
+    if (complete) {
+      return;
+    }
     VoteFloor newFloor = VoteFloor.fromReports(reports);
     if (floor != null && floor.isReachedBy(newFloor.position())) {
       // Every floor is safe, and one that rose with the leader's log might never be reached.

@@ -64,6 +64,27 @@ final class StateApplier<R> {
     setDurableIndexes(Math.max(storedIndex, log.getBaseIndex()), storedIndex);
   }
 
+  boolean canReopenState() {
+    return stateMachine.prepareReopen().isPresent();
+  }
+
+  /** Reopens the state machine and reads its index again. No flush or restore may be running. */
+  CompletableFuture<Void> reopenState() {
+    restoring = false;
+    return runInBackground(stateMachine.prepareReopen().orElseThrow())
+        .thenRunAsync(this::loadState, group.loop());
+  }
+
+  boolean isFlushing() {
+    return flushing;
+  }
+
+  void checkHealth() {
+    if (!restoring) {
+      stateMachine.checkHealth();
+    }
+  }
+
   long getAppliedIndex() {
     return appliedIndex;
   }

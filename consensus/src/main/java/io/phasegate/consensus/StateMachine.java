@@ -3,17 +3,20 @@ package io.phasegate.consensus;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
  * The replicated state of one group, with results of type {@code R}. It stores the index of its
  * last entry atomically with its state and needs no write-ahead log: after a restart, the later
- * entries are applied again. An exception from any method stops the replica.
+ * entries are applied again. An exception from any method stops the replica; see {@link
+ * #prepareReopen}.
  */
 public interface StateMachine<R> {
   /**
-   * Returns the index of the last entry in the stored state, or 0 if there is none. Called once,
-   * before any other method. Corrupt state should be discarded; it is then copied from a peer.
+   * Returns the index of the last entry in the stored state, or 0 if there is none. Called before
+   * any other method, and after a reopen. Corrupt state should be discarded; it is then copied from
+   * a peer.
    */
   long loadAppliedIndex();
 
@@ -44,4 +47,18 @@ public interface StateMachine<R> {
    * interface runs.
    */
   long restoreSnapshot(Path directory);
+
+  /**
+   * Called on the group's loop at each tick. Throws if a read or a background task found the
+   * storage damaged.
+   */
+  default void checkHealth() {}
+
+  /**
+   * Returns a background task that reopens the storage after an {@code UncheckedIOException}, as a
+   * restart would, and leaves only durable state. Without one, the replica stays stopped.
+   */
+  default Optional<Runnable> prepareReopen() {
+    return Optional.empty();
+  }
 }

@@ -32,6 +32,10 @@ final class TermVerifier {
   CompletableFuture<Boolean> verifyTerm(int term) {
     CompletableFuture<Boolean> confirmed = CompletableFuture.completedFuture(true);
     int firstIndex = firstPeerIndex;
+    if (!peerIds.isEmpty()
+        && group.host().peerMonitor().isSlow(peerIds.get(firstIndex % peerIds.size()))) {
+      firstIndex++;
+    }
     for (int offset = 0; offset < group.replicas().size() / 2; offset++) {
       confirmed =
           confirmed.thenCombine(

@@ -271,6 +271,29 @@ final class RestartTest {
     cluster.commitValues(1);
   }
 
+  /** The images equal the disks of a clean stop byte for byte, so no marker could exempt those. */
+  @Test
+  void imagesOfTwoCleanlyStoppedReplicasWaitForThirdReplica() {
+    SimulatedCluster cluster = new SimulatedCluster(3, RaftOptions.DEFAULT);
+    cluster.nodes.get(A).close();
+    cluster.nodes.get(B).close();
+    cluster.stopNodes(A, B);
+    SimulatedDisk imageOfA = cluster.disks.get(A).createImage();
+    SimulatedDisk imageOfB = cluster.disks.get(B).createImage();
+    cluster.startAllNodes();
+    cluster.commitValues(5);
+    cluster.runForSeconds(1);
+    cluster.stopNodes(A, B, C);
+
+    replaceDisk(cluster, A, imageOfA);
+    replaceDisk(cluster, B, imageOfB);
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.findLeader()).isEmpty();
+    cluster.startNodes(C);
+    cluster.verifyGroups();
+  }
+
   /** A and B acknowledge writes while C is down; then B loses them, and B and C start. */
   private static SimulatedCluster startWithoutOnlyHolder(RaftOptions options, boolean emptyDisk) {
     SimulatedCluster cluster = new SimulatedCluster(3, options);

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -40,6 +41,7 @@ final class SimulatedCluster {
 
   final Map<Integer, SimulatedProcess> processes = new TreeMap<>();
   final Set<Integer> nodesWithHungDisk = new TreeSet<>();
+  IntPredicate hasSlowDisk = index -> false;
   Duration maxSyncDelay = Duration.ofMillis(4);
   Duration backgroundDelay = Duration.ZERO;
   private final RaftOptions options;
@@ -97,7 +99,8 @@ final class SimulatedCluster {
   private Duration drawSyncDelay(int index) {
     return nodesWithHungDisk.contains(index)
         ? Duration.ofDays(1)
-        : Duration.ofNanos(simulation.getRandom().nextLong(maxSyncDelay.toNanos()));
+        : Duration.ofNanos(simulation.getRandom().nextLong(maxSyncDelay.toNanos()))
+            .plusMillis(hasSlowDisk.test(index) ? 50 : 0);
   }
 
   void startAllNodes() {

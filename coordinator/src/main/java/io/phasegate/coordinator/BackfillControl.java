@@ -6,23 +6,37 @@ import io.phasegate.coordinator.barrier.ZeroCountCollector;
 import io.phasegate.coordinator.log.LogCommand;
 import io.phasegate.coordinator.state.AuditLog;
 import io.phasegate.coordinator.state.ChangeRegistry;
+import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.core.store.RecordPasses;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.BackfillCommand;
 import io.phasegate.protocol.Change;
+import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.HaltCause;
 import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.PauseChange;
 import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.RecordPass;
+import io.phasegate.protocol.ResumeChange;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.VersionCounts;
+import io.phasegate.protocol.VersionLayout;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Connects the backfill to the changes: it passes on their settings and collects its counts. */
 final class BackfillControl implements BackfillHost {
+  /** Covers 4 billion records within the default revert window. */
+  private static final long MAX_CHECKED_RECORDS_PER_SECOND = 50_000;
+
   private final LeaderTerm term;
   private final ZeroCountCollector zeroCounts;
 
@@ -43,12 +57,66 @@ final class BackfillControl implements BackfillHost {
 
   @Override
   public void haltChange(String format, String reason) {
+    haltChange(format, reason, HaltCause.QUARANTINE_SIZE);
+  }
+
+  void haltChange(String format, String reason, HaltCause cause) {
+    executeCommand(
+        AdminCommand.newBuilder()
+            .setPause(
+                PauseChange.newBuilder().setFormat(format).setReason(reason).setHaltCause(cause)));
+  }
+
+  /** Resumes each format that {@code cause} has halted, and for which {@code hasEnded} holds. */
+  void resumeHaltedChanges(HaltCause cause, Predicate<String> hasEnded) {
+    ChangeRegistry changes = term.getState().getChanges();
+    for (String format : changes.listChangingFormats()) {
+      if (changes.listUnfinishedChanges(format).stream()
+              .anyMatch(change -> change.getHaltCause() == cause)
+          && hasEnded.test(format)) {
+        executeCommand(
+            AdminCommand.newBuilder()
+                .setResume(ResumeChange.newBuilder().setFormat(format).setOnlyHalt(true)));
+      }
+    }
+  }
+
+  private void executeCommand(AdminCommand.Builder command) {
     term.appendCommand(
-        LogCommand.newBuilder()
-            .setAdmin(
-                AdminCommand.newBuilder()
-                    .setOperator(AuditLog.COORDINATOR_ACTOR)
-                    .setPause(PauseChange.newBuilder().setFormat(format).setReason(reason))));
+        LogCommand.newBuilder().setAdmin(command.setOperator(AuditLog.COORDINATOR_ACTOR)));
+  }
+
+  /**
+   * Returns the named jobs, and a check for the converters of each build that is ahead of the
+   * writers.
+   */
+  Set<RecordPass> listPasses() {
+    CoordinatorState state = term.getState();
+    Set<RecordPass> passes = new LinkedHashSet<>(state.getBackfill().listJobs());
+    for (FormatCapability capability :
+        state
+            .getMembers()
+            .streamBuilds()
+            .flatMap(build -> build.getCapabilitiesList().stream())
+            .toList()) {
+      FormatState format =
+          state.getSteps().getCommittedState().getFormatsMap().get(capability.getFormat());
+      VersionLayout newest = capability.getVersions(capability.getVersionsCount() - 1);
+      if (format != null
+          && newest.hasConverter()
+          && newest.getVersion() > format.getWriteVersion()
+          && !state.getChanges().isRollingBack(capability.getFormat())) {
+        boolean paused =
+            state.getChanges().listUnfinishedChanges(capability.getFormat()).stream()
+                .anyMatch(change -> !change.getPauseReason().isEmpty());
+        passes.add(
+            RecordPasses.createCheck(capability).toBuilder()
+                .setPaused(paused)
+                .setMaxRecordsPerSecond(MAX_CHECKED_RECORDS_PER_SECOND)
+                .build());
+      }
+    }
+    return passes;
   }
 
   /** Returns the policy of each format that has an unfinished change. */

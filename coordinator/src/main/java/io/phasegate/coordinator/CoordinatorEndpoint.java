@@ -112,6 +112,14 @@ final class CoordinatorEndpoint {
       logCommand.addAllEvictedNodeIds(roster.selectNodeIds(command.getEvict()));
     } else if (command.hasReplaceCacheReplica()) {
       roster.checkCacheNode(command.getReplaceCacheReplica().getNodeId());
+      return queryState(
+              state -> {
+                roster.checkAddressUnused(
+                    command.getReplaceCacheReplica(),
+                    state.getSteps().getCommittedState().getCacheReplicaMap());
+                return logCommand;
+              })
+          .thenCompose(replica::appendCommand);
     }
     return replica.appendCommand(logCommand);
   }

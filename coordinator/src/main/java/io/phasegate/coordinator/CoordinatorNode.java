@@ -6,9 +6,11 @@ import io.phasegate.consensus.SystemDisk;
 import io.phasegate.coordinator.hook.OrchestratorHook;
 import io.phasegate.coordinator.liveness.NodeRoster;
 import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.core.config.ClusterDescriptions;
 import io.phasegate.core.runtime.Disk;
 import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.core.store.Stores;
+import io.phasegate.membership.ClusterDiscovery;
 import io.phasegate.membership.NodeMember;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
@@ -49,6 +51,21 @@ public final class CoordinatorNode implements NodeService {
             });
     new CoordinatorEndpoint(replica, new NodeRoster(context.cluster()))
         .registerMethods(context.handlers());
+    context
+        .handlers()
+        .register(
+            ClusterDiscovery.DESCRIBE_CLUSTER,
+            (peer, request) ->
+                replica.queryLeader(
+                    leader ->
+                        ClusterDescriptions.describeCluster(
+                            context.cluster(),
+                            leader
+                                .getTerm()
+                                .getState()
+                                .getSteps()
+                                .getCommittedState()
+                                .getCluster())));
     member = NodeMember.start(context);
     host.start();
     member.setReadiness(this::findUnreadyReason);

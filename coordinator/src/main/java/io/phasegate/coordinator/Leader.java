@@ -26,6 +26,7 @@ import io.phasegate.core.store.Stores;
 import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetStatus;
+import io.phasegate.protocol.HaltCause;
 import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.MemberList;
 import io.phasegate.protocol.ProbeReport;
@@ -34,6 +35,8 @@ import io.phasegate.protocol.StatusRequest;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.Peer;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
 
 /** The services that a replica runs while it leads. Confined to the coordinator's loop. */
 final class Leader implements MembershipListener, AutoCloseable {
@@ -51,6 +54,7 @@ final class Leader implements MembershipListener, AutoCloseable {
   private final StaleWriterLog staleWriters = new StaleWriterLog();
   private final QueueMonitor queues;
   private final HealthMonitor health;
+  private final Optional<SchemaMonitor> schemaMonitor;
   private final StatusReporter statusReporter;
 
   Leader(NodeContext context, LeaderTerm term, Stores stores, OrchestratorHook hook) {
@@ -89,12 +93,14 @@ final class Leader implements MembershipListener, AutoCloseable {
     failureRates = new FailureRateMonitor(state.getChanges());
     queues = new QueueMonitor(term, stores);
     health = new HealthMonitor(term, roster, detector, stores.getAll());
+    schemaMonitor = SchemaMonitor.start(term, stores);
     statusReporter = new StatusReporter(term, roster, detector, barrier, backfill);
     state.getMembers().setListener(this);
     term.setEvaluator(this::evaluateState);
     evaluateState();
     scheduleRepeatedly(timing.getTickInterval(), this::checkTimeouts);
-    scheduleRepeatedly(FailureRateMonitor.WINDOW, failureRates::closeWindow);
+    scheduleRepeatedly(timing.getTickInterval(), new RevertWindowTimer(term)::recordElapsedTime);
+    scheduleRepeatedly(FailureRateMonitor.WINDOW, this::closeFailureWindow);
   }
 
   /** Returns the response to a registration that has been applied. */
@@ -139,6 +145,7 @@ final class Leader implements MembershipListener, AutoCloseable {
         .setLeaderNodeId(nodeId)
         .addAllUnreadyNodes(health.listUnreadyNodes())
         .addAllStoreErrors(health.listStoreErrors())
+        .putAllCleanupErrors(schemaMonitor.map(SchemaMonitor::getCleanupErrors).orElse(Map.of()))
         .addAllStaleWriters(staleWriters.listWriters())
         .addAllQueues(queues.listQueues(request.getFormat()))
         .build();
@@ -192,14 +199,24 @@ final class Leader implements MembershipListener, AutoCloseable {
   private void checkTimeouts() {
     connections.checkTimeouts();
     evaluateState();
+    backfill.updatePasses(backfillControl.listPasses());
     barrier.sweepShards();
+  }
+
+  private void closeFailureWindow() {
+    backfillControl.resumeHaltedChanges(HaltCause.FAILURE_RATE, failureRates::hasFewFailures);
+    backfillControl.resumeHaltedChanges(
+        HaltCause.QUARANTINE_SIZE,
+        format -> backfill.getProgress(format).getQuarantinedRecordCount() == 0);
+    failureRates.closeWindow();
   }
 
   private void recordFailures(String format, int failureCount) {
     if (state.getSteps().getCommittedState().containsFormats(format)) {
       failureRates
           .recordFailures(format, Integer.toUnsignedLong(failureCount))
-          .ifPresent(reason -> backfillControl.haltChange(format, reason));
+          .ifPresent(reason -> backfillControl.haltChange(format, reason, HaltCause.FAILURE_RATE));
+      backfill.repeatFinishedChecks(format);
     }
   }
 

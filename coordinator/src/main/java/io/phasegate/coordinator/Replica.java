@@ -8,9 +8,11 @@ import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.term.CommandLog;
 import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.ClusterIdentities;
 import io.phasegate.core.runtime.Disk;
 import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.protocol.AdminResult;
+import io.phasegate.protocol.ClusterIdentity;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
@@ -105,7 +107,11 @@ final class Replica implements CommandLog {
 
   /** Appends a command first, which numbers this term's rounds above those of earlier leaders. */
   private void beginTerm(long changeCount) {
-    appendCommand(LogCommand.newBuilder().setBeginTerm(Empty.getDefaultInstance()))
+    ClusterIdentity identity =
+        ClusterIdentities.createIdentity(
+            context.cluster(), context.environment().nextSecureRandomLong() | 1);
+    appendCommand(
+            LogCommand.newBuilder().setBeginTerm(Empty.getDefaultInstance()).setCluster(identity))
         .whenComplete(
             (result, error) ->
                 getLoop()

@@ -53,4 +53,10 @@ public final class Limits {
           ErrorCode.LIMIT_EXCEEDED, parameter + "=" + size + " exceeds the limit of " + limit);
     }
   }
+
+  /** Returns whether {@code key} has at most {@link #MAX_KEY_BYTES} in UTF-8. */
+  public static boolean isWithinKeyLimit(String key) {
+    return key.length() <= MAX_KEY_BYTES / 3
+        || key.getBytes(StandardCharsets.UTF_8).length <= MAX_KEY_BYTES;
+  }
 }

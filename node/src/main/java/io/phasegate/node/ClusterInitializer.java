@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.phasegate.consensus.RaftHost;
 import io.phasegate.consensus.SystemDisk;
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.rpc.tls.CertificateAuthority;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,7 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Prepares the files of a new cluster. */
+/** Prepares the files of a new or reconfigured cluster. */
 public final class ClusterInitializer {
   private static final String MARKER_FILE_NAME = ".initialized";
 
@@ -50,5 +52,27 @@ public final class ClusterInitializer {
     }
     Files.createFile(markerFile);
     return true;
+  }
+
+  /**
+   * Lets the stopped {@code nodes} start with the layout of {@code cluster}, which may have another
+   * cache or a further store.
+   *
+   * @return false if their directories already had that layout
+   */
+  public static boolean reconfigureNodes(ClusterConfig cluster, List<ClusterNode> nodes)
+      throws IOException {
+    for (ClusterNode node : nodes) {
+      if (PidFile.readContents(cluster, node.getId()).isPresent()) {
+        throw new PhasegateException(
+            ErrorCode.FAILED_PRECONDITION,
+            "nodeId=" + node.getId() + " is running; stop it with `phasegate cluster down`");
+      }
+    }
+    boolean changed = false;
+    for (ClusterNode node : nodes) {
+      changed |= new IdentityFile(cluster, node).replaceLayout();
+    }
+    return changed;
   }
 }

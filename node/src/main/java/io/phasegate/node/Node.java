@@ -39,6 +39,15 @@ public final class Node implements AutoCloseable {
 
   /** Starts the service of {@code node} and listens on its address and its HTTP port. */
   public static Node start(ClusterConfig cluster, ClusterNode node, Environment environment) {
+    return start(cluster, node, environment, transport -> {});
+  }
+
+  /** Starts a node whose transport {@code transportCustomizer} receives before its first use. */
+  public static Node start(
+      ClusterConfig cluster,
+      ClusterNode node,
+      Environment environment,
+      Consumer<NettyTransport> transportCustomizer) {
     Role role = node.kind() == NodeKind.COORDINATOR ? Role.COORDINATOR : Role.NODE;
     // Fewer threads handle the same messages in larger batches (journal/thread-wakeups.md).
     int maxIoThreadCount =
@@ -51,10 +60,11 @@ public final class Node implements AutoCloseable {
           default -> 4;
         };
     int ioThreadCount = Math.min(maxIoThreadCount, (environment.getProcessorCount() + 1) / 2);
-    Transport transport =
+    NettyTransport transport =
         node.kind() == NodeKind.RELAY
             ? NettyTransport.createForRelay(cluster, environment.getProcessorCount())
             : NettyTransport.create(cluster, role, ioThreadCount);
+    transportCustomizer.accept(transport);
     NodeService service = null;
     Listener listener = null;
     try {
@@ -67,7 +77,7 @@ public final class Node implements AutoCloseable {
               ? new NodeContext(cluster, node.config(), environment, transport)
               : new NodeContext(
                   cluster, node.config(), environment, transport, new RpcHandlers(), meters);
-      service = node.kind().startService(context);
+      service = IdentifiedService.start(context, node);
       listener = transport.listen(node.config().address(), context.handlers());
       NodeHttpServer httpServer =
           meters == null ? null : NodeHttpServer.start(context, role, service, meters);

@@ -26,4 +26,9 @@ public abstract class ForwardingTransport implements Transport {
   public CompletableFuture<ProbeResult> probe(Address address, Duration timeout) {
     return delegate.probe(address, timeout);
   }
+
+  @Override
+  public void setIdentity(LocalIdentity identity) {
+    delegate.setIdentity(identity);
+  }
 }

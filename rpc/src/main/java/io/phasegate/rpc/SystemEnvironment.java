@@ -5,6 +5,7 @@ import io.phasegate.core.runtime.Cancellable;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.core.runtime.WorkerPool;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -34,6 +35,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   // Request IDs must differ between processes that start at the same instant.
   private final SplittableRandom random = new SplittableRandom(secureRandom.nextLong());
   private final CpuSampler cpuSampler = new CpuSampler();
+  private final RetransmissionSampler retransmissionSampler =
+      new RetransmissionSampler(Path.of("/proc/net/snmp"));
   private final EventLoop timer = createEventLoop("timer");
 
   @Override
@@ -99,6 +102,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public double sampleCpuUtilization() {
     return cpuSampler.sampleUtilization();
+  }
+
+  @Override
+  public double sampleRetransmissionRatio() {
+    return retransmissionSampler.sampleRatio();
   }
 
   /** Stops the shared timer. Loops and pools are closed by their creators. */

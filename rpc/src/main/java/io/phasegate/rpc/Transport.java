@@ -25,6 +25,9 @@ public interface Transport extends AutoCloseable {
   /** Connects to a probe port. The future never fails. */
   CompletableFuture<ProbeResult> probe(Address address, Duration timeout);
 
+  /** Sets what later handshakes present and require. A transport without handshakes ignores it. */
+  default void setIdentity(LocalIdentity identity) {}
+
   @Override
   void close();
 }

@@ -53,14 +53,16 @@ class FormatTesterTest {
   void rejectsMergeThatLosesNewField(FormatTester tester) {
     Build<UserV2> build = createNewBuild(UP.withMerge((converted, previous) -> converted), DOWN);
 
-    assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, build)).hasMessageContaining("'tags'");
+    assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, build))
+        .hasMessageContaining("field=tags");
   }
 
   @Test
   void rejectsMergeThatLosesOldFieldInRollback(FormatTester tester) {
     Build<UserV2> build = createNewBuild(UP, DOWN.withMerge((converted, previous) -> converted));
 
-    assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, build)).hasMessageContaining("'fax'");
+    assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, build))
+        .hasMessageContaining("field=fax");
   }
 
   @Test

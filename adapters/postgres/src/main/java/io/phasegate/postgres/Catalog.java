@@ -6,6 +6,7 @@ import io.phasegate.protocol.ShardControlState;
 import io.phasegate.protocol.StoreKind;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,20 +18,35 @@ record Catalog(
     long revision,
     ShardControlState control,
     FleetState drainedFence,
-    Map<String, TableDefinition> definitions) {
+    Map<String, TableDefinition> definitions,
+    Map<String, TableColumns> columnsByFormat,
+    List<String> formatsWithStatementTriggers) {
 
   static Catalog load(Pipeline pipeline, StoreKind kind) throws SQLException {
     Sql query =
         Sql.of(
             """
-        SELECT revision, state, drained_fence, ARRAY(SELECT definition FROM phasegate.formats)
+        SELECT revision, state, drained_fence, ARRAY(SELECT definition FROM phasegate.formats),
+          ARRAY(SELECT format FROM phasegate.formats
+            WHERE phasegate.has_statement_trigger(phasegate.find_table(definition))) AS triggered
         FROM phasegate.control WHERE store = $1
         """,
             kind.name());
-    return pipeline.commitQuery(query, row -> readRow(kind, row)).get(0);
+    Map<String, TableColumns> columnsByFormat = new HashMap<>();
+    List<Catalog> rows = pipeline.addQuery(query, row -> readRow(kind, row, columnsByFormat));
+    Sql mappedTables =
+        Sql.of(
+            """
+            SELECT format, phasegate.find_table(definition) FROM phasegate.formats
+            WHERE definition::jsonb #>> '{mapping,payloadColumn}' IS NULL
+            """);
+    columnsByFormat.putAll(TableColumns.loadAll(pipeline, mappedTables));
+    return rows.get(0);
   }
 
-  private static Catalog readRow(StoreKind kind, ResultSet row) throws SQLException {
+  private static Catalog readRow(
+      StoreKind kind, ResultSet row, Map<String, TableColumns> columnsByFormat)
+      throws SQLException {
     return new Catalog(
         kind,
         row.getLong(1),
@@ -40,7 +56,9 @@ record Catalog(
             .map(TableDefinition::parseJson)
             .collect(
                 Collectors.toMap(
-                    definition -> definition.mapping().format(), definition -> definition)));
+                    definition -> definition.mapping().format(), definition -> definition)),
+        columnsByFormat,
+        ResultColumns.readList(row, row.findColumn("triggered"), String[].class));
   }
 
   FleetState getFence() {
@@ -56,7 +74,10 @@ record Catalog(
     List<Integer> liveVersions = getLiveVersions(getFence(), format);
     return findDefinition(format)
         .filter(definition -> !liveVersions.isEmpty())
-        .map(definition -> definition.createRecordTable(liveVersions));
+        .map(
+            definition ->
+                definition.createRecordTable(
+                    liveVersions, columnsByFormat.getOrDefault(format, TableColumns.NONE)));
   }
 
   static List<Integer> getLiveVersions(FleetState state, String format) {

@@ -17,11 +17,12 @@ record ControlOperations(StoreKind kind, SchemaChanges schemaChanges) {
    * repeated call completes an interrupted one.
    */
   Empty raiseFence(Pipeline pipeline, FleetState state) throws SQLException {
+    schemaChanges.prepareFence(pipeline, state);
     Catalog catalog = Catalog.load(pipeline, kind);
     ShardControlState raised = FenceRules.raiseFence(catalog.control(), state);
     if (!raised.equals(catalog.control())) {
       addStateUpdate(pipeline, catalog, raised);
-      schemaChanges.addExpansion(pipeline, catalog, state);
+      schemaChanges.addFenceUpdate(pipeline, catalog, state);
       pipeline.commit();
       catalog = Catalog.load(pipeline, kind);
     }
@@ -33,16 +34,18 @@ record ControlOperations(StoreKind kind, SchemaChanges schemaChanges) {
               "UPDATE phasegate.control SET drained_fence = $1 WHERE store = $2",
               catalog.getFence().toByteArray(),
               kind.name()));
-      schemaChanges.addContraction(pipeline, catalog);
       pipeline.commit();
+      schemaChanges.completeFence(pipeline, catalog);
+    } else {
+      pipeline.awaitReplication();
     }
     return Empty.getDefaultInstance();
   }
 
   ConfirmProposalResponse confirmProposal(Pipeline pipeline, ConfirmProposalRequest request)
       throws SQLException {
+    schemaChanges.prepareProposal(pipeline, request.getProposedState());
     Catalog catalog = Catalog.load(pipeline, kind);
-    schemaChanges.checkProposal(catalog, request.getProposedState());
     ShardControlState confirmed = FenceRules.confirmProposal(catalog.control(), request);
     addStateUpdate(pipeline, catalog, confirmed);
     pipeline.commit();

@@ -1,148 +1,222 @@
 package io.phasegate.postgres;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonToken;
-import io.phasegate.core.PhasegateException;
+import com.google.protobuf.ByteString;
 import io.phasegate.protocol.Envelope;
-import io.phasegate.protocol.ErrorCode;
 import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
-import java.util.function.Function;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * One column for each top-level field of a JSON payload. A row has NULL in the columns that only
- * other versions use.
- *
- * @param versions the columns of each live version, by field name
+ * One column for each top-level field of a JSON payload. A write sends one JSON object per row, in
+ * which {@code cN} is the value of the column with index N, and {@code eN} repeats the value if the
+ * server must check that the column holds it exactly.
  */
-record FieldColumns(Map<Integer, Map<String, TableMapping.Column>> versions)
-    implements PayloadColumns {
-  private static final JsonFactory JSON_FACTORY = new JsonFactory();
+final class FieldColumns implements PayloadColumns {
+  private final TableMapping mapping;
+  private final TableColumns existingColumns;
+  private final Set<Integer> versions;
+  private final List<String> columnNames;
+  private final Map<String, ColumnType> types = new HashMap<>();
 
-  /** Returns the SQL type of each column, by column name. */
-  Map<String, String> getColumnTypes() {
-    Map<String, String> types = new TreeMap<>();
-    versions
-        .values()
-        .forEach(
-            fields -> fields.values().forEach(field -> types.put(field.column(), field.type())));
-    return types;
+  FieldColumns(TableMapping mapping, Collection<Integer> versions, TableColumns existingColumns) {
+    this.mapping = mapping;
+    this.existingColumns = existingColumns;
+    this.versions = new TreeSet<>(versions);
+    Map<String, String> declaredTypes = mapping.getColumnTypes(versions);
+    columnNames = List.copyOf(declaredTypes.keySet());
+    types.putAll(existingColumns.types());
+    // The server then names the absent column in its error.
+    declaredTypes.forEach(
+        (column, type) -> types.computeIfAbsent(column, unused -> new ColumnType(type, type)));
   }
 
-  /** Returns whether every version uses {@code column}. */
-  boolean isShared(String column) {
-    return versions.keySet().stream().allMatch(version -> findField(version, column).isPresent());
+  @Override
+  public PayloadColumns prepareWrite(Pipeline pipeline, Collection<Integer> writtenVersions) {
+    pipeline.addStatement(Sql.of("LOCK $1 IN ROW EXCLUSIVE MODE", mapping.quoteTableName()));
+    pipeline.addStatement(
+        Sql.of(
+            "SELECT phasegate.check_columns($1, $2)",
+            mapping.getTableId(),
+            existingColumns.hash()));
+    return new FieldColumns(
+        mapping, writtenVersions.stream().filter(versions::contains).toList(), existingColumns);
   }
 
   @Override
   public Sql getReadExpression() {
     return Sql.of(
         "convert_to(CASE t.phasegate_version $1 END, 'UTF8')",
-        joinVersions(
-            version ->
-                Sql.of(
-                    "WHEN $1 THEN (SELECT to_json(fields.*)::text FROM (SELECT $2) fields)",
-                    Sql.formatInteger(version),
-                    joinFields(
-                        version,
-                        (field, column) ->
-                            Sql.of("t.$1 AS $2", Sql.quoteIdentifier(column.column()), field)))));
+        Sql.join(" ", versions.stream().map(this::createReadCase)));
+  }
+
+  private Sql createReadCase(int version) {
+    Stream<Sql> fields =
+        new TreeMap<>(getFields(version))
+            .entrySet().stream()
+                .map(
+                    field ->
+                        Sql.of(
+                            "t.$1 AS $2",
+                            Sql.quoteIdentifier(field.getValue().column()),
+                            Sql.quoteIdentifier(field.getKey())));
+    return Sql.of(
+        "WHEN $1 THEN (SELECT to_json(fields.*)::text FROM (SELECT $2) fields)",
+        Sql.formatInteger(version),
+        Sql.join(", ", fields));
   }
 
   @Override
   public Sql listNames() {
-    return Sql.join(", ", getColumnTypes().keySet().stream().map(Sql::quoteIdentifier));
+    return Sql.join(", ", columnNames.stream().map(Sql::quoteIdentifier));
   }
 
   @Override
   public Sql listValues() {
-    return Sql.join(", ", getColumnTypes().keySet().stream().map(this::getValue));
-  }
-
-  /** Adds a relation for each version, whose fields are NULL for a record of another version. */
-  @Override
-  public Sql decodeInput(Sql relation) {
-    return Sql.of(
-        "$1 $2",
-        relation,
-        joinVersions(
-            version ->
-                Sql.of(
-                    """
-        LEFT JOIN json_to_record(
-          CASE u.version WHEN $1 THEN convert_from(u.payload, 'UTF8')::json END) v$1($2) ON true
-        """,
-                    Sql.formatInteger(version),
-                    joinFields(
-                        version,
-                        (field, column) -> Sql.of("$1 $2", field, Sql.of(column.type()))))));
+    return Sql.join(", ", columnNames.stream().map(this::getValue));
   }
 
   @Override
-  public void checkPayload(Envelope envelope) {
-    try (JsonParser parser = JSON_FACTORY.createParser(envelope.getPayload().newInput())) {
-      if (parser.nextToken() != JsonToken.START_OBJECT) {
-        throw createPayloadError(envelope, "is not a JSON object");
-      }
-      for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
-        if (!getFields(envelope.getVersion()).containsKey(field)) {
-          throw createPayloadError(
-              envelope, "has field=" + field + ", which the table mapping lacks");
-        }
-        parser.nextToken();
-        parser.skipChildren();
-      }
-    } catch (IOException e) {
-      throw createPayloadError(envelope, "is not valid JSON: " + e.getMessage());
-    }
+  public Sql listUpdatedValues() {
+    return Sql.join(", ", columnNames.stream().map(this::getUpdatedValue));
   }
 
   private Sql getValue(String column) {
-    Stream<Sql> candidates =
-        versions.keySet().stream()
-            .flatMap(
-                version ->
-                    findField(version, column).stream()
-                        .map(
-                            field ->
-                                Sql.of(
-                                    "v$1.$2",
-                                    Sql.formatInteger(version),
-                                    Sql.quoteIdentifier(field))));
-    return Sql.of("coalesce($1)", Sql.join(", ", candidates));
+    return Sql.of(
+        "CASE WHEN v.e$1 IS NULL OR phasegate.require_exact(to_jsonb(v.c$1), v.e$1, $2) THEN v.c$1 END",
+        formatIndex(column),
+        getType(column).describeColumn(column));
   }
 
-  private Optional<String> findField(int version, String column) {
-    return getFields(version).entrySet().stream()
-        .filter(field -> field.getValue().column().equals(column))
-        .map(Map.Entry::getKey)
-        .findFirst();
+  private Sql getUpdatedValue(String column) {
+    return getType(column).hasAmbiguousJsonForm()
+        ? Sql.of(
+            """
+            CASE WHEN coalesce(to_json(t.$1)::text, 'null') = coalesce(to_json($2)::text, 'null')
+              THEN t.$1 ELSE v.c$3 END
+            """,
+            Sql.quoteIdentifier(column),
+            getValue(column),
+            formatIndex(column))
+        : getValue(column);
+  }
+
+  @Override
+  public Sql decodeInput(Sql relation) {
+    Stream<Sql> definitions =
+        columnNames.stream()
+            .map(
+                column ->
+                    Sql.of(
+                        "c$1 $2, e$1 jsonb",
+                        formatIndex(column),
+                        Sql.ofVerbatim(getType(column).name())));
+    return Sql.of(
+        "$1 CROSS JOIN json_to_record(convert_from(u.payload, 'UTF8')::json) v($2)",
+        relation,
+        Sql.join(", ", definitions));
+  }
+
+  @Override
+  public Envelope encodeEnvelope(Envelope envelope, List<Envelope> olderForms) throws IOException {
+    StringJoiner values = new StringJoiner(",", "{", "}");
+    Set<String> unassignedColumns = new HashSet<>(columnNames);
+    Set<String> omittedFields = addValues(envelope, unassignedColumns, values);
+    for (Envelope olderForm : olderForms) {
+      addValues(olderForm, unassignedColumns, values);
+    }
+    return envelope.toBuilder()
+        .setPayload(ByteString.copyFromUtf8(values.toString()))
+        .addAllOmittedFields(omittedFields)
+        .build();
+  }
+
+  /** Assigns the columns of {@code envelope}, and returns the mapped fields that it lacks. */
+  private Set<String> addValues(
+      Envelope envelope, Set<String> unassignedColumns, StringJoiner values) throws IOException {
+    Map<String, TableMapping.Column> remainingFields =
+        new HashMap<>(getFields(envelope.getVersion()));
+    try (JsonText json = new JsonText(envelope.getPayload())) {
+      if (json.parser.nextToken() != JsonToken.START_OBJECT) {
+        throw new IOException("it is not a JSON object");
+      }
+      for (String field = json.parser.nextFieldName();
+          field != null;
+          field = json.parser.nextFieldName()) {
+        TableMapping.Column mapped = remainingFields.remove(field);
+        if (mapped == null) {
+          throw new IOException(
+              "the table mapping lacks field=" + field + ", or the field is repeated");
+        }
+        if (unassignedColumns.remove(mapped.column())) {
+          addValue(json, mapped.column(), values);
+        } else {
+          json.readValue(parser -> null);
+        }
+      }
+      json.checkEnd();
+    }
+    remainingFields.values().forEach(mapped -> unassignedColumns.remove(mapped.column()));
+    return remainingFields.keySet();
+  }
+
+  private void addValue(JsonText json, String column, StringJoiner values) throws IOException {
+    ColumnType type = getType(column);
+    String suffix =
+        columnNames.indexOf(column)
+            + "\":"
+            + json.readValue(parser -> type.encodeScalar(column, parser));
+    values.add("\"c" + suffix);
+    if (type.needsServerCheck(json.parser.currentToken())) {
+      values.add("\"e" + suffix);
+    }
+  }
+
+  @Override
+  public Envelope decodeEnvelope(Envelope stored) throws IOException {
+    Map<String, TableMapping.Column> fields = getFields(stored.getVersion());
+    if (stored.getOmittedFieldsCount() == 0
+        && fields.values().stream().noneMatch(mapped -> getType(mapped.column()).needsDecoding())) {
+      return stored;
+    }
+    StringJoiner payload = new StringJoiner(",", "{", "}");
+    try (JsonText json = new JsonText(stored.getPayload())) {
+      json.parser.nextToken();
+      for (String field = json.parser.nextFieldName();
+          field != null;
+          field = json.parser.nextFieldName()) {
+        String value =
+            json.readValue(getType(requireNonNull(fields.get(field)).column())::decodeScalar);
+        if (!value.equals("null") || !stored.getOmittedFieldsList().contains(field)) {
+          payload.add(JsonText.quoteString(field) + ":" + value);
+        }
+      }
+    }
+    return stored.toBuilder()
+        .setPayload(ByteString.copyFromUtf8(payload.toString()))
+        .clearOmittedFields()
+        .build();
+  }
+
+  private Sql formatIndex(String column) {
+    return Sql.formatInteger(columnNames.indexOf(column));
+  }
+
+  private ColumnType getType(String column) {
+    return requireNonNull(types.get(column));
   }
 
   private Map<String, TableMapping.Column> getFields(int version) {
-    return versions.getOrDefault(version, Map.of());
-  }
-
-  private Sql joinVersions(Function<Integer, Sql> createPart) {
-    return Sql.join(" ", versions.keySet().stream().map(createPart));
-  }
-
-  private Sql joinFields(int version, BiFunction<Sql, TableMapping.Column, Sql> createPart) {
-    return Sql.join(
-        ", ",
-        getFields(version).entrySet().stream()
-            .sorted(Map.Entry.comparingByKey())
-            .map(field -> createPart.apply(Sql.quoteIdentifier(field.getKey()), field.getValue())));
-  }
-
-  private static PhasegateException createPayloadError(Envelope envelope, String problem) {
-    return new PhasegateException(
-        ErrorCode.INVALID_ARGUMENT,
-        "a payload of version=" + envelope.getVersion() + " " + problem);
+    return mapping.versions().getOrDefault(version, Map.of());
   }
 }

@@ -34,7 +34,7 @@ final class InputRows<T> {
       Envelope envelope = getEnvelope.apply(items.get(index));
       versions[index] = envelope.getVersion();
       payloads[index] = envelope.getPayload().toByteArray();
-      if (envelope.getResidualsCount() > 0) {
+      if (envelope.getResidualsCount() > 0 || envelope.getOmittedFieldsCount() > 0) {
         residuals[index] = envelope.toBuilder().clearVersion().clearPayload().build().toByteArray();
         residualVersions[index] =
             envelope.getResidualsList().stream()

@@ -4,6 +4,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -45,14 +46,20 @@ record KeyColumns(List<String> names, List<KeyType> types) {
 
   /** Returns the key of the row with alias {@code t}. */
   Sql getKeyExpression() {
+    return getKeyExpression(Sql.of("t"));
+  }
+
+  Sql getKeyExpression(Sql tableAlias) {
     if (names.size() == 1) {
-      return Sql.of("$1::text", listColumns());
+      return Sql.of("$1.$2::text", tableAlias, quoteName(0));
     }
     return Sql.of(
         "concat_ws(':', $1)",
         joinColumns(
             index ->
-                Sql.of("replace(replace(t.$1::text, '%', '%25'), ':', '%3A')", quoteName(index))));
+                Sql.of(
+                    "replace(replace($1.$2::text, '%', '%25'), ':', '%3A')",
+                    tableAlias, quoteName(index))));
   }
 
   /** Returns the column values of {@code key} as parameters. */

@@ -51,7 +51,7 @@ final class PageReader {
                 rowLimit,
                 size,
                 maxBytes),
-            row -> new SizedRecord(StoredRecord.readRow(row), row.getLong(7)));
+            row -> new SizedRecord(table.readRecord(row), row.getLong(7)));
     if (rows.isEmpty()) {
       return new Page(List.of(), false);
     }

@@ -7,6 +7,7 @@ import io.phasegate.protocol.ListPendingWorkRequest;
 import io.phasegate.protocol.ListPendingWorkResponse;
 import io.phasegate.protocol.PendingInvalidation;
 import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.List;
 
 /** Records, lists and removes the work that remains after a commit. */
@@ -26,13 +27,13 @@ final class PendingWork {
 
   static ListPendingWorkResponse listWork(Pipeline pipeline, ListPendingWorkRequest request)
       throws SQLException {
+    long idLimit =
+        request.hasInvalidationIdLimit() ? request.getInvalidationIdLimit() : Long.MAX_VALUE;
     List<PendingInvalidation> invalidations =
         pipeline.addQuery(
             Sql.of(
                 "SELECT id, cache_keys FROM phasegate.invalidations WHERE id < $1 ORDER BY id LIMIT $2",
-                request.hasInvalidationIdLimit()
-                    ? request.getInvalidationIdLimit()
-                    : Long.MAX_VALUE,
+                idLimit,
                 Integer.toUnsignedLong(request.getMaxInvalidationCount())),
             row ->
                 ResultColumns.readMessage(row, 2, PendingInvalidation.parser()).toBuilder()
@@ -46,8 +47,13 @@ final class PendingWork {
             .commitQuery(
                 Sql.of("SELECT last_value + 1 FROM phasegate.revisions"), row -> row.getLong(1))
             .get(0);
+    invalidations.addAll(ChangedRowLog.listInvalidations(pipeline, idLimit));
     return ListPendingWorkResponse.newBuilder()
-        .addAllInvalidations(invalidations)
+        .addAllInvalidations(
+            invalidations.stream()
+                .sorted(Comparator.comparingLong(PendingInvalidation::getId))
+                .limit(Integer.toUnsignedLong(request.getMaxInvalidationCount()))
+                .toList())
         .setNextInvalidationId(nextId)
         .addAllOutboxFormats(formats)
         .addAllInboxSources(sources)
@@ -59,6 +65,7 @@ final class PendingWork {
     // Work that a crash restores is repeated, which has no further effect.
     pipeline.addSetting("synchronous_commit", "off");
     if (request.getInvalidationIdsCount() > 0) {
+      ChangedRowLog.addRemoval(pipeline, request.getInvalidationIdsList());
       pipeline.addStatement(
           Sql.of(
               "DELETE FROM phasegate.invalidations WHERE id = ANY($1)",

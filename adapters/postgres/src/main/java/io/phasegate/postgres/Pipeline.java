@@ -33,7 +33,8 @@ final class Pipeline {
         set_config('enable_seqscan', 'off', true), set_config('enable_bitmapscan', 'off', true),
         set_config('enable_hashjoin', 'off', true), set_config('enable_mergejoin', 'off', true),
         set_config('statement_timeout', '0', true), set_config('client_min_messages', 'warning', true),
-        set_config('extra_float_digits', '3', true), set_config('IntervalStyle', 'iso_8601', true)
+        set_config('extra_float_digits', '3', true), set_config('IntervalStyle', 'iso_8601', true),
+        set_config('bytea_output', 'hex', true)
       """);
 
   /** Maps the current row of a result. */
@@ -68,6 +69,12 @@ final class Pipeline {
     this.connection = connection;
     this.begin = begin;
     this.preamble = preamble;
+  }
+
+  /** Returns an empty pipeline whose transactions also start with {@code statement}. */
+  Pipeline withPreamble(Sql statement) {
+    return new Pipeline(
+        connection, begin, Stream.concat(preamble.stream(), Stream.of(statement)).toList());
   }
 
   /** Creates a pipeline that needs nothing of the schema {@code phasegate}. */
@@ -116,6 +123,11 @@ final class Pipeline {
     List<T> rows = addQuery(statement, mapper);
     commit();
     return rows;
+  }
+
+  /** Like {@link #commitQuery}, for a statement with one column of text. */
+  List<String> commitTextQuery(Sql statement) throws SQLException {
+    return commitQuery(statement, row -> row.getString(1));
   }
 
   void commit() throws SQLException {

@@ -27,6 +27,7 @@ import io.phasegate.protocol.VersionCounts;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -138,6 +139,10 @@ abstract class PostgresStore implements FencedStore {
   @Override
   public final void close() {
     database.close();
+  }
+
+  final Optional<Catalog> findCachedCatalog() {
+    return Optional.ofNullable(cachedCatalog);
   }
 
   final <R> CompletableFuture<R> callUnfenced(CallClass callClass, Work<Pipeline, R> work) {

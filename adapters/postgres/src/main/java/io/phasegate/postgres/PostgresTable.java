@@ -1,5 +1,7 @@
 package io.phasegate.postgres;
 
+import com.google.protobuf.ByteString;
+import io.phasegate.core.store.SchemaStore;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.postgres.Database.CallClass;
 import io.phasegate.protocol.AdvanceWatermarksRequest;
@@ -7,6 +9,7 @@ import io.phasegate.protocol.AdvanceWatermarksResponse;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.CompletePendingWorkRequest;
+import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.GetMarkerRequest;
@@ -21,13 +24,21 @@ import io.phasegate.protocol.ListRowsRequest;
 import io.phasegate.protocol.ListRowsResponse;
 import io.phasegate.protocol.LoadRowsRequest;
 import io.phasegate.protocol.LoadRowsResponse;
+import io.phasegate.protocol.Row;
 import io.phasegate.protocol.StoreKind;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The table store on one PostgreSQL database, and the adoption of its existing tables. */
-public final class PostgresTable extends PostgresStore implements TableStore {
+public final class PostgresTable extends PostgresStore implements TableStore, SchemaStore {
+  /** The index of a format's rows in {@link #listRecordTables}. */
+  private static final int ROW_TABLE_INDEX = 2;
+
   private final RowReads reads = new RowReads();
 
   PostgresTable(Database database) {
@@ -40,13 +51,87 @@ public final class PostgresTable extends PostgresStore implements TableStore {
    */
   public CompletableFuture<Empty> baselineTable(TableMapping mapping) {
     return callUnfenced(
-        CallClass.CONTROL, pipeline -> TableAdoption.baselineTable(pipeline, mapping));
+        CallClass.COUNT, pipeline -> TableAdoption.baselineTable(pipeline, mapping));
   }
 
   /** Makes the table of {@code format} refuse writers without an epoch, and returns the fence. */
   public CompletableFuture<FleetState> enforceTable(String format) {
+    return callUnfenced(CallClass.COUNT, pipeline -> TableAdoption.enforceTable(pipeline, format));
+  }
+
+  /**
+   * Fails with FAILED_PRECONDITION if a change to {@code targetVersion} cannot start. Otherwise
+   * returns the dependencies that its contract will wait for. Changes nothing.
+   *
+   * @param targetVersion 0 for the newest live version
+   */
+  public CompletableFuture<List<String>> inspectChange(String format, int targetVersion) {
     return callUnfenced(
-        CallClass.CONTROL, pipeline -> TableAdoption.enforceTable(pipeline, format));
+        CallClass.BACKGROUND,
+        pipeline -> {
+          Optional<VersionColumns> columns = VersionColumns.load(pipeline, format);
+          return columns.isEmpty() ? List.of() : columns.get().inspectChange(targetVersion);
+        });
+  }
+
+  /**
+   * Returns, by locator, why the table would refuse some of {@code records}, which have one
+   * version. Changes nothing.
+   */
+  public CompletableFuture<Map<ByteString, String>> findRefusedConversions(
+      String format, List<ConvertedRecord> records) {
+    return callUnfenced(
+        CallClass.BACKGROUND,
+        pipeline -> {
+          List<Row> rows = new ArrayList<>();
+          for (ConvertedRecord record : records) {
+            RecordLocator locator = RecordLocator.decode(record.getLocator(), ROW_TABLE_INDEX + 1);
+            if (locator.tableIndex() == ROW_TABLE_INDEX) {
+              rows.add(
+                  Row.newBuilder().setKey(locator.key()).setEnvelope(record.getEnvelope()).build());
+            }
+          }
+          Map<ByteString, String> refusals = new HashMap<>();
+          if (!rows.isEmpty()) {
+            TableDefinition definition =
+                Catalog.load(pipeline, StoreKind.TABLE).findDefinition(format).orElseThrow();
+            new ConversionTrial(pipeline, definition, rows.get(0).getEnvelope().getVersion())
+                .findRefusals(rows)
+                .forEach(
+                    (key, reason) ->
+                        refusals.put(new RecordLocator(ROW_TABLE_INDEX, key).encode(), reason));
+          }
+          return refusals;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Empty> prepareVersions(String format, List<Integer> liveVersions) {
+    return callUnfenced(
+        CallClass.BACKGROUND,
+        pipeline -> {
+          RowTableChanges.prepareVersions(pipeline, format, liveVersions);
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  @Override
+  public CompletableFuture<Empty> cleanUpVersions(String format) {
+    return callUnfenced(
+        CallClass.COUNT,
+        pipeline -> {
+          RowTableChanges.cleanUpColumns(pipeline, format);
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  /** A baseline can replace a generated table only while its format has one live version. */
+  @Override
+  public boolean needsOlderForms(String format) {
+    return findCachedCatalog()
+        .filter(catalog -> Catalog.getLiveVersions(catalog.getFence(), format).size() > 1)
+        .map(catalog -> catalog.columnsByFormat().containsKey(format))
+        .orElse(true);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.ConvertedRecord;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 
 /** Writes one converted batch. journal/postgres-conversion.md has the measurements. */
 final class RecordConversion {
@@ -34,9 +35,31 @@ final class RecordConversion {
     records.forEach(record -> session.checkWrite(request.getFormat(), record.getEnvelope()));
     RecordTable table =
         tables.get(RecordLocator.decode(records.get(0).getLocator(), tables.size()).tableIndex());
+    Optional<TableMapping> mapping =
+        session
+            .catalog()
+            .findDefinition(request.getFormat())
+            .map(TableDefinition::mapping)
+            .filter(rows -> rows.quoteTableName().equals(table.name()));
+    if (mapping.isPresent()) {
+      return new ApplicationTriggers(mapping.get())
+          .commitConversion(pipeline, () -> addUpdate(pipeline, table, tables.size(), request))
+          .get(0);
+    }
+    List<ConvertResponse> response = addUpdate(pipeline, table, tables.size(), request);
+    pipeline.commit();
+    return response.get(0);
+  }
+
+  private static List<ConvertResponse> addUpdate(
+      Pipeline pipeline, RecordTable storedTable, int tableCount, ConvertRequest request) {
+    List<ConvertedRecord> records = request.getRecordsList();
+    // The columns of other versions keep their values, which a conversion does not change.
+    RecordTable table =
+        storedTable.prepareWrite(pipeline, records.stream().map(ConvertedRecord::getEnvelope));
     String[] keys =
         records.stream()
-            .map(record -> RecordLocator.decode(record.getLocator(), tables.size()).key())
+            .map(record -> RecordLocator.decode(record.getLocator(), tableCount).key())
             .toArray(String[]::new);
     InputRows<ConvertedRecord> input =
         table
@@ -49,7 +72,7 @@ final class RecordConversion {
     // reports.
     pipeline.addSetting("synchronous_commit", "off");
     pipeline.addSetting("lock_timeout", ROW_LOCK_TIMEOUT);
-    List<Integer> lagMillis = pipeline.addQuery(REPLICATION_LAG_QUERY, row -> row.getInt(1));
+
     // The key is compared because a vacuum can give the tuple ID to another row with the same
     // revision. IS TRUE keeps the planner from using the key's index.
     Sql update =
@@ -61,18 +84,21 @@ final class RecordConversion {
             AND t.phasegate_revision = u.expected_revision
             AND t.phasegate_version = u.expected_version
           RETURNING 1)
-        SELECT count(*) FROM converted
+        SELECT count(*), ($7) FROM converted
         """,
             table.name(),
             table.listEnvelopeNames(),
-            table.listEnvelopeValues(),
+            table.listUpdatedEnvelopeValues(),
             table.decodeInput(input),
             table.keys().getKeyExpression(),
-            table.filter());
-    int convertedCount = pipeline.commitQuery(update, row -> row.getInt(1)).get(0);
-    return ConvertResponse.newBuilder()
-        .setConvertedCount(convertedCount)
-        .setLagMillis(lagMillis.get(0))
-        .build();
+            table.filter(),
+            REPLICATION_LAG_QUERY);
+    return pipeline.addQuery(
+        update,
+        row ->
+            ConvertResponse.newBuilder()
+                .setConvertedCount(row.getInt(1))
+                .setLagMillis(row.getInt(2))
+                .build());
   }
 }

@@ -9,6 +9,7 @@ import io.phasegate.protocol.RepairRecordRequest;
 import io.phasegate.protocol.RowWrite;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** An operator's access to one quarantined record. */
 final class RecordRepair {
@@ -47,13 +48,14 @@ final class RecordRepair {
             keyCondition));
     if (request.hasReplacement()) {
       session.checkWrite(request.getFormat(), request.getReplacement());
+      table = table.prepareWrite(pipeline, Stream.of(request.getReplacement()));
       pipeline.addStatement(
           Sql.of(
               "UPDATE $1 t SET (phasegate_revision, $2) = ($3, $4) FROM $5 WHERE $6",
               table.name(),
               table.listEnvelopeNames(),
               Revisions.CURRENT,
-              table.listEnvelopeValues(),
+              table.listUpdatedEnvelopeValues(),
               table.decodeInput(
                   table.createInput(List.of(request), RepairRecordRequest::getReplacement)),
               keyCondition));

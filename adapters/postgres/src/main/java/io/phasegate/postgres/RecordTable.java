@@ -1,10 +1,15 @@
 package io.phasegate.postgres;
 
+import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import java.io.IOException;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The versioned records of one format in one SQL table, which statements give the alias {@code t}.
@@ -36,7 +41,7 @@ record RecordTable(
     return Sql.of("($1) = ($2) AND $3", keys.listColumns(), keys.bindKey(key), filter);
   }
 
-  /** Returns the query whose rows {@link StoredRecord#readRow} reads. */
+  /** Returns the query whose rows {@link #readRecord} reads. */
   Sql selectRecords(Sql condition) {
     return Sql.of(
         """
@@ -51,7 +56,7 @@ record RecordTable(
   }
 
   Optional<StoredRecord> findRecord(Pipeline pipeline, String key) throws SQLException {
-    return pipeline.commitQuery(selectRecords(matchKey(key)), StoredRecord::readRow).stream()
+    return pipeline.commitQuery(selectRecords(matchKey(key)), this::readRecord).stream()
         .findFirst();
   }
 
@@ -67,10 +72,48 @@ record RecordTable(
     return Sql.of("$1, $2", InputRows.METADATA_VALUES, payload.listValues());
   }
 
+  /** Like {@link #listEnvelopeValues}, in an UPDATE. */
+  Sql listUpdatedEnvelopeValues() {
+    return Sql.of("$1, $2", InputRows.METADATA_VALUES, payload.listUpdatedValues());
+  }
+
+  StoredRecord readRecord(ResultSet row) throws SQLException {
+    try {
+      return new StoredRecord(
+          row.getString(1),
+          row.getLong(2),
+          payload.decodeEnvelope(ResultColumns.readEnvelope(row, 3)),
+          HeapPosition.decodeTupleId(row.getBytes(6)));
+    } catch (IOException e) {
+      throw new PhasegateException(
+          ErrorCode.CONVERSION_FAILED,
+          "key=%s of table=%s cannot be read: %s"
+              .formatted(row.getString(1), name.text(), e.getMessage()));
+    }
+  }
+
+  /** Adds the checks that precede a write, and returns this table with the columns that it sets. */
+  RecordTable prepareWrite(Pipeline pipeline, Stream<Envelope> envelopes) {
+    List<Integer> versions = envelopes.map(Envelope::getVersion).distinct().toList();
+    return new RecordTable(
+        name, keys, payload.prepareWrite(pipeline, versions), filter, discardStatement);
+  }
+
+  /** Throws INVALID_ARGUMENT where {@link PayloadColumns#encodeEnvelope} fails. */
+  Envelope encodeEnvelope(Envelope envelope, List<Envelope> olderForms) {
+    try {
+      return payload.encodeEnvelope(envelope, olderForms);
+    } catch (IOException e) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "table=%s cannot hold a payload of version=%d: %s"
+              .formatted(name.text(), envelope.getVersion(), e.getMessage()));
+    }
+  }
+
   /** Returns the input of a write, after checking that the table can hold each payload. */
   <T> InputRows<T> createInput(List<T> items, Function<T, Envelope> getEnvelope) {
-    items.forEach(item -> payload.checkPayload(getEnvelope.apply(item)));
-    return new InputRows<>(items, getEnvelope);
+    return new InputRows<>(items, item -> encodeEnvelope(getEnvelope.apply(item), List.of()));
   }
 
   Sql decodeInput(InputRows<?> input) {

@@ -9,8 +9,8 @@ import java.util.stream.Stream;
  * rise in commit order. The locks are advisory because an absent row cannot be locked.
  */
 final class Revisions {
-  /** The revision that this transaction has allocated. */
-  static final Sql CURRENT = Sql.of("currval('phasegate.revisions')");
+  /** The revision that this transaction has allocated. Triggers also advance the sequence. */
+  static final Sql CURRENT = Sql.of("current_setting('phasegate.revision')::bigint");
 
   /** The default of max_locks_per_transaction. A larger commit locks its formats instead. */
   private static final int MAX_KEY_LOCK_COUNT = 64;
@@ -45,8 +45,15 @@ final class Revisions {
 
   private static List<Long> addAllocation(Pipeline pipeline, Sql lockIds) {
     pipeline.addStatement(Sql.of("SELECT pg_advisory_xact_lock(unnest($1))", lockIds));
+    return addNextRevision(pipeline);
+  }
+
+  /** Replaces the transaction's revision. After the commit, the result holds the new one. */
+  static List<Long> addNextRevision(Pipeline pipeline) {
     return pipeline.addQuery(
-        Sql.of("SELECT nextval('phasegate.revisions')"), row -> row.getLong(1));
+        Sql.of(
+            "SELECT set_config('phasegate.revision', nextval('phasegate.revisions')::text, true)::bigint"),
+        row -> row.getLong(1));
   }
 
   /** Sorts the IDs, so that two transactions cannot deadlock. */

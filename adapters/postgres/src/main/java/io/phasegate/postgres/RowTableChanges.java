@@ -3,69 +3,106 @@ package io.phasegate.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.phasegate.core.PhasegateException;
-import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
-import java.util.ArrayList;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.StoreKind;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Creates the table of a format without a mapping, and adds and drops the columns of versions. */
 final class RowTableChanges implements SchemaChanges {
-  /**
-   * The longest time for which other clients queue behind a DDL statement that waits for its lock.
-   */
-  private static final String DDL_LOCK_TIMEOUT = "50ms";
+  private static final Logger LOGGER = LoggerFactory.getLogger(RowTableChanges.class);
+
+  /** Limits how long the cleanup of one table delays the fence, which all formats share. */
+  private static final Sql CLEANUP_TIMEOUT = Sql.of("SET LOCAL statement_timeout = '1s'");
+
+  static final int METADATA_COLUMN_COUNT = 4;
 
   private static final int MAX_FORMAT_NAME_BYTES = 50;
 
   @Override
-  public void checkProposal(Catalog catalog, FleetState state) {
-    for (TableDefinition definition : catalog.definitions().values()) {
-      TableMapping mapping = definition.mapping();
-      List<Integer> liveVersions = Catalog.getLiveVersions(state, mapping.format());
-      definition.checkMapped(liveVersions);
-      if (!definition.enforced() && !List.of(mapping.baselineVersion()).containsAll(liveVersions)) {
-        throw new PhasegateException(
-            ErrorCode.FAILED_PRECONDITION,
-            "format=%s with baselineVersion=%d cannot have liveVersions=%s before phasegate enforce"
-                .formatted(mapping.format(), mapping.baselineVersion(), liveVersions));
+  public void prepareProposal(Pipeline pipeline, FleetState state) throws SQLException {
+    for (String format :
+        listChangedFormats(Catalog.load(pipeline, StoreKind.TABLE).getFence(), state)) {
+      prepareVersions(pipeline, format, Catalog.getLiveVersions(state, format));
+    }
+  }
+
+  static void prepareVersions(Pipeline pipeline, String format, List<Integer> liveVersions)
+      throws SQLException {
+    Optional<VersionColumns> columns = VersionColumns.load(pipeline, format);
+    if (columns.isPresent()) {
+      columns.get().checkChange(liveVersions);
+      columns.get().addMissingColumns(liveVersions);
+    }
+  }
+
+  @Override
+  public void prepareFence(Pipeline pipeline, FleetState state) throws SQLException {
+    Catalog catalog = Catalog.load(pipeline, StoreKind.TABLE);
+    for (String format : listChangedFormats(catalog.getFence(), state)) {
+      Optional<TableDefinition> definition = catalog.findDefinition(format);
+      if (definition.isPresent()
+          && new VersionColumns(pipeline, catalog, definition.get())
+              .addMissingColumns(Catalog.getLiveVersions(state, format))) {
+        catalog = Catalog.load(pipeline, StoreKind.TABLE);
       }
     }
   }
 
   @Override
-  public void addExpansion(Pipeline pipeline, Catalog catalog, FleetState state) {
-    for (String format : new TreeSet<>(state.getFormatsMap().keySet())) {
-      catalog
-          .findDefinition(format)
-          .ifPresentOrElse(
-              definition -> addColumns(pipeline, definition.mapping(), catalog.getFence(), state),
-              () -> addGeneratedTable(pipeline, format));
-    }
+  public void addFenceUpdate(Pipeline pipeline, Catalog catalog, FleetState state) {
+    new TreeMap<>(state.getFormatsMap())
+        .forEach(
+            (format, formatState) -> {
+              TableDefinition definition =
+                  catalog
+                      .findDefinition(format)
+                      .orElseGet(() -> addGeneratedTable(pipeline, format));
+              new VersionColumns(pipeline, catalog, definition).addFenceUpdate(formatState);
+            });
   }
 
   @Override
-  public void addContraction(Pipeline pipeline, Catalog catalog) {
-    for (TableDefinition definition : catalog.definitions().values()) {
-      TableMapping mapping = definition.mapping();
-      Set<String> unusedColumns =
-          getLiveColumns(mapping, catalog.drainedFence()).getColumnTypes().keySet();
-      Set<String> liveColumns =
-          getLiveColumns(mapping, catalog.getFence()).getColumnTypes().keySet();
-      unusedColumns.removeAll(liveColumns);
-      // A format that has left the state keeps its data.
-      if (!liveColumns.isEmpty()) {
-        addAlteration(
-            pipeline,
-            mapping,
-            unusedColumns.stream()
-                .map(column -> Sql.of("DROP COLUMN IF EXISTS $1", Sql.quoteIdentifier(column)))
-                .toList());
+  public void completeFence(Pipeline pipeline, Catalog catalog) {
+    for (String format : listChangedFormats(catalog.drainedFence(), catalog.getFence())) {
+      try {
+        if (catalog.columnsByFormat().containsKey(format)) {
+          cleanUpColumns(pipeline.withPreamble(CLEANUP_TIMEOUT), format);
+        }
+      } catch (SQLException | PhasegateException e) {
+        LOGGER.info(
+            "The cleanup of format={} continues in the background: {}", format, e.getMessage());
       }
     }
+  }
+
+  static void cleanUpColumns(Pipeline pipeline, String format) throws SQLException {
+    Optional<VersionColumns> columns = VersionColumns.load(pipeline, format);
+    if (columns.isPresent() && columns.get().catalog().getFence().containsFormats(format)) {
+      columns.get().allowNullInAbandonedColumns();
+      columns.get().dropObsoleteColumns();
+    }
+  }
+
+  private static List<String> listChangedFormats(FleetState fence, FleetState state) {
+    return state.getFormatsMap().keySet().stream()
+        .filter(
+            format ->
+                state.getEpoch() > fence.getEpoch()
+                    && !state
+                        .getFormatsOrThrow(format)
+                        .equals(
+                            fence.getFormatsOrDefault(format, FormatState.getDefaultInstance())))
+        .sorted()
+        .toList();
   }
 
   /** Returns the mapping of the table that the adapter creates for a format without a baseline. */
@@ -88,10 +125,10 @@ final class RowTableChanges implements SchemaChanges {
 
   /** The defaults are constants, so the server does not rewrite the table. */
   static void addMetadataColumns(Pipeline pipeline, TableMapping mapping) {
-    addAlteration(
+    TableDdl.addAlteration(
         pipeline,
         mapping,
-        List.of(
+        Stream.of(
             Sql.of(
                 "ADD phasegate_version integer NOT NULL DEFAULT $1",
                 Sql.formatInteger(mapping.baselineVersion())),
@@ -100,77 +137,15 @@ final class RowTableChanges implements SchemaChanges {
             Sql.of("ADD phasegate_residual_versions integer[]")));
   }
 
-  static void addFenceTrigger(Pipeline pipeline, TableMapping mapping) {
-    pipeline.addStatement(
-        Sql.of(
-            """
-        CREATE TRIGGER phasegate_fence BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON $1
-        FOR EACH STATEMENT EXECUTE FUNCTION phasegate.check_writer()
-        """,
-            mapping.quoteTableName()));
-  }
-
-  /**
-   * Takes the table's exclusive lock. The first lock blocks no reader or writer, so it can wait
-   * long enough for the server to cancel an autovacuum.
-   */
-  static void addTableLock(Pipeline pipeline, TableMapping mapping) {
-    pipeline.addStatement(
-        Sql.of("LOCK $1 IN SHARE UPDATE EXCLUSIVE MODE", mapping.quoteTableName()));
-    pipeline.addSetting("lock_timeout", DDL_LOCK_TIMEOUT);
-    pipeline.addStatement(Sql.of("LOCK $1 IN ACCESS EXCLUSIVE MODE", mapping.quoteTableName()));
-  }
-
-  private static void addGeneratedTable(Pipeline pipeline, String format) {
+  private static TableDefinition addGeneratedTable(Pipeline pipeline, String format) {
     TableMapping mapping = createGeneratedMapping(format);
     pipeline.addStatement(
         Sql.of(
             "CREATE TABLE $1 (key text COLLATE \"C\" PRIMARY KEY, payload bytea NOT NULL)",
             mapping.quoteTableName()));
     addMetadataColumns(pipeline, mapping);
-    addFenceTrigger(pipeline, mapping);
-    new TableDefinition(
-            mapping,
-            List.of(KeyColumns.KeyType.TEXT),
-            SinglePayloadColumn.DEFAULT.type(),
-            /* enforced= */ true)
-        .addUpsert(pipeline);
-  }
-
-  private static void addColumns(
-      Pipeline pipeline, TableMapping mapping, FleetState fence, FleetState state) {
-    FieldColumns columns = getLiveColumns(mapping, state);
-    if (getLiveColumns(mapping, fence)
-        .versions()
-        .keySet()
-        .containsAll(columns.versions().keySet())) {
-      return;
-    }
-    List<Sql> additions = new ArrayList<>();
-    List<Sql> constraintRemovals = new ArrayList<>();
-    columns
-        .getColumnTypes()
-        .forEach(
-            (column, type) -> {
-              Sql name = Sql.quoteIdentifier(column);
-              additions.add(Sql.of("ADD IF NOT EXISTS $1 $2", name, Sql.of(type)));
-              if (!columns.isShared(column)) {
-                constraintRemovals.add(Sql.of("ALTER $1 DROP NOT NULL", name));
-              }
-            });
-    addAlteration(pipeline, mapping, additions);
-    addAlteration(pipeline, mapping, constraintRemovals);
-  }
-
-  private static FieldColumns getLiveColumns(TableMapping mapping, FleetState state) {
-    return mapping.selectColumns(Catalog.getLiveVersions(state, mapping.format()));
-  }
-
-  private static void addAlteration(Pipeline pipeline, TableMapping mapping, List<Sql> actions) {
-    if (!actions.isEmpty()) {
-      addTableLock(pipeline, mapping);
-      pipeline.addStatement(
-          Sql.of("ALTER TABLE $1 $2", mapping.quoteTableName(), Sql.join(", ", actions.stream())));
-    }
+    return TableDefinition.create(
+            mapping, List.of(KeyColumns.KeyType.TEXT), SinglePayloadColumn.DEFAULT.type())
+        .addEnforcement(pipeline);
   }
 }

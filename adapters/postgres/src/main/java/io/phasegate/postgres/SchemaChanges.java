@@ -1,6 +1,7 @@
 package io.phasegate.postgres;
 
 import io.phasegate.protocol.FleetState;
+import java.sql.SQLException;
 
 /**
  * The DDL that accompanies a store's fence. The defaults suit a store whose tables never change.
@@ -8,12 +9,15 @@ import io.phasegate.protocol.FleetState;
 interface SchemaChanges {
   SchemaChanges NONE = new SchemaChanges() {};
 
-  /** Throws FAILED_PRECONDITION if the tables cannot hold the versions of {@code state}. */
-  default void checkProposal(Catalog catalog, FleetState state) {}
+  /** Makes the tables ready for {@code state}, or throws FAILED_PRECONDITION. */
+  default void prepareProposal(Pipeline pipeline, FleetState state) throws SQLException {}
 
-  /** Adds the DDL that must commit with the increase of the catalog's fence to {@code state}. */
-  default void addExpansion(Pipeline pipeline, Catalog catalog, FleetState state) {}
+  /** Adds the columns of {@code state} that no proposal has added. */
+  default void prepareFence(Pipeline pipeline, FleetState state) throws SQLException {}
 
-  /** Adds the DDL that is safe once no transaction below the catalog's fence is in progress. */
-  default void addContraction(Pipeline pipeline, Catalog catalog) {}
+  /** Adds what must commit with the increase of the catalog's fence to {@code state}. */
+  default void addFenceUpdate(Pipeline pipeline, Catalog catalog, FleetState state) {}
+
+  /** Tries the DDL that follows the draining of the catalog's fence. The fence needs none of it. */
+  default void completeFence(Pipeline pipeline, Catalog catalog) {}
 }

@@ -25,7 +25,9 @@ record SchemaMigrator(List<String> scripts) {
                   // Release 0.1.0
                   "initial.sql",
                   // Release 0.2.0
-                  "server-check.sql")
+                  "server-check.sql",
+                  "row-triggers.sql",
+                  "column-types.sql")
               .map(SchemaMigrator::readScript)
               .toList());
 

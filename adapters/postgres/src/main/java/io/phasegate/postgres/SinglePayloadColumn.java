@@ -1,6 +1,9 @@
 package io.phasegate.postgres;
 
+import com.google.protobuf.ByteString;
 import io.phasegate.protocol.Envelope;
+import java.io.IOException;
+import java.util.List;
 
 /** One column that holds the payload of every version. */
 record SinglePayloadColumn(String name, PayloadType type) implements PayloadColumns {
@@ -40,7 +43,14 @@ record SinglePayloadColumn(String name, PayloadType type) implements PayloadColu
   }
 
   @Override
-  public void checkPayload(Envelope envelope) {
-    // The column holds the whole payload, and the server refuses one that is invalid for its type.
+  public Envelope encodeEnvelope(Envelope envelope, List<Envelope> olderForms) throws IOException {
+    if (type != PayloadType.JSONB) {
+      return envelope;
+    }
+    try (JsonText json = new JsonText(envelope.getPayload())) {
+      String payload = json.readValue(parser -> ColumnType.JSONB.encodeScalar(name, parser));
+      json.checkEnd();
+      return envelope.toBuilder().setPayload(ByteString.copyFromUtf8(payload)).build();
+    }
   }
 }

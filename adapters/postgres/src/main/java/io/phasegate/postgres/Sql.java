@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A statement or a part of one: JDBC text and the values of its parameters. */
 record Sql(String text, List<Object> parameters) {
   private static final int MAX_IDENTIFIER_BYTES = 63;
+  private static final Pattern QUOTED_TEXT = Pattern.compile("'[^']*'|\"[^\"]*\"");
 
   /**
    * Replaces {@code $1} to {@code $9} in {@code template}. An argument that is a {@code Sql} is
@@ -35,6 +37,25 @@ record Sql(String text, List<Object> parameters) {
       start = index + 2;
     }
     return new Sql(text.append(template, start, template.length()).toString(), parameters);
+  }
+
+  /** Returns text that the server printed, in which {@code ?} and {@code $} are no parameters. */
+  static Sql ofVerbatim(String text) {
+    String unquoted = maskQuotedText(text);
+    StringBuilder escaped = new StringBuilder();
+    for (int index = 0; index < text.length(); index++) {
+      escaped.append(text.charAt(index)).append(unquoted.charAt(index) == '?' ? "?" : "");
+    }
+    return new Sql(escaped.toString(), List.of());
+  }
+
+  /** Replaces each character of string constants and quoted identifiers with an underscore. */
+  static String maskQuotedText(String text) {
+    return QUOTED_TEXT.matcher(text).replaceAll(quoted -> "_".repeat(quoted.group().length()));
+  }
+
+  static Sql bindTexts(Collection<String> values) {
+    return of("$1::text[]", (Object) values.toArray(String[]::new));
   }
 
   /** Refuses a name that the server would reject or truncate. */

@@ -1,14 +1,18 @@
 package io.phasegate.postgres;
 
+import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.StoreKind;
 import java.sql.SQLException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** The two steps that bring an existing table under the fence. Both are safe to repeat. */
 final class TableAdoption {
@@ -18,6 +22,8 @@ final class TableAdoption {
 
   static Empty baselineTable(Pipeline pipeline, TableMapping mapping) throws SQLException {
     Catalog catalog = Catalog.load(pipeline, StoreKind.TABLE);
+    checkProblems(mapping, TableProperties.listProblems(pipeline, mapping));
+    mapping.versions().values().forEach(fields -> fields.keySet().forEach(Sql::checkIdentifier));
     TableInspection inspection = new TableInspection(pipeline, mapping);
     TableMapping generated = RowTableChanges.createGeneratedMapping(mapping.format());
     Optional<TableDefinition> adopted =
@@ -27,15 +33,21 @@ final class TableAdoption {
     if (adopted.isPresent()) {
       TableDefinition stored = adopted.get();
       checkExtension(stored.mapping(), mapping);
-      inspection.checkNewColumns(stored.mapping().versions().keySet());
+      checkNewColumns(inspection, mapping, stored.mapping().versions().keySet());
       catalog.addRevisionIncrement(pipeline);
-      new TableDefinition(mapping, stored.keyTypes(), stored.payloadType(), stored.enforced())
-          .addUpsert(pipeline);
+      stored.withMapping(mapping).addUpsert(pipeline);
       pipeline.commit();
     } else {
-      inspection.checkBaselineColumns();
-      inspection.checkNewColumns(List.of(mapping.baselineVersion()));
-      adoptTable(pipeline, catalog, inspection.createDefinition());
+      List<Integer> baselineVersions = List.of(mapping.baselineVersion());
+      checkProblems(mapping, inspection.listColumnMismatches(baselineVersions));
+      checkNewColumns(inspection, mapping, baselineVersions);
+      checkProblems(
+          mapping,
+          TableProperties.listAdditionProblems(
+              pipeline, mapping, RowTableChanges.METADATA_COLUMN_COUNT));
+      TableDefinition definition = inspection.createDefinition();
+      checkProblems(mapping, listKeyProblems(pipeline, definition));
+      adoptTable(pipeline, catalog, definition);
     }
     return Empty.getDefaultInstance();
   }
@@ -46,19 +58,79 @@ final class TableAdoption {
         catalog
             .findDefinition(format)
             .orElseThrow(() -> createRefusal(format, "has no table; run phasegate baseline first"));
-    if (!stored.enforced()) {
-      TableMapping mapping = stored.mapping();
-      catalog.addRevisionIncrement(pipeline);
+    TableMapping mapping = stored.mapping();
+    checkProblems(mapping, TableProperties.listProblems(pipeline, mapping));
+    if (!TableProperties.listTriggerProblems(pipeline, mapping).isEmpty()) {
+      constrainKeys(pipeline, stored);
       // The lock waits for every uncommitted write without an epoch.
-      RowTableChanges.addTableLock(pipeline, mapping);
-      RowTableChanges.addFenceTrigger(pipeline, mapping);
+      TableDdl.addTableLock(pipeline, mapping);
+      catalog.addRevisionIncrement(pipeline);
       pipeline.addStatement(
-          Sql.of("DROP TRIGGER phasegate_baseline ON $1", mapping.quoteTableName()));
-      new TableDefinition(mapping, stored.keyTypes(), stored.payloadType(), /* enforced= */ true)
-          .addUpsert(pipeline);
+          Sql.of("DROP TRIGGER IF EXISTS phasegate_baseline ON $1", mapping.quoteTableName()));
+      stored.addEnforcement(pipeline);
       pipeline.commit();
     }
     return Catalog.load(pipeline, StoreKind.TABLE).getFence();
+  }
+
+  /** Makes the table refuse keys that the library cannot address, and checks that it has none. */
+  private static void constrainKeys(Pipeline pipeline, TableDefinition definition)
+      throws SQLException {
+    if (definition.keyTypes().contains(KeyColumns.KeyType.TEXT)) {
+      TableMapping mapping = definition.mapping();
+      checkProblems(mapping, listKeyProblems(pipeline, definition));
+      TableDdl.addAlteration(
+          pipeline,
+          mapping,
+          Stream.of(
+              Sql.of("DROP CONSTRAINT IF EXISTS phasegate_key_length"),
+              Sql.of(
+                  "ADD CONSTRAINT phasegate_key_length CHECK ($1) NOT VALID",
+                  createKeyCondition(definition))));
+      pipeline.commit();
+      pipeline.addStatement(
+          Sql.of(
+              "ALTER TABLE $1 VALIDATE CONSTRAINT phasegate_key_length", mapping.quoteTableName()));
+      pipeline.commit();
+    }
+  }
+
+  private static List<String> listKeyProblems(Pipeline pipeline, TableDefinition definition)
+      throws SQLException {
+    if (!definition.keyTypes().contains(KeyColumns.KeyType.TEXT)) {
+      return List.of();
+    }
+    pipeline.addSetting("enable_seqscan", "on");
+    return pipeline.commitTextQuery(
+        Sql.of(
+            """
+            SELECT 'rowCount=' || count(*) || ' have a key that is empty or exceeds keyBytes=' || $1
+            FROM $2 WHERE NOT $3 HAVING count(*) > 0
+            """,
+            Limits.MAX_KEY_BYTES,
+            definition.mapping().quoteTableName(),
+            createKeyCondition(definition)));
+  }
+
+  private static Sql createKeyCondition(TableDefinition definition) {
+    return Sql.of(
+        "octet_length($1) BETWEEN 1 AND $2",
+        new KeyColumns(definition.mapping().keyColumns(), definition.keyTypes())
+            .getKeyExpression(Sql.quoteIdentifier(definition.mapping().table())),
+        Sql.formatInteger(Limits.MAX_KEY_BYTES));
+  }
+
+  private static void checkNewColumns(
+      TableInspection inspection, TableMapping mapping, Collection<Integer> knownVersions)
+      throws SQLException {
+    checkProblems(
+        mapping,
+        inspection.listNewColumnProblems(
+            mapping.subtractColumns(mapping.versions().keySet(), knownVersions), Set.of()));
+  }
+
+  private static void checkProblems(TableMapping mapping, List<String> problems) {
+    TableProperties.checkProblems(ErrorCode.INVALID_ARGUMENT, mapping, problems);
   }
 
   private static void adoptTable(Pipeline pipeline, Catalog catalog, TableDefinition definition)
@@ -87,7 +159,7 @@ final class TableAdoption {
     definition.addUpsert(pipeline);
     TableMapping generated = RowTableChanges.createGeneratedMapping(format);
     if (catalog.findDefinition(format).isPresent()) {
-      RowTableChanges.addTableLock(pipeline, generated);
+      TableDdl.addTableLock(pipeline, generated);
       pipeline.addCondition(
           UNUSED_TABLE_CONDITION,
           Sql.of("NOT EXISTS (SELECT FROM $1)", generated.quoteTableName()));

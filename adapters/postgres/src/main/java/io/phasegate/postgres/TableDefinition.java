@@ -1,5 +1,7 @@
 package io.phasegate.postgres;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.phasegate.core.PhasegateException;
@@ -8,14 +10,56 @@ import io.phasegate.postgres.SinglePayloadColumn.PayloadType;
 import io.phasegate.protocol.ErrorCode;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A row of {@code phasegate.formats}: a mapping, with the column types that the baseline found. It
  * is stored in the database, so the coordinator counts the same table that applications write.
+ *
+ * @param preparedColumns the empty columns that were added for a version that is not yet live
+ * @param obsoleteColumns the columns of removed versions that are not yet dropped
  */
 record TableDefinition(
-    TableMapping mapping, List<KeyType> keyTypes, PayloadType payloadType, boolean enforced) {
+    TableMapping mapping,
+    List<KeyType> keyTypes,
+    PayloadType payloadType,
+    boolean enforced,
+    Set<String> preparedColumns,
+    Set<String> obsoleteColumns) {
   private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  TableDefinition {
+    // Release 0.1.0 stored neither.
+    preparedColumns = requireNonNullElse(preparedColumns, Set.of());
+    obsoleteColumns = requireNonNullElse(obsoleteColumns, Set.of());
+  }
+
+  /** Creates the definition of a table that is not yet enforced. */
+  static TableDefinition create(
+      TableMapping mapping, List<KeyType> keyTypes, PayloadType payloadType) {
+    return new TableDefinition(
+        mapping, keyTypes, payloadType, /* enforced= */ false, Set.of(), Set.of());
+  }
+
+  TableDefinition withMapping(TableMapping extended) {
+    return new TableDefinition(
+        extended, keyTypes, payloadType, enforced, preparedColumns, obsoleteColumns);
+  }
+
+  TableDefinition withUnusedColumns(Set<String> prepared, Set<String> obsolete) {
+    return new TableDefinition(mapping, keyTypes, payloadType, enforced, prepared, obsolete);
+  }
+
+  /** Creates the triggers of an enforced table, and stores the definition as enforced. */
+  TableDefinition addEnforcement(Pipeline pipeline) {
+    pipeline.addStatement(
+        Sql.of("SELECT phasegate.install_triggers($1)", MAPPER.valueToTree(this).toString()));
+    TableDefinition stored =
+        new TableDefinition(
+            mapping, keyTypes, payloadType, /* enforced= */ true, preparedColumns, obsoleteColumns);
+    stored.addUpsert(pipeline);
+    return stored;
+  }
 
   static TableDefinition parseJson(String json) {
     try {
@@ -25,14 +69,14 @@ record TableDefinition(
     }
   }
 
-  RecordTable createRecordTable(List<Integer> liveVersions) {
+  RecordTable createRecordTable(List<Integer> liveVersions, TableColumns existingColumns) {
     checkMapped(liveVersions);
     String payloadColumn = mapping.payloadColumn();
     return new RecordTable(
         mapping.quoteTableName(),
         new KeyColumns(mapping.keyColumns(), keyTypes),
         payloadColumn == null
-            ? mapping.selectColumns(liveVersions)
+            ? new FieldColumns(mapping, liveVersions, existingColumns)
             : new SinglePayloadColumn(payloadColumn, payloadType),
         Sql.of("true"));
   }

@@ -5,122 +5,77 @@ import io.phasegate.postgres.KeyColumns.KeyType;
 import io.phasegate.postgres.SinglePayloadColumn.PayloadType;
 import io.phasegate.protocol.ErrorCode;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.stream.Stream;
 
-/** Compares a mapping with the server's description of its table. */
+/** Compares the columns of a mapping with those of its table. */
 final class TableInspection {
-  private record ExistingColumn(String name, String type, boolean notNull) {}
-
   private final Pipeline pipeline;
   private final TableMapping mapping;
-  private final Map<String, ExistingColumn> columns = new TreeMap<>();
+  private final TableColumns columns;
 
-  /** Throws INVALID_ARGUMENT unless the table is an ordinary one whose key columns are unique. */
   TableInspection(Pipeline pipeline, TableMapping mapping) throws SQLException {
     this.pipeline = pipeline;
     this.mapping = mapping;
-    Sql table = Sql.of("to_regclass($1)", mapping.quoteTableName().text());
-    List<ExistingColumn> existing =
-        pipeline.addQuery(
-            Sql.of(
-                """
-        SELECT attname, atttypid::regtype::text, attnotnull FROM pg_attribute
-        WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped
-        """,
-                table),
-            row -> new ExistingColumn(row.getString(1), row.getString(2), row.getBoolean(3)));
-    List<String> problems =
-        pipeline.commitQuery(
-            Sql.of(
-                """
-        SELECT 'it does not exist' WHERE $1 IS NULL
-        UNION ALL SELECT 'views, partitioning and inheritance are not supported' FROM pg_class
-          WHERE oid = $1 AND (relkind <> 'r'
-            OR EXISTS (SELECT FROM pg_inherits WHERE $1 IN (inhrelid, inhparent)))
-        UNION ALL SELECT 'no unique index has exactly keyColumns=' || $2::text[]::text
-          WHERE NOT EXISTS (SELECT FROM pg_index
-            WHERE indrelid = $1 AND indisunique AND indisvalid AND indimmediate AND indpred IS NULL
-              AND indnkeyatts = cardinality($2::text[])
-              AND $2::text[] <@ ARRAY(SELECT attname::text FROM pg_attribute
-                WHERE attrelid = indrelid AND attnum = ANY(indkey[0:indnkeyatts - 1])))
-        """,
-                table,
-                mapping.keyColumns().toArray(String[]::new)),
-            row -> row.getString(1));
-    if (!problems.isEmpty()) {
-      throw createError(problems.get(0));
-    }
-    existing.forEach(column -> columns.put(column.name(), column));
+    columns = TableColumns.load(pipeline, mapping);
   }
 
-  /** Returns the definition of a table that is not yet enforced. */
+  /** Returns the definition of a table that is not yet enforced, or throws INVALID_ARGUMENT. */
   TableDefinition createDefinition() {
     String payloadColumn = mapping.payloadColumn();
-    return new TableDefinition(
+    return TableDefinition.create(
         mapping,
         mapping.keyColumns().stream().map(this::getKeyType).toList(),
-        payloadColumn == null ? PayloadType.JSON : getPayloadType(payloadColumn),
-        /* enforced= */ false);
-  }
-
-  /** Checks that the baseline version's columns exist with their declared types. */
-  void checkBaselineColumns() throws SQLException {
-    for (Map.Entry<String, String> declared :
-        mapping.selectColumns(List.of(mapping.baselineVersion())).getColumnTypes().entrySet()) {
-      ExistingColumn column = getColumn(declared.getKey());
-      if (!column.type().equals(resolveType(declared.getValue()))) {
-        throw createTypeError(column, declared.getValue());
-      }
-    }
+        payloadColumn == null ? PayloadType.JSON : getPayloadType(payloadColumn));
   }
 
   /**
-   * Checks the columns that none of {@code knownVersions} uses. They must not exist, because a
-   * write clears them and a rollback drops them.
+   * Describes each column of {@code versions} that is absent or has another type. A length, scale
+   * or precision may differ, because writes are checked against the column's own.
    */
-  void checkNewColumns(Collection<Integer> knownVersions) throws SQLException {
-    FieldColumns allColumns = new FieldColumns(mapping.versions());
-    mapping
-        .versions()
-        .values()
-        .forEach(
-            fields ->
-                fields.forEach(
-                    (field, column) -> {
-                      Sql.checkIdentifier(field);
-                      Sql.checkIdentifier(column.column());
-                    }));
-    Map<String, String> newTypes = allColumns.getColumnTypes();
-    newTypes.keySet().removeAll(mapping.selectColumns(knownVersions).getColumnTypes().keySet());
-    for (Map.Entry<String, String> declared : newTypes.entrySet()) {
-      if (columns.containsKey(declared.getKey())) {
-        throw createError("column=" + declared.getKey() + " of a new version exists already");
+  List<String> listColumnMismatches(Collection<Integer> versions) throws SQLException {
+    Map<String, String> declaredTypes = mapping.getColumnTypes(versions);
+    return pipeline.commitTextQuery(
+        Sql.of(
+            """
+            SELECT 'column=' || name
+              || coalesce(' has type=' || atttypid::regtype || '; expected ' || type, ' does not exist')
+            FROM unnest($1, $2) declared(name, type)
+              LEFT JOIN pg_attribute ON attrelid = $3 AND attname = name
+            WHERE (atttypid = to_regtype(type)) IS NOT TRUE
+            """,
+            Sql.bindTexts(declaredTypes.keySet()),
+            Sql.bindTexts(declaredTypes.values()),
+            mapping.getTableId()));
+  }
+
+  /**
+   * Checks the types of new columns. None may exist but {@code ownedColumns}, because a write would
+   * replace its values and a rollback would drop it.
+   */
+  List<String> listNewColumnProblems(Map<String, String> newTypes, Set<String> ownedColumns)
+      throws SQLException {
+    List<String> problems =
+        new ArrayList<>(TableProperties.listTypeProblems(pipeline, newTypes.values()));
+    for (String column : newTypes.keySet()) {
+      Sql.checkIdentifier(column);
+      if (columns.types().containsKey(column) && !ownedColumns.contains(column)) {
+        problems.add("column=" + column + " of a new version exists already");
       }
-      resolveType(declared.getValue());
     }
+    return problems;
   }
 
-  /** Returns the server's name for {@code type}, or throws if it has no such type. */
-  private String resolveType(String type) throws SQLException {
-    List<String> names =
-        pipeline.commitQuery(
-            Sql.of("SELECT name::text FROM to_regtype($1) name WHERE name IS NOT NULL", type),
-            row -> row.getString(1));
-    return names.stream()
-        .findFirst()
-        .orElseThrow(() -> createError("type=" + type + " does not exist"));
-  }
-
-  private KeyType getKeyType(String name) {
-    ExistingColumn column = getColumn(name);
-    if (!column.notNull()) {
-      throw createError("key column=" + name + " must be NOT NULL");
+  private KeyType getKeyType(String column) {
+    String type = getTypeName(column);
+    if (!columns.notNullNames().contains(column)) {
+      throw createError("key column=" + column + " must be NOT NULL");
     }
-    return switch (column.type()) {
+    return switch (type.replaceFirst("\\(\\d+\\)", "")) {
       case "text", "character varying" -> KeyType.TEXT;
       case "smallint", "integer", "bigint" -> KeyType.BIGINT;
       case "uuid" -> KeyType.UUID;
@@ -128,25 +83,24 @@ final class TableInspection {
     };
   }
 
-  private PayloadType getPayloadType(String name) {
-    ExistingColumn column = getColumn(name);
+  private PayloadType getPayloadType(String column) {
     return Stream.of(PayloadType.values())
-        .filter(type -> type.name().equalsIgnoreCase(column.type()))
+        .filter(type -> type.name().equalsIgnoreCase(getTypeName(column)))
         .findFirst()
         .orElseThrow(() -> createTypeError(column, "bytea, jsonb, json or text"));
   }
 
-  private ExistingColumn getColumn(String name) {
-    ExistingColumn column = columns.get(name);
-    if (column == null) {
-      throw createError("column=" + name + " is not among columns=" + columns.keySet());
+  private String getTypeName(String column) {
+    ColumnType type = columns.types().get(column);
+    if (type == null) {
+      throw createError("column=" + column + " is not among columns=" + columns.types().keySet());
     }
-    return column;
+    return type.name();
   }
 
-  private PhasegateException createTypeError(ExistingColumn column, String expectedTypes) {
+  private PhasegateException createTypeError(String column, String expectedTypes) {
     return createError(
-        "column=" + column.name() + " has type=" + column.type() + "; expected " + expectedTypes);
+        "column=" + column + " has type=" + getTypeName(column) + "; expected " + expectedTypes);
   }
 
   private PhasegateException createError(String problem) {

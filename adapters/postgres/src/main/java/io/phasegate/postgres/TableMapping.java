@@ -39,7 +39,8 @@ public record TableMapping(
   public record Column(String column, String type) {
     private static final Pattern TYPE_SYNTAX =
         Pattern.compile(
-            "(?i)[a-z_][a-z0-9_.]*( varying| precision)?(\\([0-9]+(, ?[0-9]+)?\\))?( with(out)? time zone)?(\\[])?");
+            "(?i)%1$s(\\.%1$s)?( varying| precision)?(\\([0-9]+(, ?[0-9]+)?\\))?( with(out)? time zone)?(\\[])*"
+                .formatted("([\\p{L}_][\\p{L}0-9_]*|(\"[^\"]+\")+)"));
 
     public Column {
       checkSetting(column != null, "column is required");
@@ -80,11 +81,29 @@ public record TableMapping(
     return Sql.of("$1.$2", Sql.quoteIdentifier(schema), Sql.quoteIdentifier(table));
   }
 
-  /** Returns the columns of those {@code selectedVersions} that this mapping declares. */
-  FieldColumns selectColumns(Collection<Integer> selectedVersions) {
-    Map<Integer, Map<String, Column>> selected = new TreeMap<>(versions);
-    selected.keySet().retainAll(selectedVersions);
-    return new FieldColumns(selected);
+  /** Returns the table's regclass, which is NULL if the table does not exist. */
+  Sql getTableId() {
+    return Sql.of("to_regclass($1)", quoteTableName().text());
+  }
+
+  /** Returns the declared type of each column of {@code selectedVersions}, sorted by name. */
+  Map<String, String> getColumnTypes(Collection<Integer> selectedVersions) {
+    Map<String, String> types = new TreeMap<>();
+    for (int version : selectedVersions) {
+      versions
+          .getOrDefault(version, Map.of())
+          .values()
+          .forEach(field -> types.put(field.column(), field.type()));
+    }
+    return types;
+  }
+
+  /** Like {@link #getColumnTypes}, without the columns of {@code excludedVersions}. */
+  Map<String, String> subtractColumns(
+      Collection<Integer> selectedVersions, Collection<Integer> excludedVersions) {
+    Map<String, String> types = getColumnTypes(selectedVersions);
+    types.keySet().removeAll(getColumnTypes(excludedVersions).keySet());
+    return types;
   }
 
   private static void checkColumns(

@@ -19,6 +19,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change that splits one column, retypes another and renames the field of a third. */
 class ColumnMappingTest extends TableFixture {
@@ -67,7 +70,9 @@ class ColumnMappingTest extends TableFixture {
   @Test
   void addsColumnsAtExpandAndDropsOldOnesAtContract() throws SQLException {
     migrateToSecondVersion();
+    executeSql("ALTER TABLE carts ALTER name DROP NOT NULL, ALTER price DROP NOT NULL");
 
+    awaitResult(getStore().prepareVersions(FORMAT, List.of(2)));
     raiseFence(4, 2, 2);
 
     assertThat(listColumns())
@@ -108,6 +113,107 @@ class ColumnMappingTest extends TableFixture {
     assertThat(getRow(1, "1").getEnvelope()).isEqualTo(OLD_CART);
   }
 
+  @Test
+  void keepsValuesAndConstraintsOfOldColumnsUntilContract() throws SQLException {
+    executeSql(
+        """
+        CREATE UNIQUE INDEX ON carts (id, name);
+        CREATE TABLE notes (id bigint, author text, FOREIGN KEY (id, author) REFERENCES carts (id, name) ON UPDATE CASCADE);
+        INSERT INTO notes VALUES (1, 'Ada King')
+        """);
+    migrateToSecondVersion();
+
+    assertThat(executeSql("SELECT name FROM carts UNION ALL SELECT author FROM notes"))
+        .containsExactly("Ada King", "Ada King", "Ada King");
+    assertFailure(
+        sendWrite(3, createPut("3", NEW_CART).addOlderForms(createEnvelope(1, "{\"price\":1}"))),
+        ErrorCode.INVALID_ARGUMENT);
+    assertThatThrownBy(() -> executeSql("SET phasegate.epoch = 3; UPDATE carts SET name = 'x'"))
+        .hasMessageContaining("only the library can write column=name");
+    executeSql("SET phasegate.epoch = 3; UPDATE carts SET note = 'edited'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX dependent ON carts (lower(name))",
+        "ALTER TABLE carts ADD CONSTRAINT dependent UNIQUE (id, name)",
+        "ALTER TABLE carts ADD CONSTRAINT dependent CHECK (price > 0)",
+        "ALTER TABLE carts ADD dependent text GENERATED ALWAYS AS (lower(name)) STORED",
+        "CREATE VIEW dependent AS SELECT name FROM carts",
+        "CREATE POLICY dependent ON carts USING (name = 'x')",
+        "CREATE FUNCTION public.dependent() RETURNS text LANGUAGE sql AS 'SELECT name FROM carts'"
+      })
+  void refusesContractWithNameOfDependentObject(String creation) throws SQLException {
+    migrateToSecondVersion();
+    executeSql(creation);
+
+    assertThat(awaitResult(getStore().inspectChange(FORMAT, 2)))
+        .anyMatch(blocker -> blocker.contains("dependent"));
+    assertThat(
+            assertFailure(
+                    getStore().prepareVersions(FORMAT, List.of(2)), ErrorCode.FAILED_PRECONDITION)
+                .getMessage())
+        .contains("dependent", "NOT NULL depends on column=name");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      trigger watcher    | CREATE TRIGGER watcher BEFORE UPDATE OF name ON carts FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()
+      UNLOGGED           | ALTER TABLE carts SET UNLOGGED
+      column=price       | ALTER TABLE carts ALTER price TYPE real
+      column=cents       | ALTER TABLE carts ADD cents text
+      phasegate_fence    | ALTER TABLE carts DISABLE TRIGGER phasegate_fence
+      the limit of 1600  | DO 'BEGIN FOR i IN 1..1590 LOOP ALTER TABLE carts ADD x int; ALTER TABLE carts DROP x; END LOOP; END'
+      """)
+  void refusesExpandOfTableThatChangedAfterBaseline(String expectedProblem, String change)
+      throws SQLException {
+    awaitResult(sendBaseline(Map.of(1, OLD_COLUMNS, 2, NEW_COLUMNS)));
+    executeSql(change);
+
+    assertThat(assertFailure(proposeSecondVersion(), ErrorCode.FAILED_PRECONDITION).getMessage())
+        .contains(expectedProblem);
+    assertThat(listColumns()).doesNotContain("last_name");
+  }
+
+  @Test
+  void raisesFenceWhileViewKeepsColumnOfRolledBackVersion() throws SQLException {
+    migrateToSecondVersion();
+    executeSql(
+        "CREATE VIEW report AS SELECT cents FROM carts; ALTER TABLE carts ALTER cents SET NOT NULL");
+    raiseFence(4, 1, 1, 2);
+    awaitResult(sendWrite(4, createPut("3", OLD_CART)));
+    convertRows(4, NEW_CART, OLD_CART);
+
+    raiseFence(5, 1, 1);
+
+    assertThat(
+            assertFailure(getStore().cleanUpVersions(FORMAT), ErrorCode.FAILED_PRECONDITION)
+                .getMessage())
+        .contains("view report");
+    assertFailure(getStore().prepareVersions(FORMAT, List.of(1, 2)), ErrorCode.FAILED_PRECONDITION);
+    executeSql("DROP VIEW report");
+    awaitResult(getStore().cleanUpVersions(FORMAT));
+    assertThat(listColumns()).doesNotContain("cents");
+  }
+
+  @Test
+  void keepsColumnThatRowNeeds() throws SQLException {
+    migrateToSecondVersion();
+
+    raiseFence(4, 1, 1);
+
+    assertThat(
+            assertFailure(getStore().cleanUpVersions(FORMAT), ErrorCode.FAILED_PRECONDITION)
+                .getMessage())
+        .contains("a row of version=2");
+    assertThat(executeSql("SELECT cents FROM carts")).containsExactly("150", "150");
+  }
+
   private void migrateToSecondVersion() throws SQLException {
     awaitResult(sendBaseline(Map.of(1, OLD_COLUMNS, 2, NEW_COLUMNS)));
     assertThat(listColumns()).doesNotContain("cents");
@@ -115,7 +221,7 @@ class ColumnMappingTest extends TableFixture {
     assertThat(listColumns()).contains("price", "cents");
     awaitResult(sendWrite(2, createPut("2", OLD_CART)));
     raiseFence(3, 2, 1, 2);
-    awaitResult(sendWrite(3, createPut("2", NEW_CART)));
+    awaitResult(sendWrite(3, createPut("2", NEW_CART).addOlderForms(OLD_CART)));
     convertRows(3, OLD_CART, NEW_CART);
   }
 

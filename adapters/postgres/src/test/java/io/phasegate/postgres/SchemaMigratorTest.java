@@ -41,6 +41,29 @@ class SchemaMigratorTest extends TableFixture {
   }
 
   @Test
+  void recordsManualEditsOfTableThatWasEnforcedBeforeUpgrade() throws SQLException {
+    migrateSchema(INITIAL_SCRIPT);
+    executeSql(
+        """
+        CREATE TABLE public.carts (shop text, id integer, body jsonb, PRIMARY KEY (shop, id),
+          phasegate_version integer DEFAULT 1, phasegate_revision bigint DEFAULT 1,
+          phasegate_residuals bytea, phasegate_residual_versions integer[]);
+        INSERT INTO carts VALUES ('a:b', 7, '1');
+        CREATE TRIGGER phasegate_fence BEFORE UPDATE ON carts EXECUTE FUNCTION phasegate.check_writer();
+        INSERT INTO phasegate.formats VALUES ('cart', '{"mapping": {"format": "cart",
+          "schema": "public", "table": "carts", "keyColumns": ["shop", "id"], "baselineVersion": 1,
+          "payloadColumn": "body", "versions": {}}, "keyTypes": ["TEXT", "BIGINT"],
+          "payloadType": "JSONB", "enforced": true}')
+        """);
+    raiseFence(1, 1, 1);
+    assertThat(getRow(1, "a%3Ab:7").getEnvelope()).isEqualTo(OLD_RECORD);
+
+    executeSql("SET phasegate.epoch = 1; DELETE FROM carts");
+
+    assertThat(executeSql("SELECT key FROM phasegate.changed_rows")).containsExactly("a%3Ab:7");
+  }
+
+  @Test
   void changesNothingIfOneScriptFails() throws SQLException {
     migrateSchema(INITIAL_SCRIPT);
     String creation = "CREATE TABLE phasegate.added ()";

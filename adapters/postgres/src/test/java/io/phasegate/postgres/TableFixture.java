@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,5 +65,21 @@ abstract class TableFixture extends FencedStoreFixture {
                 .setProposalId(1)
                 .setProposedState(createState(2, 1, 1, 2))
                 .build());
+  }
+
+  /** Runs baseline and enforce on a table whose key column is {@code id}. */
+  final void adoptTable(String format, String table, Map<String, TableMapping.Column> fields) {
+    awaitResult(
+        getStore()
+            .baselineTable(
+                new TableMapping(
+                    format,
+                    "public",
+                    table,
+                    List.of("id"),
+                    1,
+                    fields.isEmpty() ? "body" : null,
+                    fields.isEmpty() ? Map.of() : Map.of(1, fields))));
+    awaitResult(getStore().enforceTable(format));
   }
 }

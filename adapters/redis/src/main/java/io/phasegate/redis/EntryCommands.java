@@ -4,13 +4,12 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.EntryBatches;
 import io.phasegate.core.store.FenceRules;
+import io.phasegate.core.store.WriteOrders;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
-import io.phasegate.protocol.FillToken;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /** Runs the commands of one batch as pipelined function calls on one server. */
 final class EntryCommands {
@@ -45,17 +44,23 @@ final class EntryCommands {
                   new FunctionCall("fill_entry")
                       .addAddress(command)
                       .addToken(EntryBatches.getCommandToken(batch, command))
-                      .addIdentifier(command.getRevision()),
+                      .addIdentifier(command.getRevision())
+                      .addIdentifier(command.getDerivations()),
                   command)
               .thenApply(reply -> EntryReply.getDefaultInstance());
       case INVALIDATE ->
           replica
               .runOperation(new FunctionCall("invalidate_entry").addAddress(command), fence -> {})
               .thenApply(reply -> EntryReply.getDefaultInstance());
+      case RESERVE ->
+          runFenced(createReservation(command), command)
+              .thenApply(reply -> parseReservation(command, reply));
       case SET ->
-          storeEnvelope(createWrite("write_entry", command), command).thenApply(this::parseWrite);
+          storeEnvelope(createWrite("write_entry", command), command)
+              .thenApply(EntryCommands::parseWrite);
       case DELETE ->
-          runFenced(createWrite("delete_entry", command), command).thenApply(this::parseWrite);
+          runFenced(createWrite("delete_entry", command), command)
+              .thenApply(EntryCommands::parseWrite);
       case CONVERT ->
           replica
               .storeEnvelope(
@@ -72,23 +77,22 @@ final class EntryCommands {
     };
   }
 
-  private FunctionCall createWrite(String functionName, EntryCommand command) {
-    FillToken firstToken = EntryBatches.getCommandToken(batch, command);
+  private static FunctionCall createReservation(EntryCommand command) {
+    return new FunctionCall("reserve_order")
+        .addAddress(command)
+        .addOrder(command.getOrder())
+        .addNumber(WriteOrders.getSequenceAbove(command.getOrder()))
+        .addNumber(command.getWriterVersion())
+        .addNumber(command.getPriority())
+        .addNumber(command.getMergeBelowVersion());
+  }
+
+  private static FunctionCall createWrite(String functionName, EntryCommand command) {
     return new FunctionCall(functionName)
         .addAddress(command)
-        .addToken(batch.getToken())
         .addIdentifier(EntryBatches.getWriteRevision(command))
         .addOrder(command.getOrder())
-        .addFlag(command.getOrderConfirmed())
-        .addNumber(
-            firstToken.getIncarnation() == batch.getToken().getIncarnation()
-                ? firstToken.getCounter()
-                : 0)
-        .addNumber(command.getMergeBelowVersion())
-        .addText(
-            command.getReadableVersionsList().stream()
-                .map(String::valueOf)
-                .collect(Collectors.joining(",", ",", ",")));
+        .addNumber(command.getWriterVersion());
   }
 
   private CompletableFuture<FunctionReply> runFenced(FunctionCall call, EntryCommand command) {
@@ -103,25 +107,37 @@ final class EntryCommands {
         command.getEnvelope());
   }
 
-  private EntryReply parseRead(EntryCommand command, FunctionReply elements) {
-    EntryReply.Builder reply = parsePrefix(elements);
+  private synchronized EntryReply parseRead(EntryCommand command, FunctionReply elements) {
+    response.setToken(elements.readToken());
+    return parseKeyState(command, elements, EntryReply.newBuilder());
+  }
+
+  private static EntryReply parseReservation(EntryCommand command, FunctionReply elements) {
+    return parseKeyState(
+        command,
+        elements,
+        EntryReply.newBuilder()
+            .setApplied(elements.readFlag())
+            .setReservedOrder(
+                WriteOrders.createOrder(0, elements.readIdentifier(), elements.readNumber())));
+  }
+
+  private static EntryReply parseKeyState(
+      EntryCommand command, FunctionReply elements, EntryReply.Builder reply) {
+    reply.setOrder(elements.readOrder());
     if (elements.hasRemaining()
         && command.getReadableVersionsList().contains((int) elements.readNumber())) {
       reply
           .setRevision(elements.readIdentifier())
           .setTableBacked(elements.readFlag())
-          .setEnvelope(elements.readBytes());
+          .setEnvelope(elements.readBytes())
+          .setWriterVersion(elements.hasRemaining() ? (int) elements.readNumber() : 0)
+          .setDerivations(elements.hasRemaining() ? elements.readIdentifier() : 0);
     }
     return reply.build();
   }
 
-  private EntryReply parseWrite(FunctionReply elements) {
-    EntryReply.Builder reply = parsePrefix(elements).setApplied(elements.readFlag());
-    return (elements.hasRemaining() ? reply.setEnvelope(elements.readBytes()) : reply).build();
-  }
-
-  private synchronized EntryReply.Builder parsePrefix(FunctionReply elements) {
-    response.setToken(elements.readToken()).setStartNumber(elements.readIdentifier());
-    return EntryReply.newBuilder().setOrder(elements.readOrder());
+  private static EntryReply parseWrite(FunctionReply elements) {
+    return EntryReply.newBuilder().setApplied(elements.readFlag()).build();
   }
 }

@@ -17,6 +17,10 @@ import java.util.stream.Stream;
 /** Builds the arguments of one function of replica.lua. */
 final class FunctionCall {
   private static final int SLOT_COUNT = 16_384;
+  private static final Script STORING_SCRIPT =
+      Script.load("replica.lua", /* allowedWhenFull= */ false);
+  private static final Script UNRESTRICTED_SCRIPT =
+      Script.load("replica.lua", /* allowedWhenFull= */ true);
 
   private final String name;
   private final List<byte[]> arguments = new ArrayList<>();
@@ -29,8 +33,11 @@ final class FunctionCall {
     return "phasegate:v1:entry:" + format + ":";
   }
 
-  String getQualifiedName() {
-    return "phasegate_v2_" + name;
+  /** A full server refuses new entries, but must still run every other operation. */
+  Script getScript() {
+    return name.equals("fill_entry") || name.equals("write_entry")
+        ? STORING_SCRIPT
+        : UNRESTRICTED_SCRIPT;
   }
 
   /** Returns a call, still without the new envelope, that converts one entry. */
@@ -53,13 +60,13 @@ final class FunctionCall {
         .addNumber(Math.floorMod((command.getFormat() + ":" + key).hashCode(), SLOT_COUNT));
   }
 
-  /** Adds the fields as hexadecimal digits, so that orders compare as strings. */
+  /** Adds the fields as hexadecimal digits. */
   FunctionCall addOrder(WriteOrder order) {
     HexFormat hex = HexFormat.of();
     return addText(
         hex.toHexDigits(order.getGeneration())
             + hex.toHexDigits(order.getStartNumber())
-            + hex.toHexDigits(order.getTimestampMicros()));
+            + hex.toHexDigits(order.getSequence()));
   }
 
   FunctionCall addFlag(boolean flag) {
@@ -101,7 +108,8 @@ final class FunctionCall {
 
   byte[][] toArguments(String runId, long epoch) {
     return Stream.concat(
-            Stream.of(runId.getBytes(UTF_8), Long.toString(epoch).getBytes(UTF_8)),
+            Stream.of(
+                name.getBytes(UTF_8), runId.getBytes(UTF_8), Long.toString(epoch).getBytes(UTF_8)),
             arguments.stream())
         .toArray(byte[][]::new);
   }

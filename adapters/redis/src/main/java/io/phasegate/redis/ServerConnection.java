@@ -1,23 +1,15 @@
 package io.phasegate.redis;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisCommandTimeoutException;
 import io.lettuce.core.RedisURI;
-import io.lettuce.core.ScriptOutputType;
 import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.codec.ByteArrayCodec;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.ErrorCode;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -26,13 +18,15 @@ import java.util.concurrent.CompletableFuture;
  */
 final class ServerConnection {
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
-  private static final String LIBRARY = readLibrary();
+  private static final Script PERMISSION_CHECK =
+      Script.load("permissions.lua", /* allowedWhenFull= */ true);
 
   private final RedisClient client;
   private final RedisURI uri;
   private final Environment environment;
   private CompletableFuture<Session> session;
   private long connectStartNanos;
+  private volatile long lastReplyNanos;
 
   /** One socket, and the server process at its other end. */
   record Session(StatefulRedisConnection<byte[], byte[]> connection, String runId) {}
@@ -58,22 +52,30 @@ final class ServerConnection {
 
   CompletableFuture<FunctionReply> callFunction(
       CompletableFuture<Session> callSession, FunctionCall call, long epoch) {
+    long startNanos = environment.getMonotonicNanos();
     return callSession
         .thenCompose(
             current ->
-                current
-                    .connection()
-                    .async()
-                    .<List<Object>>fcall(
-                        call.getQualifiedName(),
-                        ScriptOutputType.MULTI,
-                        new byte[0][],
-                        call.toArguments(current.runId(), epoch)))
+                call.getScript()
+                    .runCached(
+                        current.connection().async(), call.toArguments(current.runId(), epoch)))
         .handle(
             (elements, error) -> {
               if (error != null) {
-                throw translateError(PhasegateException.from(error));
+                PhasegateException failure = PhasegateException.from(error);
+                if (failure.getCause() instanceof RedisCommandTimeoutException
+                    && lastReplyNanos - startNanos < 0) {
+                  // A socket whose packets are dropped can stay open although a new one would work.
+                  callSession.thenAccept(
+                      stalled -> {
+                        if (stalled.connection().isOpen()) {
+                          stalled.connection().closeAsync();
+                        }
+                      });
+                }
+                throw translateError(failure);
               }
+              lastReplyNanos = environment.getMonotonicNanos();
               return new FunctionReply(elements);
             });
   }
@@ -85,6 +87,9 @@ final class ServerConnection {
     }
     String message = String.valueOf(cause.getMessage());
     String description = "cache server=" + getAddress() + ": " + message;
+    if (message.startsWith("NOPERM")) {
+      return new PhasegateException(ErrorCode.FAILED_PRECONDITION, description);
+    }
     if (message.startsWith("OOM")) {
       return new PhasegateException(ErrorCode.OVERLOADED, description);
     }
@@ -109,6 +114,7 @@ final class ServerConnection {
 
   private CompletableFuture<Session> openSession() {
     connectStartNanos = environment.getMonotonicNanos();
+    lastReplyNanos = connectStartNanos;
     return client
         .connectAsync(ByteArrayCodec.INSTANCE, uri)
         .toCompletableFuture()
@@ -121,12 +127,11 @@ final class ServerConnection {
                         info ->
                             new Session(
                                 connection, ServerRequirements.checkServer(getAddress(), info)))
-                    .thenCompose(
-                        opened ->
-                            connection
-                                .async()
-                                .functionLoad(LIBRARY, true)
-                                .thenApply(libraryName -> opened))
+                    .thenCompose(this::checkPermissions)
+                    .exceptionallyCompose(
+                        error ->
+                            CompletableFuture.failedFuture(
+                                translateError(PhasegateException.from(error))))
                     .whenComplete(
                         (opened, error) -> {
                           if (error != null) {
@@ -135,12 +140,19 @@ final class ServerConnection {
                         }));
   }
 
-  private static String readLibrary() {
-    try (InputStream input =
-        Objects.requireNonNull(ServerConnection.class.getResourceAsStream("replica.lua"))) {
-      return new String(input.readAllBytes(), UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private CompletableFuture<Session> checkPermissions(Session opened) {
+    return PERMISSION_CHECK
+        .runSource(opened.connection().async())
+        .thenApply(
+            elements -> {
+              String deniedCommands = new FunctionReply(elements).readText();
+              if (!deniedCommands.isEmpty()) {
+                throw ServerRequirements.createRefusal(
+                    getAddress(),
+                    "has an ACL that denies the user these commands on the keys phasegate:*: "
+                        + deniedCommands);
+              }
+              return opened;
+            });
   }
 }

@@ -1,9 +1,7 @@
-#!lua name=phasegate_v2
-
 -- The atomic operations of one cache replica. CacheStore.java states their contracts.
 --
 -- The control hash holds run_id, incarnation, epoch, fence, the start numbers, the token counter, and
--- the minimum token counter and highest order of each slot. It is valid only in the server process
+-- each slot's minimum token counter, highest order and reservation. It is valid only in the process
 -- that wrote it, and an entry is valid only with the control hash's incarnation. So a restart from a
 -- snapshot, or the eviction of the control hash, turns every entry into a miss and invalidates every
 -- token. The server evicts without notice, so each write raises its slot's counter and order.
@@ -20,6 +18,21 @@ local FILTER_BIT_COUNT = 2 ^ 25
 local ZERO = '0000000000000000'
 local NO_ORDER = ZERO .. ZERO .. ZERO
 
+-- Compares hexadecimal strings of one length. Lua's own string order depends on the server's locale.
+local function is_higher(first, second)
+  for index = 1, #first, 8 do
+    local first_digits, second_digits = first:sub(index, index + 7), second:sub(index, index + 7)
+    if first_digits ~= second_digits then
+      return tonumber(first_digits, 16) > tonumber(second_digits, 16)
+    end
+  end
+  return false
+end
+
+local function get_sequence(order)
+  return tonumber(order:sub(33, 40), 16) * 2 ^ 32 + tonumber(order:sub(41), 16)
+end
+
 -- Release 0.1.0 wrote no start numbers and no write_order.
 local function get_control(run_id)
   local fields = redis.call('HMGET', CONTROL, 'run_id', 'incarnation', 'epoch', 'start_number',
@@ -35,11 +48,12 @@ end
 -- The optional argument 'envelope' also fetches that field.
 local function get_entry(control, key, ...)
   local fields = redis.call('HMGET', key, 'incarnation', 'revision', 'version', 'residuals',
-    'table_backed', 'write_order', ...)
+    'table_backed', 'write_order', 'writer_version', 'derivations', ...)
   if fields[1] == control.incarnation then
     return {
       revision = fields[2], version = tonumber(fields[3]), residuals = fields[4],
-      table_backed = fields[5], order = fields[6] or NO_ORDER, envelope = fields[7],
+      table_backed = fields[5], order = fields[6] or NO_ORDER, writer_version = fields[7] or 0,
+      derivations = fields[8] or ZERO, envelope = fields[9],
     }
   elseif fields[1] then
     redis.call('DEL', key)
@@ -54,9 +68,9 @@ local function replace_envelope(key, version, residuals, envelope)
   redis.call('HSET', key, 'version', version, 'residuals', residuals, 'envelope', envelope)
 end
 
-local function store_entry(control, key, revision, table_backed, order, ttl_millis, ...)
+local function store_entry(control, key, revision, table_backed, order, writer_version, ttl_millis, ...)
   redis.call('HSET', key, 'incarnation', control.incarnation, 'revision', revision,
-    'table_backed', table_backed, 'write_order', order)
+    'table_backed', table_backed, 'write_order', order, 'writer_version', writer_version)
   replace_envelope(key, ...)
   if ttl_millis == '0' then
     redis.call('PERSIST', key)
@@ -110,67 +124,106 @@ end
 -- The current counter serves as the token, because each revocation raises the counter first.
 local function read_entry(control, key, slot)
   local entry = get_entry(control, key, 'envelope')
-  local reply = {control.incarnation, control.counter, control.highest_start_number,
-    get_key_order(control, key, slot, entry)}
+  local reply = {control.incarnation, control.counter, get_key_order(control, key, slot, entry)}
   if entry then
-    reply[5], reply[6], reply[7], reply[8] =
-      entry.version, entry.revision, entry.table_backed, entry.envelope
+    reply[4], reply[5], reply[6], reply[7], reply[8], reply[9] = entry.version, entry.revision,
+      entry.table_backed, entry.envelope, 0, entry.derivations
   end
   return reply
 end
 
-local function fill_entry(control, key, slot, incarnation, counter, revision, ...)
+local function fill_entry(control, key, slot, incarnation, counter, revision, derivations, ...)
   local entry = get_entry(control, key)
-  local has_newer_row = entry and entry.table_backed == '1' and entry.revision > revision
+  local keeps_entry = entry and (entry.table_backed == '0' or is_higher(entry.revision, revision))
   if incarnation == control.incarnation and tonumber(counter) >= get_min_counter(slot)
-      and not has_newer_row then
-    store_entry(control, key, revision, 1, NO_ORDER, ...)
+      and not keeps_entry then
+    store_entry(control, key, revision, 1, NO_ORDER, 0, ...)
+    redis.call('HSET', key, 'derivations', derivations)
   end
   return {}
 end
 
--- A delete has no ttl_millis and no envelope.
-local function write_entry(control, key, slot, incarnation, counter, revision, order, order_confirmed,
-                           first_counter, merge_below_version, readable_versions, ttl_millis, ...)
-  local start_number = string.sub(order, 17, 32)
-  if start_number > control.highest_start_number then
+local function raise_start_number(control, order)
+  local start_number = order:sub(17, 32)
+  if is_higher(start_number, control.highest_start_number) then
     control.highest_start_number = start_number
     redis.call('HSET', CONTROL, 'highest_start_number', start_number)
   end
+  return start_number
+end
+
+-- takeover is the value of sequence when writer_version took the slot over. priority is the highest
+-- of a reservation since the last write.
+local function get_reservation(control, slot)
+  local packed = redis.call('HGET', CONTROL, 'reservation:' .. slot)
+  if not packed then
+    return {sequence = get_sequence(get_slot_order(control, slot)), takeover = 0, priority = 0}
+  end
+  local sequence, takeover, writer_version, priority = struct.unpack('dddd', packed)
+  return {sequence = sequence, takeover = takeover, writer_version = writer_version, priority = priority}
+end
+
+local function store_reservation(slot, previous, sequence, writer_version, priority)
+  local takeover = previous.writer_version == writer_version and previous.takeover or previous.sequence
+  redis.call('HSET', CONTROL, 'reservation:' .. slot,
+    struct.pack('dddd', math.max(previous.sequence, sequence), takeover, writer_version, priority))
+end
+
+local function reserve_order(control, key, slot, order, min_sequence, writer_version, priority,
+                             merge_below_version)
+  writer_version, priority = tonumber(writer_version), tonumber(priority)
+  raise_start_number(control, order)
+  local reservation = get_reservation(control, slot)
+  local sequence = math.max(reservation.sequence + 1, tonumber(min_sequence))
+  local granted = reservation.writer_version == writer_version or reservation.priority < priority
+  if granted then
+    store_reservation(slot, reservation, sequence, writer_version, math.max(reservation.priority, priority))
+  end
   local entry = get_entry(control, key)
-  local key_order = get_key_order(control, key, slot, entry)
-  local new_counter = issue_counter()
-  local reply = {control.incarnation, new_counter, control.highest_start_number, key_order, 0}
-  local own_token = incarnation == control.incarnation
-  local min_counter = get_min_counter(slot)
-  local new_min_counter = own_token and first_counter ~= '0' and tonumber(first_counter) or new_counter
-  if entry and entry.revision == revision then
-    redis.call('HSET', key, 'write_order', order > key_order and order or key_order)
-  elseif entry and merge_below_version ~= '0'
-      and string.find(readable_versions, ',' .. entry.version .. ',', 1, true)
-      and (entry.version < tonumber(merge_below_version) or entry.residuals ~= '') then
-    reply[6] = get_envelope(key)
-    return reply
-  elseif order <= key_order and not (order_confirmed == '1' and entry and entry.table_backed == '0') then
-    return reply
-  elseif order > key_order or (order == key_order and revision > entry.revision) then
-    if not ttl_millis then
-      redis.call('DEL', key)
-      new_min_counter = new_counter
-    elseif own_token and tonumber(counter) >= min_counter then
-      store_entry(control, key, revision, 0, order, ttl_millis, ...)
-    else
-      return reply
-    end
+  local reply = {granted and 1 or 0, control.highest_start_number, sequence,
+    get_key_order(control, key, slot, entry)}
+  if entry then
+    local must_merge = merge_below_version ~= '0'
+      and (entry.version < tonumber(merge_below_version) or entry.residuals ~= '')
+    reply[5], reply[6], reply[7], reply[8], reply[9] = entry.version, entry.revision,
+      entry.table_backed, must_merge and get_envelope(key) or '', entry.writer_version
+  end
+  return reply
+end
+
+-- A delete has no ttl_millis and no envelope.
+local function write_entry(control, key, slot, revision, order, writer_version, ttl_millis, ...)
+  writer_version = tonumber(writer_version)
+  local entry = get_entry(control, key)
+  local stored = entry and entry.table_backed == '0' and entry
+  if stored and stored.revision == revision then
+    return {1}
+  end
+  local reservation, sequence = get_reservation(control, slot), get_sequence(order)
+  local is_current_writer = reservation.writer_version == writer_version
+  if raise_start_number(control, order) ~= control.highest_start_number
+      or sequence <= (is_current_writer and reservation.takeover or reservation.sequence) then
+    return {0}
+  end
+  -- One applied set completes all that overlap it, but each delete needs its own turn.
+  local keeps_priority = writer_version == 0 and sequence < reservation.sequence
+  store_reservation(slot, reservation, sequence, writer_version, keeps_priority and reservation.priority or 0)
+  if stored and is_higher(stored.order .. stored.revision, order .. revision) then
+    return {1}
+  elseif not ttl_millis then
+    redis.call('DEL', key)
+  elseif stored or is_higher(order, get_key_order(control, key, slot)) then
+    store_entry(control, key, revision, 0, order, writer_version, ttl_millis, ...)
+  else
+    return {0}
   end
   if not entry or entry.order == NO_ORDER then
     mark_written(key)
   end
-  local slot_order = get_slot_order(control, slot)
-  redis.call('HSET', CONTROL, slot, math.max(min_counter, new_min_counter),
-    'order:' .. slot, order > slot_order and order or slot_order)
-  reply[5] = 1
-  return reply
+  if is_higher(order, get_slot_order(control, slot)) then
+    redis.call('HSET', CONTROL, 'order:' .. slot, order)
+  end
+  return {1}
 end
 
 local function invalidate_entry(_, key, slot)
@@ -220,8 +273,7 @@ local function repair_entry(control, key, expected_revision, version, ...)
 end
 
 -- Without an incarnation, raises an existing fence. With one, also creates the control hash.
-local function raise_fence(_, arguments)
-  local run_id, epoch, fence, incarnation, start_number = unpack(arguments)
+local function raise_fence(run_id, epoch, fence, incarnation, start_number)
   local control = get_control(run_id)
   if not control and not incarnation then
     return {'UNFENCED'}
@@ -237,33 +289,26 @@ local function raise_fence(_, arguments)
   return {'FENCE', redis.call('HGET', CONTROL, 'fence')}
 end
 
-local function register_function(name, callback, flags)
-  redis.register_function {function_name = 'phasegate_v2_' .. name, callback = callback, flags = flags}
-end
+local OPERATIONS = {
+  read_entry = read_entry, fill_entry = fill_entry, reserve_order = reserve_order,
+  write_entry = write_entry, delete_entry = write_entry, invalidate_entry = invalidate_entry,
+  list_entries = list_entries, inspect_entry = inspect_entry, convert_entry = convert_entry,
+  repair_entry = repair_entry,
+}
 
 -- The client has checked the request against a fence, and names that fence's epoch. The operation
 -- runs only if this is still the fence. Otherwise the client gets the current one to check again.
-local function register_operation(name, operation, flags)
-  register_function(name, function(_, arguments)
-    local control = get_control(arguments[1])
-    if not control then
-      return {'UNFENCED'}
-    elseif control.epoch ~= tonumber(arguments[2]) then
-      return {'FENCE', redis.call('HGET', CONTROL, 'fence')}
-    end
-    return {'DONE', operation(control, unpack(arguments, 3))}
-  end, flags)
+local function run_operation(name, run_id, epoch, ...)
+  if name == 'raise_fence' then
+    return raise_fence(run_id, epoch, ...)
+  end
+  local control = get_control(run_id)
+  if not control then
+    return {'UNFENCED'}
+  elseif control.epoch ~= tonumber(epoch) then
+    return {'FENCE', redis.call('HGET', CONTROL, 'fence')}
+  end
+  return {'DONE', OPERATIONS[name](control, ...)}
 end
 
--- A full server refuses new entries, but must still delete, invalidate, convert and accept a fence.
-local ALLOW_WHEN_FULL = {'allow-oom'}
-register_function('raise_fence', raise_fence, ALLOW_WHEN_FULL)
-register_operation('read_entry', read_entry, ALLOW_WHEN_FULL)
-register_operation('fill_entry', fill_entry, {})
-register_operation('write_entry', write_entry, {})
-register_operation('delete_entry', write_entry, ALLOW_WHEN_FULL)
-register_operation('invalidate_entry', invalidate_entry, ALLOW_WHEN_FULL)
-register_operation('list_entries', list_entries, ALLOW_WHEN_FULL)
-register_operation('inspect_entry', inspect_entry, ALLOW_WHEN_FULL)
-register_operation('convert_entry', convert_entry, ALLOW_WHEN_FULL)
-register_operation('repair_entry', repair_entry, ALLOW_WHEN_FULL)
+return run_operation(unpack(ARGV))

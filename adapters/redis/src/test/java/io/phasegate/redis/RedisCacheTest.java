@@ -13,6 +13,7 @@ import io.phasegate.core.config.Address;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.ReplicaStart;
+import io.phasegate.core.store.WriteOrders;
 import io.phasegate.harness.servers.RedisServer;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EntryCommand;
@@ -25,6 +26,7 @@ import io.phasegate.protocol.WriteOrder;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.store.conformance.CacheConformance;
 import io.phasegate.store.conformance.StoreFixtures;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -171,7 +173,7 @@ class RedisCacheTest extends CacheConformance {
     assertThat(server.sendCommand("DEL phasegate:v1:written")).isEqualTo(":1");
     awaitResult(writeRecord(1, "other", createEnvelope(1, "1")));
 
-    assertThat(awaitResult(sendRead(1, 1)).getOrder().getTimestampMicros()).isPositive();
+    assertThat(awaitResult(sendRead(1, 1)).getOrder().getSequence()).isPositive();
   }
 
   @Test
@@ -183,6 +185,96 @@ class RedisCacheTest extends CacheConformance {
     awaitResult(sendCommand(createCommand(EntryCommand.Kind.INVALIDATE)));
     raiseFence(2, 1, 1);
     assertThat(awaitResult(sendRead(2, 1)).getRevision()).isZero();
+  }
+
+  @Test
+  void connectsToFullServerThatLacksScripts() throws Exception {
+    raiseFence(2, 1, 1);
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
+    assertThat(server.sendCommand("CONFIG SET maxmemory 1")).isEqualTo("+OK");
+    store = openCache(server.getUri());
+
+    for (int flushCount = 0; flushCount < 2; flushCount++) {
+      assertThat(server.sendCommand("SCRIPT FLUSH")).isEqualTo("+OK");
+      assertThat(awaitResult(sendRead(2, 1)).getRevision()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void replacesConnectionThatAnswersNothing() throws Exception {
+    raiseFence(2, 1, 1);
+    long lastClientId = Long.parseLong(server.sendCommand("CLIENT ID").substring(1));
+    assertThat(server.sendCommand("CLIENT PAUSE 60000 WRITE")).isEqualTo("+OK");
+    assertFailure(sendRead(2, 1), ErrorCode.TIMEOUT);
+    assertThat(server.sendCommand("CLIENT UNPAUSE")).isEqualTo("+OK");
+
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isZero();
+
+    for (long clientId = 1; clientId <= lastClientId; clientId++) {
+      assertThat(server.sendCommand("CLIENT KILL ID " + clientId)).isEqualTo(":0");
+    }
+  }
+
+  @Test
+  void worksWithDocumentedAclAndNamesMissingPermission() throws Exception {
+    String aclCommand =
+        Files.readAllLines(Path.of("../../docs/redis.md")).stream()
+            .filter(line -> line.startsWith("ACL SETUSER"))
+            .findFirst()
+            .orElseThrow();
+    assertThat(server.sendCommand(aclCommand)).isEqualTo("+OK");
+    server.sendCommand("FLUSHALL");
+    String uri = server.getUri().replace("//", "//phasegate:password@");
+    store = openCache(uri);
+    restoreFence(0, createState(2, 1, 1));
+
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
+    assertThat(countVersions(0).getRecordCountsMap()).containsEntry(1, 1L);
+    awaitResult(sendCommand(createCommand(EntryCommand.Kind.INVALIDATE)));
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isZero();
+
+    server.sendCommand("ACL SETUSER phasegate -pexpire");
+    assertThatThrownBy(() -> openCache(uri)).hasMessageEndingWith("phasegate:*: pexpire");
+  }
+
+  /** In Danish, "aa" sorts after "z". */
+  @Test
+  void ordersWritesWhateverLocaleServerHas() throws Exception {
+    Path localeDirectory = Files.createDirectory(directory.resolve("locale"));
+    Process compiler =
+        new ProcessBuilder(
+                "localedef",
+                "-i",
+                "da_DK",
+                "-f",
+                "UTF-8",
+                localeDirectory.resolve("da_DK.UTF-8").toString())
+            .start();
+    assumeTrue(compiler.waitFor() == 0, "the package locales is not installed");
+    server =
+        new RedisServer(
+            directory.resolve("danish"),
+            builder -> {
+              builder
+                  .environment()
+                  .putAll(Map.of("LOCPATH", localeDirectory.toString(), "LC_ALL", "da_DK.UTF-8"));
+              return builder.start();
+            },
+            List.of());
+    resources.add(server);
+    assertThat(server.sendCommand("EVAL \"return 'aa' > 'ab'\" 0")).isEqualTo(":1");
+    store = openCache(server.getUri());
+    restoreFence(0, createState(2, 1, 1));
+
+    for (int sequence = 0xa0; sequence < 0xb0; sequence++) {
+      awaitResult(
+          sendCommand(
+              createCommand(EntryCommand.Kind.SET)
+                  .setRevision(sequence)
+                  .setOrder(WriteOrders.createOrder(0, startNumber, sequence))
+                  .setEnvelope(createEnvelope(1, "1"))));
+      assertThat(awaitResult(sendRead(2, 1)).getRevision()).isEqualTo(sequence);
+    }
   }
 
   @Test

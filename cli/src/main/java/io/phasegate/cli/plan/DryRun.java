@@ -41,6 +41,8 @@ public record DryRun(
   /** Blocks until the records are checked, or throws TIMEOUT. */
   public PlanReport createReport(Stores stores, FleetState state) {
     checkVersions(state);
+    List<String> contractBlockers =
+        TableTrial.inspectChange(stores, format.getName(), targetVersion);
     Map<ShardReader, Long> recordCounts = countRecords(stores);
     long totalCount = recordCounts.values().stream().mapToLong(Long::longValue).sum();
     TrialConversion conversion = new TrialConversion(format, targetVersion);
@@ -54,14 +56,20 @@ public record DryRun(
               sampleSize >= totalCount
                   ? Long.MAX_VALUE
                   : (long) Math.ceil((double) sampleSize * count / totalCount);
+          TableTrial trial = new TableTrial(reader, failures);
           Consumer<ScannedRecord> check =
               record -> {
                 checkedCount.increment();
                 conversion
-                    .convertRecord(record.getEnvelope())
+                    .convertRecord(
+                        record.getEnvelope(), converted -> trial.addRecord(record, converted))
                     .ifPresent(reason -> failures.addFailure(reader, record, reason));
               };
-          scans.add(() -> reader.readRecords(state.getEpoch(), maxRecordCount, check));
+          scans.add(
+              () -> {
+                reader.readRecords(state.getEpoch(), maxRecordCount, check);
+                trial.checkBatch();
+              });
         });
     long startNanos = System.nanoTime();
     runScans(scans);
@@ -78,6 +86,7 @@ public record DryRun(
         failures.getFailureCount(),
         failures.listExamples(),
         conversion.listLossyFields(),
+        contractBlockers,
         conversion.currentBytes.sum(),
         conversion.convertedBytes.sum(),
         conversion.contractedBytes.sum(),

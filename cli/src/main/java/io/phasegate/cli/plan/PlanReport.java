@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param totalRecordCount the records that need conversion; a cache entry counts once per replica
  * @param failures the first few of {@code failureCount}
+ * @param contractBlockers the database objects that depend on a column that the contract drops
  * @param convertedBytes includes the residuals that keep lossy fields until the contract
  * @param recordsPerSecond the rate that {@code expectedSeconds} assumes
  */
@@ -19,6 +20,7 @@ public record PlanReport(
     long failureCount,
     List<FailedRecord> failures,
     List<LossyField> lossyFields,
+    List<String> contractBlockers,
     long currentBytes,
     long convertedBytes,
     long contractedBytes,

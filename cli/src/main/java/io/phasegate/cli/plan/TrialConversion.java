@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
 /** Converts records to the target version and back, and totals the results. Thread-safe. */
 final class TrialConversion {
@@ -43,9 +44,10 @@ final class TrialConversion {
   }
 
   /** Returns why {@code stored} fails to convert, or adds it to the totals and returns empty. */
-  Optional<String> convertRecord(Envelope stored) {
+  Optional<String> convertRecord(Envelope stored, Consumer<Envelope> convertedRecordConsumer) {
+    Envelope converted;
     try {
-      Envelope converted = format.convert(stored, switchedState);
+      converted = format.convert(stored, switchedState);
       format.convert(
           converted, switchedState.toBuilder().setWriteVersion(stored.getVersion()).build());
       for (VersionField field : findLossyFields(converted)) {
@@ -54,10 +56,12 @@ final class TrialConversion {
       currentBytes.add(stored.getSerializedSize());
       convertedBytes.add(converted.getSerializedSize());
       contractedBytes.add(format.convert(converted, contractedState).getSerializedSize());
-      return Optional.empty();
+
     } catch (IOException | PhasegateException | LinkageError | AssertionError e) {
       return Optional.of(PhasegateException.from(e).getFailure().getMessage());
     }
+    convertedRecordConsumer.accept(converted);
+    return Optional.empty();
   }
 
   List<PlanReport.LossyField> listLossyFields() {

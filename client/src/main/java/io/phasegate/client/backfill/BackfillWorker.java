@@ -6,12 +6,16 @@ import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.core.store.FencedStore;
+import io.phasegate.core.store.RecordPasses;
+import io.phasegate.core.store.TableStore;
 import io.phasegate.membership.backfill.BackfillMethods;
 import io.phasegate.protocol.AcquireTaskRequest;
 import io.phasegate.protocol.BackfillTask;
 import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.RangeLease;
+import io.phasegate.protocol.RecordPass;
 import io.phasegate.protocol.RepairReport;
 import io.phasegate.protocol.RepairTask;
 import io.phasegate.protocol.ScannedRecord;
@@ -42,6 +46,7 @@ public final class BackfillWorker implements AutoCloseable {
   private final Map<StoreKind, ? extends FencedStore> stores;
   private final Map<String, Format<?>> formats = new TreeMap<>();
   private final AcquireTaskRequest request;
+  private final RowJobSet jobs;
   private final int maxTaskCount;
   private int taskCount;
   private int backoffCount;
@@ -51,7 +56,9 @@ public final class BackfillWorker implements AutoCloseable {
       WorkerContext context,
       Map<StoreKind, ? extends FencedStore> stores,
       Collection<Format<?>> formats,
+      RowJobSet jobs,
       int threadCount) {
+    this.jobs = jobs;
     this.context = context;
     this.stores = stores;
     this.maxTaskCount = threadCount * LEASES_PER_THREAD;
@@ -59,7 +66,12 @@ public final class BackfillWorker implements AutoCloseable {
         AcquireTaskRequest.newBuilder().addAllStores(new TreeSet<>(stores.keySet()));
     for (Format<?> format : formats) {
       this.formats.put(format.getName(), format);
-      builder.addFormatsBuilder().setFormat(format.getName()).addAllVersions(format.getVersions());
+      builder
+          .addFormatsBuilder()
+          .setFormat(format.getName())
+          .addAllVersions(format.getVersions())
+          .addPassNames(RecordPasses.createCheck(format.getCapability()).getName())
+          .addAllPassNames(jobs.listJobs(format.getName()).stream().map(RowJob::name).toList());
     }
     this.request = builder.build();
   }
@@ -72,6 +84,7 @@ public final class BackfillWorker implements AutoCloseable {
       LeaderClient coordinator,
       Map<StoreKind, ? extends FencedStore> stores,
       Collection<Format<?>> formats,
+      RowJobSet jobs,
       int threadCount) {
     if (threadCount < 1) {
       throw new PhasegateException(
@@ -82,7 +95,7 @@ public final class BackfillWorker implements AutoCloseable {
     WorkerContext context =
         new WorkerContext(
             runner, coordinator, executor, new ConverterPool(environment, executor, threadCount));
-    BackfillWorker worker = new BackfillWorker(context, stores, formats, threadCount);
+    BackfillWorker worker = new BackfillWorker(context, stores, formats, jobs, threadCount);
     executor.execute(worker::acquireTask);
     return worker;
   }
@@ -129,20 +142,25 @@ public final class BackfillWorker implements AutoCloseable {
       return runRepair(task.getRepair());
     }
     RangeLease lease = task.getLease();
+    return new LeaseExecution(context, lease, createWork(lease)).start();
+  }
+
+  private LeaseWork createWork(RangeLease lease) {
     FencedStore store = Objects.requireNonNull(stores.get(lease.getStore()));
-    return new LeaseExecution(
-            context,
-            lease,
-            new ShardAccess(context.runner(), store, getFormat(lease.getFormat()), lease))
-        .start();
+    if (lease.getPass().getKind() == RecordPass.Kind.JOB) {
+      return new RowJobWork(
+          context, (TableStore) store, jobs.committer().get(), jobs.getJob(lease.getPass()), lease);
+    }
+    Format<?> format = getFormat(lease.getFormat());
+    ShardAccess shard = new ShardAccess(context.runner(), store, format, lease);
+    return lease.hasPass() ? new ConversionCheck(shard, format, lease.getExpectedState()) : shard;
   }
 
   private CompletableFuture<Empty> runRepair(RepairTask task) {
     ScannedRecord record = ScannedRecord.newBuilder().setEnvelope(task.getEnvelope()).build();
     return context
         .converters()
-        .convertBatch(
-            new BatchConversion(getFormat(task.getFormat()), task.getState(), List.of(record)))
+        .convertBatch(new BatchConversion(unused -> convertReplacement(task), List.of(record)))
         .thenCompose(
             result -> {
               RepairReport.Builder report = RepairReport.newBuilder().setTaskId(task.getTaskId());
@@ -153,6 +171,14 @@ public final class BackfillWorker implements AutoCloseable {
               }
               return context.callCoordinator(BackfillMethods.REPORT_REPAIR, report.build());
             });
+  }
+
+  private Envelope convertReplacement(RepairTask task) {
+    Format<?> format = getFormat(task.getFormat());
+    if (task.getChecksNewestVersion()) {
+      ConversionCheck.convertToNewestVersion(format, task.getState(), task.getEnvelope());
+    }
+    return format.convert(task.getEnvelope(), task.getState());
   }
 
   private Format<?> getFormat(String name) {

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchConversion {
   private static final int MAX_REASON_LENGTH = 400;
 
-  private final Format<?> format;
-  private final FormatState state;
+  private final Function<ScannedRecord, Envelope> function;
   private final List<ScannedRecord> records;
   private final Result result;
   private final CompletableFuture<Result> completion = new CompletableFuture<>();
@@ -36,8 +36,11 @@ final class BatchConversion {
   record Result(List<ConvertedRecord> records, List<QuarantinedRecord> failures) {}
 
   BatchConversion(Format<?> format, FormatState state, List<ScannedRecord> records) {
-    this.format = format;
-    this.state = state;
+    this(record -> format.convert(record.getEnvelope(), state), records);
+  }
+
+  BatchConversion(Function<ScannedRecord, Envelope> function, List<ScannedRecord> records) {
+    this.function = function;
     this.records = records;
     this.result = new Result(new ArrayList<>(records.size()), new ArrayList<>());
   }
@@ -96,7 +99,7 @@ final class BatchConversion {
     Envelope stored = record.getEnvelope();
     ConvertedRecord.Builder converted = ConvertedRecord.newBuilder();
     try {
-      converted.setEnvelope(format.convert(stored, state));
+      converted.setEnvelope(function.apply(record));
     } catch (RuntimeException | Error e) {
       if (isResourceFailure(e)) {
         return failBatch(e);

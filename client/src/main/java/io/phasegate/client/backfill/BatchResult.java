@@ -7,6 +7,11 @@ import java.util.stream.Stream;
 
 /** The store's response to the write of a batch, and the batch's records to quarantine. */
 record BatchResult(ConvertResponse response, List<QuarantinedRecord> failures) {
+  static BatchResult ofCount(int recordCount) {
+    return new BatchResult(
+        ConvertResponse.newBuilder().setConvertedCount(recordCount).build(), List.of());
+  }
+
   static BatchResult ofFailures(List<QuarantinedRecord> failures) {
     return new BatchResult(ConvertResponse.getDefaultInstance(), failures);
   }

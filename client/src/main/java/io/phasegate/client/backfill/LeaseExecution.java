@@ -27,7 +27,7 @@ final class LeaseExecution {
   private static final int MAX_UNREPORTED_FAILURES = 1000;
 
   private final WorkerContext context;
-  private final ShardAccess shard;
+  private final LeaseWork shard;
   private final CompletableFuture<Empty> completion = new CompletableFuture<>();
   private final LeaseReport.Builder report;
 
@@ -44,7 +44,7 @@ final class LeaseExecution {
   private int lastScanRecordCount;
   private long lastScanNanos;
 
-  LeaseExecution(WorkerContext context, RangeLease lease, ShardAccess shard) {
+  LeaseExecution(WorkerContext context, RangeLease lease, LeaseWork shard) {
     this.context = context;
     this.shard = shard;
     this.report = LeaseReport.newBuilder().setLeaseId(lease.getLeaseId());

@@ -25,7 +25,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** The fenced store requests of one lease. Thread-safe. */
-final class ShardAccess {
+final class ShardAccess implements LeaseWork {
   private final OperationRunner runner;
   private final FencedStore store;
   private final Format<?> format;
@@ -42,7 +42,9 @@ final class ShardAccess {
         .forEach(record -> quarantinedRevisions.put(record.getLocator(), record.getRevision()));
   }
 
-  CompletableFuture<ScanResponse> scanRecords(ByteString start, ByteString end, int maxBytes) {
+  @Override
+  public CompletableFuture<ScanResponse> scanRecords(
+      ByteString start, ByteString end, int maxBytes) {
     return runner.run(
         attempt ->
             store.scanRecords(
@@ -51,7 +53,10 @@ final class ShardAccess {
                     .setShard(lease.getShard())
                     .setFormat(format.getName())
                     .setRange(LocatorRange.newBuilder().setStart(start).setEnd(end))
-                    .setTargetVersion(lease.getExpectedState().getWriteVersion())
+                    .setTargetVersion(
+                        lease.hasPass()
+                            ? format.getNewestVersion()
+                            : lease.getExpectedState().getWriteVersion())
                     .setMinResidualVersion(lease.getExpectedState().getLiveVersions(0))
                     .setMaxBytes(maxBytes)
                     .addAllReadableVersions(format.getVersions())
@@ -59,7 +64,8 @@ final class ShardAccess {
   }
 
   /** Returns the conversion of the scanned records that are not quarantined. */
-  BatchConversion createConversion(ScanResponse scan) {
+  @Override
+  public BatchConversion createConversion(ScanResponse scan) {
     List<ScannedRecord> records = scan.getRecordsList();
     if (!quarantinedRevisions.isEmpty()) {
       records =
@@ -74,7 +80,9 @@ final class ShardAccess {
   }
 
   /** Stores the converted records of a batch. */
-  CompletableFuture<BatchResult> writeBatch(ByteString scanToken, BatchConversion.Result batch) {
+  @Override
+  public CompletableFuture<BatchResult> writeBatch(
+      ByteString scanToken, BatchConversion.Result batch) {
     return writeRecords(scanToken, batch.records())
         .thenApply(BatchResult.ofFailures(batch.failures())::combineWith);
   }

@@ -9,6 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,9 @@ final class BatchRound {
       return;
     }
     Progress current = addResponse(replicaIndex, response);
+    if (current.responseCount <= group.quorumSize && !response.getReplies(0).hasFailure()) {
+      group.getLink(replicaIndex).setOverdue(false);
+    }
     if (current.responseCount == group.quorumSize) {
       group.releaseBatch();
     }
@@ -75,9 +80,28 @@ final class BatchRound {
   }
 
   private void completeDecidedCalls() {
-    if (!completeCalls(progress, /* isFinal= */ false)) {
-      group.minorityTimer.addTask(() -> completeCalls(progress, /* isFinal= */ true));
+    Progress current = progress;
+    if (completeCalls(current, /* isFinal= */ false)) {
+      return;
     }
+    if (streamSilentLinks(current).allMatch(ReplicaLink::isOverdue)) {
+      completeCalls(current, /* isFinal= */ true);
+    } else {
+      // After a pause of this process, the response may already be in the socket.
+      group.minorityTimer.addTask(() -> group.runAfterReads(0, this::stopWaiting));
+    }
+  }
+
+  private void stopWaiting() {
+    Progress current = progress;
+    streamSilentLinks(current).forEach(link -> link.setOverdue(true));
+    completeCalls(current, /* isFinal= */ true);
+  }
+
+  private Stream<ReplicaLink> streamSilentLinks(Progress current) {
+    return IntStream.range(0, group.replicaCount)
+        .filter(index -> current.responses[index] == null)
+        .mapToObj(group::getLink);
   }
 
   void recordFailure(int replicaIndex, PhasegateException failure) {

@@ -12,12 +12,9 @@ import io.phasegate.core.format.Format;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.Failure;
-import io.phasegate.protocol.FleetState;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Entries of one format that have no table behind them, such as logins. Thread-safe.
@@ -27,17 +24,22 @@ import org.jspecify.annotations.Nullable;
  * complete on an I/O thread, so their callbacks must not block.
  */
 public final class Cache<T> {
-  private static final Duration SLOW_REPLICA_TIMEOUT = Duration.ofSeconds(5);
 
   private static final Duration MAX_TTL = Duration.ofDays(3650);
 
   private final OperationRunner runner;
   private final CacheQuorum quorum;
   private final Format<T> format;
+  private final List<CacheBinding> declaredBindings;
   private final HitDecoder<T> decoder;
 
   /** Applications get an instance from {@code Phasegate.getCache}. */
-  public Cache(OperationRunner runner, CacheQuorum quorum, Format<T> format) {
+  public Cache(
+      OperationRunner runner,
+      CacheQuorum quorum,
+      Format<T> format,
+      List<CacheBinding> declaredBindings) {
+    this.declaredBindings = declaredBindings;
     this.runner = runner;
     this.quorum = quorum;
     this.format = format;
@@ -49,10 +51,9 @@ public final class Cache<T> {
   }
 
   public CompletableFuture<ReadResult<T>> getAsync(String key) {
-    long startNanos = runner.getEnvironment().getMonotonicNanos();
     return runner.runWithRetries(
         Destination.forKey(OperationType.CACHE_READ, format, key, quorum.getGroupCount()),
-        attempt -> readEntry(attempt, key, startNanos),
+        attempt -> readEntry(attempt, key),
         ReadResult::fromError);
   }
 
@@ -91,60 +92,36 @@ public final class Cache<T> {
         WriteResult::fromError);
   }
 
-  private CompletableFuture<ReadResult<T>> readEntry(Attempt attempt, String key, long startNanos) {
+  private CompletableFuture<ReadResult<T>> readEntry(Attempt attempt, String key) {
     return quorum.readEntry(
         attempt,
         format,
         key,
-        replies -> ReadRules.findAgreedReply(replies) != null,
-        replies -> {
-          EntryReply current = ReadRules.findCurrentReply(replies);
-          return current != null
-              ? createResult(attempt, key, replies, current)
-              : awaitSlowReplica(attempt, key, replies, startNanos);
-        },
+        replies -> ReadRules.findCurrentReply(replies) != null,
+        replies -> CompletableFuture.completedFuture(createResult(attempt, key, replies)),
         CompletableFuture::failedFuture);
   }
 
-  /** One of the replicas that answered has lost its record of the key, so the slowest decides. */
-  private CompletableFuture<ReadResult<T>> awaitSlowReplica(
-      Attempt attempt, String key, Replies majority, long startNanos) {
-    return majority
-        .handleAllReplies(
-            replies -> {
-              EntryReply current = ReadRules.findCurrentReply(replies);
-              Failure slowReplicaFailure = ReadRules.findSlowReplicaFailure(replies);
-              long elapsedNanos = runner.getEnvironment().getMonotonicNanos() - startNanos;
-              if (current == null
-                  && slowReplicaFailure != null
-                  && elapsedNanos < SLOW_REPLICA_TIMEOUT.toNanos()) {
-                throw new PhasegateException(slowReplicaFailure);
-              }
-              return createResult(attempt, key, replies, current);
-            })
-        .thenCompose(Function.identity());
-  }
-
-  private CompletableFuture<ReadResult<T>> createResult(
-      Attempt attempt, String key, Replies replies, @Nullable EntryReply current) {
-    return CompletableFuture.completedFuture(
-        current != null && Replies.hasEnvelope(current)
-            ? decoder.decodeHit(attempt, replies.getGroup(), key, current)
-            : new ReadResult.Miss<>());
+  private ReadResult<T> createResult(Attempt attempt, String key, Replies replies) {
+    EntryReply current = ReadRules.findCurrentReply(replies);
+    return current != null && Replies.hasEnvelope(current) && !current.getTableBacked()
+        ? decoder.decodeHit(attempt, replies.getGroup(), key, current)
+        : new ReadResult.Miss<>();
   }
 
   private CompletableFuture<WriteResult> writeEntry(String key, T value, long ttlMillis) {
     return runner.runWithRetries(
         Destination.forKey(OperationType.CACHE_WRITE, format, key, quorum.getGroupCount()),
         attempt -> {
-          checkCacheOnly(attempt.state(), key);
+          checkCacheOnly(key);
           return quorum.writeEntry(attempt, format, key, value, ttlMillis);
         },
         WriteResult::fromError);
   }
 
-  private void checkCacheOnly(FleetState state, String key) {
-    for (CacheBinding binding : state.getCacheBindingsList()) {
+  /** The binding of another build must not break this one. */
+  private void checkCacheOnly(String key) {
+    for (CacheBinding binding : declaredBindings) {
       if (binding.getCacheFormat().equals(format.getName())
           && key.startsWith(binding.getKeyPrefix())) {
         throw new PhasegateException(

@@ -24,10 +24,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads, writes and invalidates envelopes on a majority of cache replicas. Thread-safe. */
 public final class CacheQuorum {
@@ -41,7 +41,6 @@ public final class CacheQuorum {
   private final Environment environment;
   private final CacheStore store;
   private final List<ReplicaGroup> groups;
-  private final HybridClock clock;
   private final AtomicLong lastRevision;
 
   public CacheQuorum(Environment environment, CacheStore store) {
@@ -52,7 +51,6 @@ public final class CacheQuorum {
         IntStream.range(0, store.getShardCount() / store.getReplicaCount())
             .mapToObj(index -> new ReplicaGroup(store, minorityTimer, index))
             .toList();
-    this.clock = new HybridClock(environment);
     this.lastRevision = new AtomicLong(environment.nextRandomLong() >>> 2);
     this.conversionLimiter = new IntervalLimiter(environment, CONVERSION_INTERVAL);
     this.refillLimiter = new IntervalLimiter(environment, REFILL_INTERVAL);
@@ -110,8 +108,9 @@ public final class CacheQuorum {
     return runWrite(
         attempt,
         key,
-        createCommand(EntryCommand.Kind.DELETE, attempt, format, key),
-        previous -> {});
+        createCommand(EntryCommand.Kind.RESERVE, attempt, format, key),
+        previous -> createCommand(EntryCommand.Kind.DELETE, attempt, format, key),
+        /* version= */ 0);
   }
 
   /** Makes one attempt to read a key from a majority, with the handlers of a {@link QuorumCall}. */
@@ -130,16 +129,22 @@ public final class CacheQuorum {
   <T> CompletableFuture<WriteResult> writeEntry(
       Attempt attempt, Format<T> format, String key, T value, long ttlMillis) {
     FormatState state = attempt.getFormatState(format.getName());
-    EntryCommand.Builder command =
-        createCommand(EntryCommand.Kind.SET, attempt, format, key)
-            .setTtlMillis(ttlMillis)
+    EntryCommand.Builder reservation =
+        createCommand(EntryCommand.Kind.RESERVE, attempt, format, key)
+            .setWriterVersion(format.getNewestVersion())
             .setMergeBelowVersion(format.isReadRequired(state) ? format.getNewestVersion() : 1);
-    setEnvelope(command, format.encode(value, state, null));
+    Envelope unmerged = format.encode(value, state, null);
     return runWrite(
         attempt,
         key,
-        command,
-        previous -> setEnvelope(command, format.encode(value, state, previous)));
+        reservation,
+        previous ->
+            createCommand(EntryCommand.Kind.SET, attempt, format, key)
+                .setWriterVersion(format.getNewestVersion())
+                .setTtlMillis(ttlMillis)
+                .setRevision(lastRevision.incrementAndGet())
+                .setEnvelope(previous == null ? unmerged : format.encode(value, state, previous)),
+        state.getWriteVersion());
   }
 
   static EntryCommand.Builder createCommand(
@@ -158,14 +163,18 @@ public final class CacheQuorum {
     return command;
   }
 
-  private void setEnvelope(EntryCommand.Builder command, Envelope envelope) {
-    command.setRevision(lastRevision.incrementAndGet()).setEnvelope(envelope);
-  }
-
   private CompletableFuture<WriteResult> runWrite(
-      Attempt attempt, String key, EntryCommand.Builder command, Consumer<Envelope> merger) {
+      Attempt attempt,
+      String key,
+      EntryCommand.Builder reservation,
+      Function<@Nullable Envelope, EntryCommand.Builder> writeFactory,
+      int version) {
     ReplicaGroup group = getGroup(attempt.state().getCacheReplicaMap(), key);
-    return new QuorumWrite(group, clock, command, merger).runRounds();
+    return new QuorumWrite(environment, group, reservation, writeFactory)
+        .runRounds()
+        .thenApply(
+            revision ->
+                new WriteResult.Acknowledged(revision, attempt.header().getEpoch(), version));
   }
 
   int getGroupCount() {

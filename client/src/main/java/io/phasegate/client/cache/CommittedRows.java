@@ -22,11 +22,14 @@ public record CommittedRows(CommitRequest request, CommitResponse response) {
             .setFormat(key.getFormat())
             .setKey(ByteString.copyFromUtf8(key.getKey()))
             .setRevision(response.getRevision());
-    if (response.getPutsStoredUnchanged()) {
-      for (RowWrite write : request.getWritesList()) {
-        if (write.hasPut() && isCopyOfRow(state, key, write)) {
-          return command.setHeader(request.getHeader()).setEnvelope(write.getPut());
-        }
+    for (int index = 0; index < request.getWritesCount(); index++) {
+      RowWrite write = request.getWrites(index);
+      if (write.hasPut()
+          && (response.getPutsStoredUnchanged() || response.containsMergedPuts(index))
+          && isCopyOfRow(state, key, write)) {
+        return command
+            .setHeader(request.getHeader())
+            .setEnvelope(response.getMergedPutsOrDefault(index, write.getPut()));
       }
     }
     return command;

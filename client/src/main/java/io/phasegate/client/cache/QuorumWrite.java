@@ -1,209 +1,159 @@
 package io.phasegate.client.cache;
 
-import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.WriteOrders;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.FillToken;
 import io.phasegate.protocol.WriteOrder;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One {@code set} or {@code delete} of a cache-only entry: repeats a round until a majority has
- * applied it with one order.
+ * One {@code set} or {@code delete} of a cache-only entry. It reserves an order on a majority,
+ * which also returns the entry to merge, and then writes with that order.
  *
- * <p>The first round uses the clock and tokens from earlier operations, so a key that nobody wrote
- * since then takes one round trip. A later round has an order above those that a majority reported,
- * and so above that of every write acknowledged before this one began.
+ * <p>This is single-decree Paxos between writer versions: a reservation makes the replica refuse
+ * lower writes of other writer versions, whose fields the merge has not seen. Writes of one writer
+ * version never refuse each other.
  */
 final class QuorumWrite {
-  private static final int MAX_ROUND_COUNT = 32;
+  private static final int MAX_ATTEMPT_COUNT = 32;
+  private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
+  private static final long MAX_BACKOFF_NANOS = 500_000_000;
 
+  private final Environment environment;
   private final ReplicaGroup group;
-  private final HybridClock clock;
-  private final EntryCommand.Builder command;
-  private final Consumer<Envelope> merger;
+  private final EntryCommand.Builder reservation;
+  private final Function<@Nullable Envelope, EntryCommand.Builder> writeFactory;
+  private final long startNanos;
 
-  /** A bit for each replica that applied the current entry and order in any round. */
-  private int appliedReplicas;
+  /** Above the order of every write that a replica had stored when this one began. */
+  private @Nullable WriteOrder minOrder;
 
-  /**
-   * A bit for each replica that has not replied yet, and whose token in the command therefore
-   * precedes the call. It revokes too few tokens to count towards the majority.
-   */
-  private int provisionalReplicas;
+  private int attemptCount = 1;
+  private boolean writeSent;
 
   /**
-   * Creates a write of {@code command}, to which it adds the tokens and the order.
+   * Creates a write that starts with the RESERVE command {@code reservation}.
    *
-   * @param merger merges the given stored envelope into {@code command}, under a new revision
+   * @param writeFactory given the entry to merge, if any, creates the DELETE or a SET with a new
+   *     revision
    */
   QuorumWrite(
+      Environment environment,
       ReplicaGroup group,
-      HybridClock clock,
-      EntryCommand.Builder command,
-      Consumer<Envelope> merger) {
+      EntryCommand.Builder reservation,
+      Function<@Nullable Envelope, EntryCommand.Builder> writeFactory) {
+    this.environment = environment;
     this.group = group;
-    this.clock = clock;
-    this.command = command;
-    this.merger = merger;
-    raiseOrder(WriteOrder.getDefaultInstance(), clock.generateTimestamp(0));
+    this.reservation = reservation;
+    this.writeFactory = writeFactory;
+    this.startNanos = environment.getMonotonicNanos();
   }
 
-  CompletableFuture<WriteResult> runRounds() {
-    return runRound(1);
-  }
-
-  private CompletableFuture<WriteResult> runRound(int roundNumber) {
-    if (group.getStartNumber() > command.getOrder().getStartNumber()) {
-      raiseOrder(command.getOrder(), command.getOrder().getTimestampMicros());
-    }
-    // Several I/O threads may test the replies at once, while one of them starts the next round.
-    int appliedBefore = appliedReplicas;
-    int provisional = provisionalReplicas;
+  /** Completes with the revision that a majority has applied, which is 0 for a delete. */
+  CompletableFuture<Long> runRounds() {
+    boolean isFirstRound = minOrder == null;
     return group.startCall(
         new QuorumCall<>(
-            command.build(),
-            replies -> isDecided(replies, appliedBefore, provisional),
-            replies -> handleReplies(roundNumber, replies),
-            QuorumWrite::handleFailure));
+            reservation.setPriority(attemptCount).build(),
+            replies ->
+                isPreviousEntryKnown(replies)
+                    && !(isFirstRound && ReservationRules.isOrderDisputed(replies)),
+            this::handleReservations,
+            this::handleFailure));
+  }
+
+  private boolean isPreviousEntryKnown(Replies replies) {
+    return isDelete() || ReadRules.findCurrentReply(replies) != null;
+  }
+
+  private boolean isDelete() {
+    return reservation.getWriterVersion() == 0;
+  }
+
+  private CompletableFuture<Long> handleReservations(Replies replies) {
+    boolean isFirstRound = minOrder == null;
+    if (minOrder == null) {
+      minOrder = ReservationRules.getMinOrder(replies);
+    }
+    EntryReply successor =
+        ReservationRules.findSuccessor(replies, reservation.getWriterVersion(), minOrder);
+    if (successor != null) {
+      return CompletableFuture.completedFuture(successor.getRevision());
+    }
+    WriteOrder order = ReservationRules.findGrantedOrder(replies);
+    if (order == null) {
+      return retryReservation(replies);
+    }
+    Replies granted = replies.selectReplies(reply -> ReservationRules.isGranted(reply, order));
+    EntryReply previous = ReadRules.findCurrentReply(granted);
+    if (WriteOrders.compareOrders(order, minOrder) < 0
+        || (previous == null && !isDelete() && isPreviousEntryKnown(replies))) {
+      if (!isFirstRound) {
+        return retryReservation(replies);
+      }
+      raiseRequestedOrder(replies);
+      return runRounds();
+    }
+    EntryCommand write =
+        writeFactory
+            .apply(
+                previous != null && Replies.hasEnvelope(previous)
+                    ? Replies.parseEnvelope(previous)
+                    : null)
+            .setOrder(order)
+            .build();
+    writeSent = true;
+    return group.startCall(
+        new QuorumCall<>(
+            write,
+            QuorumWrite::isWriteDecided,
+            outcomes ->
+                outcomes.hasMajority(EntryReply::getApplied)
+                    ? CompletableFuture.completedFuture(write.getRevision())
+                    : retryReservation(replies),
+            this::handleFailure));
+  }
+
+  private static boolean isWriteDecided(Replies replies) {
+    return replies.hasMajority(EntryReply::getApplied)
+        || replies.hasMajority(reply -> !reply.getApplied());
+  }
+
+  private void raiseRequestedOrder(Replies reservations) {
+    reservation.setOrder(
+        WriteOrders.getHigherOrder(
+            reservation.getOrder(), ReservationRules.getHighestOrder(reservations)));
+  }
+
+  private CompletableFuture<Long> retryReservation(Replies reservations) {
+    if (attemptCount == MAX_ATTEMPT_COUNT) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE,
+          "no majority of cache replicas applied the write in attemptCount=" + attemptCount);
+    }
+    raiseRequestedOrder(reservations);
+    if (++attemptCount <= IMMEDIATE_ATTEMPT_COUNT) {
+      return runRounds();
+    }
+    // A random delay separates writers that keep preempting each other.
+    long maxDelayNanos =
+        Math.min(MAX_BACKOFF_NANOS, 1 + (environment.getMonotonicNanos() - startNanos) / 2);
+    return Futures.createDelay(
+            environment,
+            Duration.ofNanos(Math.floorMod(environment.nextRandomLong(), maxDelayNanos)))
+        .thenCompose(unused -> runRounds());
   }
 
   /** Replicas apply a write independently, so a refusal by some does not exclude an effect. */
-  private static CompletableFuture<WriteResult> handleFailure(PhasegateException failure) {
-    return CompletableFuture.failedFuture(failure.withUnknownOutcome());
-  }
-
-  /**
-   * Another reply is needed to learn whether an entry that one replica returned is current, or in
-   * place of a reply that does not count.
-   */
-  private boolean isDecided(Replies replies, int appliedBefore, int provisional) {
-    int countedReplicas = appliedBefore | (replies.getReplicaBits() & ~provisional);
-    return Integer.bitCount(countedReplicas) >= group.quorumSize
-        && (replies.countReplies(Replies::hasEnvelope) == 0 || findEntryToMerge(replies) != null);
-  }
-
-  private CompletableFuture<WriteResult> handleReplies(int roundNumber, Replies replies) {
-    command.setOrderConfirmed(true);
-    WriteOrder highestRefusal = recordReplies(replies);
-    if (Integer.bitCount(appliedReplicas) >= group.quorumSize) {
-      WriteResult result =
-          new WriteResult.Acknowledged(
-              command.getRevision(),
-              command.getHeader().getEpoch(),
-              command.getEnvelope().getVersion());
-      if (Integer.bitCount(appliedReplicas) < group.replicaCount && !isSuperseded(replies)) {
-        replies.handleAllReplies(this::repairReplicas);
-      }
-      return CompletableFuture.completedFuture(result);
-    }
-    EntryReply previous = findEntryToMerge(replies);
-    if (previous != null) {
-      merger.accept(Replies.parseEnvelope(previous));
-    }
-    if (replies.countReplies(Replies::hasEnvelope) > 0) {
-      command.clearMergeBelowVersion();
-    }
-    if (previous != null || WriteOrders.compareOrders(highestRefusal, command.getOrder()) >= 0) {
-      long exceededMicros =
-          Math.max(highestRefusal.getTimestampMicros(), command.getOrder().getTimestampMicros());
-      long clockMicros = clock.generateTimestamp(exceededMicros);
-      // With the lowest possible order, any write that revokes the second round's token is likely
-      // to be higher, and so ends this one. Later rounds must overtake concurrent deletes.
-      raiseOrder(
-          WriteOrders.getHigherOrder(highestRefusal, command.getOrder()),
-          roundNumber == 1 ? exceededMicros + 1 : clockMicros);
-    }
-    addFirstTokens(replies);
-    if (roundNumber == MAX_ROUND_COUNT) {
-      throw PhasegateException.createUnknownOutcome(
-          ErrorCode.UNAVAILABLE,
-          "no majority of cache replicas applied the write in roundCount=" + roundNumber);
-    }
-    return runRound(roundNumber + 1);
-  }
-
-  private boolean isSuperseded(Replies replies) {
-    return replies.hasMajority(
-        reply -> WriteOrders.compareOrders(reply.getOrder(), command.getOrder()) > 0);
-  }
-
-  /** Marks the replicas that applied the write, and returns the highest order of the others. */
-  private WriteOrder recordReplies(Replies replies) {
-    WriteOrder highestRefusal = WriteOrder.getDefaultInstance();
-    for (int index = 0; index < group.replicaCount; index++) {
-      EntryReply reply = replies.findReply(index);
-      if (reply != null && reply.getApplied()) {
-        appliedReplicas |= (1 << index) & ~provisionalReplicas;
-      } else if (reply != null && (appliedReplicas & (1 << index)) == 0) {
-        highestRefusal = WriteOrders.getHigherOrder(highestRefusal, reply.getOrder());
-      }
-    }
-    return highestRefusal;
-  }
-
-  /**
-   * With these, a later round does not revoke the tokens of the writes that it overlaps. On a
-   * replica with no token in the command it would, and the writes of a hot key would starve there
-   * (journal/cache-peak.md).
-   */
-  private void addFirstTokens(Replies replies) {
-    if (command.getTokensCount() == 0) {
-      command.addAllTokens(group.listTokens());
-      provisionalReplicas = (1 << group.replicaCount) - 1;
-    }
-    for (int index = 0; index < group.replicaCount; index++) {
-      FillToken token = replies.getToken(index);
-      if (token.getIncarnation() != 0
-          && ((provisionalReplicas & (1 << index)) != 0
-              || token.getIncarnation() != command.getTokens(index).getIncarnation())) {
-        command.setTokens(index, token);
-        provisionalReplicas &= ~(1 << index);
-      }
-    }
-  }
-
-  /**
-   * Returns the latest returned entry, unless an acknowledged write may have replaced it: its
-   * fields must not return after a delete.
-   */
-  private static @Nullable EntryReply findEntryToMerge(Replies replies) {
-    EntryReply latest = replies.findHighest(Replies::hasEnvelope, Replies::compareOrders);
-    return latest != null && replies.hasMajority(other -> Replies.compareOrders(other, latest) <= 0)
-        ? latest
-        : null;
-  }
-
-  private void raiseOrder(WriteOrder lowerBound, long timestampMicros) {
-    command.setOrder(
-        WriteOrders.createOrder(
-            Math.max(command.getGeneration(), lowerBound.getGeneration()),
-            Math.max(group.getStartNumber(), lowerBound.getStartNumber()),
-            timestampMicros));
-    appliedReplicas = 0;
-  }
-
-  /**
-   * Sends the acknowledged write once more if a replica refused it and has nothing newer, and
-   * returns whether it did. The copy cannot undo a later write, because that has a higher order.
-   */
-  private boolean repairReplicas(Replies replies) {
-    WriteOrder order = command.getOrder();
-    boolean isMissing =
-        replies.countReplies(
-                reply ->
-                    !reply.getApplied() && WriteOrders.compareOrders(reply.getOrder(), order) < 0)
-            > 0;
-    if (isMissing) {
-      addFirstTokens(replies);
-      group.repairs.addCommand(command.clearMergeBelowVersion().build());
-    }
-    return isMissing;
+  private CompletableFuture<Long> handleFailure(PhasegateException failure) {
+    return CompletableFuture.failedFuture(writeSent ? failure.withUnknownOutcome() : failure);
   }
 }

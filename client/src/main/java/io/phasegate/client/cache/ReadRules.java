@@ -1,11 +1,8 @@
 package io.phasegate.client.cache;
 
 import io.phasegate.protocol.EntryReply;
-import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.Failure;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from the replies to a READ which entry, if any, a reader may return. */
@@ -57,10 +54,10 @@ final class ReadRules {
 
   private static boolean isCurrent(Replies replies, EntryReply candidate) {
     boolean isWrite =
-        candidate.getDeleted() || (Replies.hasEnvelope(candidate) && !candidate.getTableBacked());
+        candidate.getDeleted() || (candidate.getRevision() != 0 && !candidate.getTableBacked());
     // An entry that release 0.1.0 wrote to an external server has no order.
     return isWrite
-        && candidate.getOrder().getTimestampMicros() != 0
+        && candidate.getOrder().getSequence() != 0
         && replies.hasMajority(other -> !mayReplace(other, candidate));
   }
 
@@ -69,20 +66,9 @@ final class ReadRules {
     if (comparison != 0) {
       return comparison > 0;
     }
+    // Concurrent writes can share an order, so a replica without the entry may have lost the
+    // winner.
     return !candidate.getDeleted()
-        && (other.getDeleted() || other.getRevision() > candidate.getRevision());
-  }
-
-  /** Returns the failure of a replica that timed out or is overloaded, and so may answer later. */
-  static @Nullable Failure findSlowReplicaFailure(Replies replies) {
-    return IntStream.range(0, replies.getReplicaCount())
-        .mapToObj(replies::findFailure)
-        .filter(
-            failure ->
-                failure != null
-                    && (failure.getCode() == ErrorCode.TIMEOUT
-                        || failure.getCode() == ErrorCode.OVERLOADED))
-        .findFirst()
-        .orElse(null);
+        && (other.getRevision() == 0 || other.getRevision() > candidate.getRevision());
   }
 }

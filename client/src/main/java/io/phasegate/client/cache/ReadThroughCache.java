@@ -6,6 +6,7 @@ import io.phasegate.client.operation.Destination;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.result.ReadResult;
+import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Futures;
 import io.phasegate.protocol.CacheBinding;
@@ -72,7 +73,7 @@ public final class ReadThroughCache<T> {
         Destination.forKey(
             OperationType.CACHE_READ, source.tableFormat, rowKey, source.getShardCount()),
         attempt ->
-            isBindingComplete(attempt.state())
+            isBindingComplete(attempt.state()) && Limits.isWithinKeyLimit(keyPrefix + rowKey)
                 ? readEntry(attempt, rowKey, 1)
                 : readRow(attempt, rowKey, null),
         error -> new Lookup<>(ReadResult.fromError(error), false));
@@ -103,6 +104,9 @@ public final class ReadThroughCache<T> {
   private CompletableFuture<Lookup<T>> handleReplies(
       Attempt attempt, String rowKey, Replies replies, int readCount) {
     EntryReply hit = ReadRules.findRowEntry(replies);
+    if (hit != null && !source.isComplete(hit)) {
+      return readRow(attempt, rowKey, replies);
+    }
     if (hit != null) {
       replies.handleAllReplies(all -> refillReplicas(attempt, rowKey, all));
       return CompletableFuture.completedFuture(
@@ -116,7 +120,7 @@ public final class ReadThroughCache<T> {
               runner.getEnvironment(), FIRST_FILL_WAIT.multipliedBy(1L << (readCount - 1)))
           .thenCompose(unused -> readEntry(attempt, rowKey, readCount + 1));
     }
-    return readRow(attempt, rowKey, replies.getGroup());
+    return readRow(attempt, rowKey, replies);
   }
 
   /** Returns whether a replica lacks the entry and expects no other reader to fill it. */
@@ -131,17 +135,20 @@ public final class ReadThroughCache<T> {
   private boolean refillReplicas(Attempt attempt, String rowKey, Replies replies) {
     boolean isDue = isFillNeeded(replies) && quorum.refillLimiter.tryAcquire();
     if (isDue) {
-      readRow(attempt, rowKey, replies.getGroup());
+      readRow(attempt, rowKey, replies);
     }
     return isDue;
   }
 
-  /** Reads the table, and offers the row to the replicas of {@code group} unless that is null. */
+  /**
+   * Reads the table, and offers the row to the replicas that gave {@code replies} unless that is
+   * null.
+   */
   private CompletableFuture<Lookup<T>> readRow(
-      Attempt attempt, String rowKey, @Nullable ReplicaGroup group) {
+      Attempt attempt, String rowKey, @Nullable Replies replies) {
     // The tokens are taken first, so an invalidation either precedes the table read or revokes
     // them.
-    List<FillToken> tokens = group == null ? List.of() : group.listTokens();
+    List<FillToken> tokens = replies == null ? List.of() : replies.getGroup().listTokens();
     return source
         .readRow(attempt, rowKey)
         .thenApply(
@@ -152,8 +159,8 @@ public final class ReadThroughCache<T> {
               }
               absentRowHashes.compareAndSet(getSlot(rowKey), rowKey.hashCode(), 0);
               T value = source.decodeRow(runner.getMetrics(), row.getEnvelope());
-              if (group != null) {
-                fillReplicas(attempt, group, tokens, rowKey, row, value);
+              if (replies != null) {
+                fillReplicas(attempt, replies, tokens, rowKey, row, value);
               }
               return new Lookup<>(
                   new ReadResult.Value<>(value, row.getRevision(), row.getEnvelope().getVersion()),
@@ -167,20 +174,30 @@ public final class ReadThroughCache<T> {
 
   private void fillReplicas(
       Attempt attempt,
-      ReplicaGroup group,
+      Replies replies,
       List<FillToken> tokens,
       String rowKey,
       GetRowResponse row,
       T value) {
     try {
-      group.startCall(
-          QuorumCall.of(
-              CacheQuorum.createCommand(
-                      EntryCommand.Kind.FILL, attempt, source.cacheFormat, keyPrefix + rowKey)
-                  .setRevision(row.getRevision())
-                  .setEnvelope(source.encodeEntry(attempt, row.getEnvelope(), value))
-                  .addAllTokens(tokens)
-                  .build()));
+      replies
+          .getGroup()
+          .startCall(
+              QuorumCall.of(
+                  source
+                      .setEntry(
+                          CacheQuorum.createCommand(
+                              EntryCommand.Kind.FILL,
+                              attempt,
+                              source.cacheFormat,
+                              keyPrefix + rowKey),
+                          attempt,
+                          row,
+                          value,
+                          ReadRules.findRowEntry(replies))
+                      .setRevision(row.getRevision())
+                      .addAllTokens(tokens)
+                      .build()));
     } catch (PhasegateException e) {
       LOGGER.debug(
           "Not caching a value that cannot be encoded in format={}",

@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
@@ -24,11 +23,11 @@ final class ReplicaGroup {
   final int replicaCount;
   final int quorumSize;
   final MinorityTimer minorityTimer;
-  final RepairQueue repairs = new RepairQueue(command -> startCall(QuorumCall.of(command)));
+
   private final CacheStore store;
   private final int firstShard;
   private final List<ReplicaLink> links;
-  private final AtomicLong startNumber = new AtomicLong();
+
   private final Deque<QuorumCall<?>> unsentCalls = new ArrayDeque<>();
   private final BatchWindow window = new BatchWindow();
   private boolean sendScheduled;
@@ -70,9 +69,8 @@ final class ReplicaGroup {
     return Arrays.asList(tokens);
   }
 
-  /** Returns the highest start number that a replica has reported. */
-  long getStartNumber() {
-    return startNumber.get();
+  ReplicaLink getLink(int replicaIndex) {
+    return links.get(replicaIndex);
   }
 
   /** Runs {@code task} on a replica's I/O thread, once that has read every ready socket. */
@@ -120,7 +118,6 @@ final class ReplicaGroup {
     List<QuorumCall<?>> calls = takeBatch();
     EntryBatch.Builder batch = EntryBatch.newBuilder();
     calls.forEach(call -> batch.addCommands(call.command));
-    repairs.raiseEpoch(calls.get(0).command.getHeader().getEpoch());
     BatchRound round = new BatchRound(this, calls);
     for (int index = 0; index < replicaCount; index++) {
       sendBatch(round, index, batch);
@@ -133,12 +130,7 @@ final class ReplicaGroup {
         .get(replicaIndex)
         .sendBatch(
             batch,
-            response -> {
-              if (response.getStartNumber() > startNumber.get()) {
-                startNumber.accumulateAndGet(response.getStartNumber(), Math::max);
-              }
-              round.recordResponse(replicaIndex, response);
-            },
+            response -> round.recordResponse(replicaIndex, response),
             failure -> round.recordFailure(replicaIndex, failure));
   }
 }

@@ -24,7 +24,10 @@ final class ReplicaLink {
   private final CacheStore store;
   private final int shard;
   private final AtomicInteger silentBatchCount = new AtomicInteger();
+  private final AtomicInteger unansweredBatchCount = new AtomicInteger();
   private volatile FillToken latestToken = FillToken.getDefaultInstance();
+  private volatile boolean overdue;
+
   private final EntryBatch.Builder deferredWrites = EntryBatch.newBuilder();
   private boolean probePending;
 
@@ -33,13 +36,22 @@ final class ReplicaLink {
     this.shard = shard;
   }
 
+  /** Returns whether a wait for the replica has timed out since it last kept up. */
+  boolean isOverdue() {
+    return overdue;
+  }
+
+  void setOverdue(boolean overdue) {
+    if (this.overdue != overdue) {
+      this.overdue = overdue;
+    }
+  }
+
   FillToken getLatestToken() {
     return latestToken;
   }
 
-  /**
-   * Sends {@code batch} with this replica's shard and token, and passes the outcome to a handler.
-   */
+  /** Sends {@code batch} with this replica's shard, and passes the outcome to a handler. */
   void sendBatch(
       EntryBatch.Builder batch,
       Consumer<EntryBatchResponse> responseHandler,
@@ -56,11 +68,15 @@ final class ReplicaLink {
       return;
     }
     silentBatchCount.incrementAndGet();
+    unansweredBatchCount.incrementAndGet();
     store
-        .runBatch(batch.setShard(shard).setToken(latestToken).build())
+        .runBatch(batch.setShard(shard).build())
         .whenComplete(
             (response, error) -> {
               recordOutcome(response, error);
+              if (unansweredBatchCount.decrementAndGet() == 0 && error == null) {
+                setOverdue(false);
+              }
               if (error == null) {
                 responseHandler.accept(response);
               } else {
@@ -74,11 +90,8 @@ final class ReplicaLink {
     List<EntryBatch> batches = new ArrayList<>();
     for (EntryCommand command : commands) {
       if (command.getKind() != EntryCommand.Kind.READ
+          && command.getKind() != EntryCommand.Kind.RESERVE
           && command.getKind() != EntryCommand.Kind.FILL) {
-        if (deferredWrites.getCommandsCount() == 0) {
-          // A later token would let a deferred set pass a later write.
-          deferredWrites.setToken(latestToken);
-        }
         if (deferredWrites.addCommands(command).getCommandsCount()
             == CacheStore.MAX_COMMAND_COUNT) {
           batches.add(takeDeferredWrites());
@@ -115,6 +128,7 @@ final class ReplicaLink {
       latestToken = response.getToken();
     }
     boolean answered = error == null || PhasegateException.from(error).getFailure().hasFence();
+
     if (answered && silentBatchCount.getAndSet(0) >= MAX_SILENT_BATCH_COUNT) {
       sendDeferredBatch(takeDeferredWrites());
     }

@@ -6,7 +6,6 @@ import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.Failure;
-import io.phasegate.protocol.FillToken;
 import io.phasegate.store.driver.Messages;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +19,16 @@ final class Replies {
   private final BatchRound.Progress progress;
   private final int commandIndex;
 
+  /** A bit for each replica whose reply is ignored. */
+  private final int excludedReplicas;
+
   Replies(BatchRound round, BatchRound.Progress progress, int commandIndex) {
+    this(round, progress, commandIndex, 0);
+  }
+
+  private Replies(
+      BatchRound round, BatchRound.Progress progress, int commandIndex, int excludedReplicas) {
+    this.excludedReplicas = excludedReplicas;
     this.round = round;
     this.progress = progress;
     this.commandIndex = commandIndex;
@@ -38,28 +46,25 @@ final class Replies {
   @Nullable EntryReply findReply(int replicaIndex) {
     EntryBatchResponse response = progress.responses[replicaIndex];
     EntryReply reply = response == null ? null : response.getReplies(commandIndex);
-    return reply == null || reply.hasFailure() ? null : reply;
+    return reply == null || reply.hasFailure() || (excludedReplicas & (1 << replicaIndex)) != 0
+        ? null
+        : reply;
   }
 
-  @Nullable Failure findFailure(int replicaIndex) {
+  private @Nullable Failure findFailure(int replicaIndex) {
     EntryBatchResponse response = progress.responses[replicaIndex];
     EntryReply reply = response == null ? null : response.getReplies(commandIndex);
     return reply != null && reply.hasFailure() ? reply.getFailure() : null;
   }
 
-  /** Returns the token that came with a replica's reply, or else an invalid one. */
-  FillToken getToken(int replicaIndex) {
-    EntryBatchResponse response = progress.responses[replicaIndex];
-    return response == null ? FillToken.getDefaultInstance() : response.getToken();
-  }
-
-  /** Returns a bit for each replica that has replied. */
-  int getReplicaBits() {
-    int bits = 0;
+  /** Returns the replies that satisfy {@code condition}. */
+  Replies selectReplies(Predicate<EntryReply> condition) {
+    int excluded = 0;
     for (int index = 0; index < getReplicaCount(); index++) {
-      bits |= findReply(index) == null ? 0 : 1 << index;
+      EntryReply reply = findReply(index);
+      excluded |= reply != null && condition.test(reply) ? 0 : 1 << index;
     }
-    return bits;
+    return new Replies(round, progress, commandIndex, excluded);
   }
 
   int countReplies(Predicate<EntryReply> condition) {

@@ -5,6 +5,8 @@ import io.phasegate.client.operation.ClientMetrics;
 import io.phasegate.core.Limits;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.store.TableStore;
+import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.GetRowRequest;
@@ -12,20 +14,36 @@ import io.phasegate.protocol.GetRowResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The table behind a {@link ReadThroughCache}, and the mapping from its rows to entries. */
 public final class RowSource<T> {
   final Format<?> tableFormat;
   final Format<T> cacheFormat;
   private final TableStore table;
+
+  /**
+   * Identifies the versions from and to which this build derives; 0 if entries are copies of rows.
+   */
+  private final int derivationId;
+
   private final BiFunction<ClientMetrics, Envelope, T> rowDecoder;
 
   /**
-   * Creates a source whose entries are {@code derive} of a row. With one format, it is the
+   * Creates a source whose entries are {@code derive} of a row. If {@code copiesRows}, that is the
    * identity.
    */
   public <R> RowSource(
-      TableStore table, Format<R> tableFormat, Format<T> cacheFormat, Function<R, T> derive) {
+      TableStore table,
+      Format<R> tableFormat,
+      Format<T> cacheFormat,
+      Function<R, T> derive,
+      boolean copiesRows) {
+    this.derivationId =
+        copiesRows
+            ? 0
+            : Integer.MIN_VALUE
+                | (tableFormat.getNewestVersion() * 65_599 + cacheFormat.getNewestVersion());
     this.table = table;
     this.tableFormat = tableFormat;
     this.cacheFormat = cacheFormat;
@@ -47,12 +65,37 @@ public final class RowSource<T> {
     return rowDecoder.apply(metrics, row);
   }
 
-  /** Returns the entry for {@code row}. A copy of a row keeps its residuals for other builds. */
-  Envelope encodeEntry(Attempt attempt, Envelope row, T value) {
+  /** Returns whether {@code entry} has every field that this build would get from the row. */
+  boolean isComplete(EntryReply entry) {
+    return (int) entry.getDerivations() == derivationId
+        || (derivationId != 0 && (int) (entry.getDerivations() >>> Integer.SIZE) == derivationId);
+  }
+
+  /**
+   * Puts the entry for {@code row} into {@code fill}. It keeps the fields of other builds: the
+   * residuals of a copied row, or what another build derived from the same revision.
+   */
+  EntryCommand.Builder setEntry(
+      EntryCommand.Builder fill,
+      Attempt attempt,
+      GetRowResponse row,
+      T value,
+      @Nullable EntryReply stored) {
     FormatState state = attempt.getFormatState(cacheFormat.getName());
-    return tableFormat.getName().equals(cacheFormat.getName())
-        ? cacheFormat.convert(row, state)
-        : cacheFormat.encode(value, state, null);
+    if (derivationId == 0) {
+      return fill.setEnvelope(cacheFormat.convert(row.getEnvelope(), state));
+    }
+    long ownId = Integer.toUnsignedLong(derivationId);
+    if (stored == null
+        || stored.getDerivations() == 0
+        || stored.getRevision() != row.getRevision()) {
+      return fill.setDerivations(ownId).setEnvelope(cacheFormat.encode(value, state, null));
+    }
+    return fill.setDerivations(
+            isComplete(stored)
+                ? stored.getDerivations()
+                : (stored.getDerivations() << Integer.SIZE) | ownId)
+        .setEnvelope(cacheFormat.encode(value, state, Replies.parseEnvelope(stored)));
   }
 
   int getShardCount() {

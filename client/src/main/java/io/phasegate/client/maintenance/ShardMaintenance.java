@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,21 +54,33 @@ final class ShardMaintenance {
   }
 
   void pollShard() {
+    pollPendingWork(this::startPendingWork);
+  }
+
+  void pollInvalidations() {
+    pollPendingWork(this::startInvalidations);
+  }
+
+  private void pollPendingWork(Consumer<ListPendingWorkResponse> handler) {
     ListPendingWorkRequest request =
         ListPendingWorkRequest.newBuilder()
             .setShard(shard)
             .setInvalidationIdLimit(invalidationIdLimit)
             .setMaxInvalidationCount(MAX_INVALIDATION_COUNT)
             .build();
-    startJob("Polling", () -> table.listPendingWork(request).thenAccept(this::startPendingWork));
+    startJob("Polling", () -> table.listPendingWork(request).thenAccept(handler));
   }
 
-  private void startPendingWork(ListPendingWorkResponse work) {
+  private void startInvalidations(ListPendingWorkResponse work) {
     invalidationIdLimit = work.getNextInvalidationId();
     if (cache != null && work.getInvalidationsCount() > 0) {
       startJob(
           "Invalidation replay", () -> replayInvalidations(cache, work.getInvalidationsList()));
     }
+  }
+
+  private void startPendingWork(ListPendingWorkResponse work) {
+    startInvalidations(work);
     for (String format : work.getOutboxFormatsList()) {
       startJob(
           "Outbox relay for format=" + format,

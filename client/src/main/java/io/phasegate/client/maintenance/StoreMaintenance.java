@@ -10,7 +10,10 @@ import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.Stores;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Replays pending cache invalidations, relays abandoned outbox messages and advances inbox
@@ -23,6 +26,9 @@ public final class StoreMaintenance implements AutoCloseable {
   /** Limits the polls of a large table to 500 a second. */
   private static final long MIN_POLL_SPACING_MILLIS = 2;
 
+  /** Every application that reads through the cache polls during an outage. */
+  private static final long APPLICATION_POLL_SPACING_MILLIS = 100;
+
   private final Environment environment;
   private volatile boolean closed;
 
@@ -34,7 +40,29 @@ public final class StoreMaintenance implements AutoCloseable {
   public static StoreMaintenance start(Environment environment, Stores stores) {
     StoreMaintenance maintenance = new StoreMaintenance(environment);
     if (stores.getAll().containsKey(StoreKind.TABLE)) {
-      maintenance.scheduleShards(stores);
+      maintenance.scheduleShards(
+          maintenance.createRunner(), stores, MIN_POLL_SPACING_MILLIS, ShardMaintenance::pollShard);
+    }
+    return maintenance;
+  }
+
+  /**
+   * Starts to replay invalidations, and nothing else, in an application whenever {@code
+   * isLeaderAbsent}.
+   */
+  public static StoreMaintenance startInvalidationReplay(
+      OperationRunner runner, Stores stores, BooleanSupplier isLeaderAbsent) {
+    StoreMaintenance maintenance = new StoreMaintenance(runner.getEnvironment());
+    if (stores.getAll().keySet().containsAll(List.of(StoreKind.TABLE, StoreKind.CACHE))) {
+      maintenance.scheduleShards(
+          runner,
+          stores,
+          APPLICATION_POLL_SPACING_MILLIS,
+          shard -> {
+            if (isLeaderAbsent.getAsBoolean()) {
+              shard.pollInvalidations();
+            }
+          });
     }
     return maintenance;
   }
@@ -45,19 +73,25 @@ public final class StoreMaintenance implements AutoCloseable {
     closed = true;
   }
 
-  private void scheduleShards(Stores stores) {
-    OperationRunner runner = createRunner();
+  private void scheduleShards(
+      OperationRunner runner,
+      Stores stores,
+      long spacingMillis,
+      Consumer<ShardMaintenance> poller) {
     WatermarkCollector watermarks = new WatermarkCollector(environment, stores);
     int shardCount = stores.getTable().getShardCount();
     Duration interval =
-        Duration.ofMillis(Math.max(MIN_POLL_INTERVAL_MILLIS, shardCount * MIN_POLL_SPACING_MILLIS));
+        Duration.ofMillis(Math.max(MIN_POLL_INTERVAL_MILLIS, shardCount * spacingMillis));
     CacheQuorum cache =
         stores.getAll().containsKey(StoreKind.CACHE)
             ? new CacheQuorum(environment, stores.getCache())
             : null;
     for (int shard = 0; shard < shardCount; shard++) {
       ShardMaintenance maintenance = new ShardMaintenance(runner, stores, cache, watermarks, shard);
-      schedulePoll(maintenance, interval.multipliedBy(shard).dividedBy(shardCount), interval);
+      schedulePoll(
+          () -> poller.accept(maintenance),
+          interval.multipliedBy(shard).dividedBy(shardCount),
+          interval);
     }
   }
 
@@ -76,13 +110,13 @@ public final class StoreMaintenance implements AutoCloseable {
         new ClientMetrics(environment, new CompositeMeterRegistry()));
   }
 
-  private void schedulePoll(ShardMaintenance shard, Duration delay, Duration interval) {
+  private void schedulePoll(Runnable poll, Duration delay, Duration interval) {
     environment.schedule(
         delay,
         () -> {
           if (!closed) {
-            shard.pollShard();
-            schedulePoll(shard, interval, interval);
+            poll.run();
+            schedulePoll(poll, interval, interval);
           }
         });
   }

@@ -75,7 +75,8 @@ public final class EpochTracker {
     }
   }
 
-  synchronized void refuseOperationsPermanently(Failure failure) {
+  /** Makes every later attempt fail with {@code failure}. */
+  public synchronized void refuseOperationsPermanently(Failure failure) {
     refusal = failure;
     closed = true;
   }
@@ -104,7 +105,11 @@ public final class EpochTracker {
 
   private Epoch createEpoch(FleetState state) {
     RequestHeader header =
-        RequestHeader.newBuilder().setEpoch(state.getEpoch()).setSessionId(sessionId).build();
+        RequestHeader.newBuilder()
+            .setEpoch(state.getEpoch())
+            .setSessionId(sessionId)
+            .setClusterId(state.getCluster().getId())
+            .build();
     return new Epoch(new Attempt(state, header), new ReferenceCount());
   }
 

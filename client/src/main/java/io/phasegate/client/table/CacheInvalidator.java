@@ -4,9 +4,11 @@ import io.phasegate.client.cache.CommittedRows;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.TableRules;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.CacheKey;
+import io.phasegate.protocol.ChangedRows;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.CompletePendingWorkRequest;
@@ -24,6 +26,7 @@ import java.util.function.BiFunction;
  * in batches. A removal that is lost only makes the invalidation run again. Thread-safe.
  */
 public final class CacheInvalidator {
+  private static final int MAX_BATCH_KEY_COUNT = 1_000;
   private static final Duration BATCH_DELAY = Duration.ofMillis(250);
 
   private final Environment environment;
@@ -49,7 +52,10 @@ public final class CacheInvalidator {
         if ((write.hasPut() || write.hasDelete())
             && binding.getTableFormat().equals(write.getFormat())) {
           String cacheKey = binding.getKeyPrefix() + write.getKey();
-          Limits.checkKey(cacheKey);
+          if (!Limits.isWithinKeyLimit(cacheKey)) {
+            // No reader caches this row.
+            continue;
+          }
           request.addInvalidations(
               CacheKey.newBuilder().setFormat(binding.getCacheFormat()).setKey(cacheKey));
         }
@@ -80,6 +86,29 @@ public final class CacheInvalidator {
               }
               return response;
             });
+  }
+
+  /** Like {@link #invalidateCommit}, for the rows that the store itself changed in a commit. */
+  CompletableFuture<?> invalidateChangedRows(FleetState state, int shard, ChangedRows rows) {
+    CompletableFuture<?> invalidated = CompletableFuture.allOf();
+    if (rows.getRowsCount() == 0) {
+      return invalidated;
+    }
+    List<CacheKey> keys = TableRules.listCacheKeys(state, rows);
+    for (int start = 0; start < keys.size(); start += MAX_BATCH_KEY_COUNT) {
+      List<CacheKey> batch =
+          keys.subList(start, Math.min(keys.size(), start + MAX_BATCH_KEY_COUNT));
+      invalidated =
+          invalidated.thenCompose(unused -> cacheInvalidation.apply(batch, CommittedRows.UNKNOWN));
+    }
+    return invalidated.handle(
+        (unused, error) -> {
+          if (error != null) {
+            throw PhasegateException.from(error).withUnknownOutcome();
+          }
+          addCompletion(shard, rows.getInvalidationId());
+          return rows;
+        });
   }
 
   private synchronized void addCompletion(int shard, long invalidationId) {

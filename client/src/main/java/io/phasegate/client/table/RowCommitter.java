@@ -7,12 +7,14 @@ import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.RowWrite;
 import java.time.Duration;
 import java.util.List;
@@ -59,6 +61,34 @@ public final class RowCommitter {
                     extension.andThen((attempt, request) -> deadline.recordSend()))
                 .start()
                 .thenApply(Exchange::response));
+  }
+
+  /**
+   * Commits the only write of {@code request}, which was encoded for {@code expectedState}, and
+   * invalidates its cache entries. Fails with FAILED_PRECONDITION if the format has another state.
+   */
+  public CompletableFuture<CommitResponse> commitEncodedRow(
+      CommitRequest request, FormatState expectedState) {
+    String format = request.getWrites(0).getFormat();
+    return runner
+        .run(
+            attempt -> {
+              if (!attempt.getFormatState(format).equals(expectedState)) {
+                throw new PhasegateException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "format=%s has other versions at epoch=%d"
+                        .formatted(format, attempt.state().getEpoch()));
+              }
+              CommitRequest.Builder fenced = request.toBuilder().setHeader(attempt.header());
+              CacheInvalidator.addInvalidations(attempt.state(), fenced);
+              CommitRequest sent = fenced.build();
+              return table.commit(sent).thenApply(response -> new Exchange(sent, response));
+            })
+        .thenCompose(
+            exchange ->
+                invalidator
+                    .invalidateCommit(exchange.request(), exchange.response())
+                    .thenApply(unused -> exchange.response()));
   }
 
   /** Commits {@code mutations} as one foreground write. The future never fails. */
@@ -138,6 +168,10 @@ public final class RowCommitter {
           exchange ->
               invalidator
                   .invalidateCommit(exchange.request(), exchange.response())
+                  .thenCompose(
+                      unused ->
+                          invalidator.invalidateChangedRows(
+                              runner.getState(), shard, exchange.response().getChangedRows()))
                   .thenApply(unused -> exchange));
     }
 
@@ -172,11 +206,30 @@ public final class RowCommitter {
               encodedWrites -> {
                 CommitRequest.Builder request =
                     CommitRequest.newBuilder().setHeader(attempt.header()).setShard(shard);
-                encodedWrites.forEach(request::addWrites);
+                for (int index = 0; index < mutations.size(); index++) {
+                  request.addWrites(
+                      addOlderForms(
+                          attempt, mutations.get(index).format, encodedWrites.get(index)));
+                }
                 CacheInvalidator.addInvalidations(attempt.state(), request);
                 extension.accept(attempt, request);
                 return request.build();
               });
+    }
+
+    private RowWrite.Builder addOlderForms(
+        Attempt attempt, Format<?> format, RowWrite.Builder write) {
+      if (write.hasPut() && table.needsOlderForms(format.getName())) {
+        FormatState state = attempt.getFormatState(format.getName());
+        for (int version : state.getLiveVersionsList()) {
+          if (version < state.getWriteVersion()) {
+            write.addOlderForms(
+                0,
+                format.convert(write.getPut(), state.toBuilder().setWriteVersion(version).build()));
+          }
+        }
+      }
+      return write;
     }
 
     private void checkShard(RowMutation mutation) {

@@ -43,6 +43,7 @@ final class LogWriter implements AutoCloseable {
   private final Environment environment;
   private final EventLoop loop;
   private final int segmentBytes;
+  private final MeanDelay syncDelay = new MeanDelay();
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private RecordLocation lastSynced = new RecordLocation(0, 0, 0);
   private int paddedLength;
@@ -104,6 +105,17 @@ final class LogWriter implements AutoCloseable {
     return Optional.ofNullable(failure);
   }
 
+  /**
+   * Returns the mean duration of the batches since the previous call, or else the age of an
+   * unfinished one.
+   */
+  long takeSyncNanos() {
+    long meanNanos = syncDelay.takeMeanNanos();
+    return meanNanos == 0 && writing
+        ? environment.getMonotonicNanos() - batchStartNanos
+        : meanNanos;
+  }
+
   private synchronized List<Append> takeBatch() {
     List<Append> appends = batch;
     batch = new ArrayList<>();
@@ -135,6 +147,7 @@ final class LogWriter implements AutoCloseable {
       loop.schedule(RETRY_DELAY, () -> writeUntilSynced(appends));
       return;
     }
+    syncDelay.recordDelay(environment.getMonotonicNanos() - batchStartNanos);
     failure = null;
     scheduleNextBatch();
     appends.get(0).synced().complete(null);

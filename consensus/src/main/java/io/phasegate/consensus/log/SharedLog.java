@@ -72,6 +72,14 @@ public final class SharedLog implements AutoCloseable {
     return writer.findFailure();
   }
 
+  /**
+   * Returns how long a write took to become durable since the previous call, or 0 without one.
+   * Thread-safe.
+   */
+  public long takeSyncNanos() {
+    return writer.takeSyncNanos();
+  }
+
   @Override
   public void close() {
     writer.close();

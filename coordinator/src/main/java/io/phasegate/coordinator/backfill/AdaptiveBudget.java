@@ -147,7 +147,9 @@ final class AdaptiveBudget {
   }
 
   Map<String, Long> getP99Micros() {
-    return collectMeasured(OperationLatency::getP99Micros);
+    Map<String, Long> p99Micros = collectMeasured(OperationLatency::getP99Micros);
+    p99Micros.values().removeIf(micros -> micros == 0 || emptyWindowCount == WINDOWS_WITHOUT_LOAD);
+    return p99Micros;
   }
 
   /** Returns the highest target ratio of any operation type, and names that type as the reason. */

@@ -13,6 +13,6 @@ public interface BackfillHost {
   /** Receives every count that the backfill obtains. */
   void handleCounts(String format, StoreKind store, int shard, VersionCounts counts);
 
-  /** Pauses the format's change until an operator resumes it. */
+  /** Pauses the format's change until its quarantine is empty, or an operator resumes it. */
   void haltChange(String format, String reason);
 }

@@ -15,17 +15,22 @@ import io.phasegate.protocol.LeaseReport;
 import io.phasegate.protocol.LeaseTerms;
 import io.phasegate.protocol.ListQuarantineRequest;
 import io.phasegate.protocol.ListQuarantineResponse;
+import io.phasegate.protocol.PassStatus;
 import io.phasegate.protocol.QuarantineRequest;
 import io.phasegate.protocol.QuarantineResponse;
+import io.phasegate.protocol.RecordPass;
 import io.phasegate.protocol.RepairReport;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.Peer;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /**
  * Converts every format's records to its write version for as long as one coordinator replica
@@ -40,6 +45,7 @@ public final class BackfillService implements AutoCloseable {
   private final AdaptiveBudget budget;
   private final WorkerQueue workers;
   private final LeaseScheduler scheduler;
+  private final PassRegistry passes;
   private final Map<String, FormatJob> jobs = new TreeMap<>();
   private final Map<Long, CompletableFuture<?>> openResponses = new TreeMap<>();
   private long responseCount;
@@ -58,6 +64,8 @@ public final class BackfillService implements AutoCloseable {
     this.budget = new AdaptiveBudget(state.getBaselines(), minConcurrency);
     this.workers = new WorkerQueue(context);
     this.scheduler = new LeaseScheduler(context, workers, budget);
+    this.passes = new PassRegistry(context, scheduler);
+    scheduleRepeatedly(CHECKPOINT_INTERVAL, passes::saveCheckpoints);
     scheduleRepeatedly(SCHEDULING_INTERVAL, this::scheduleWork);
     scheduleRepeatedly(BUDGET_WINDOW, this::closeBudgetWindow);
     scheduleRepeatedly(
@@ -79,12 +87,31 @@ public final class BackfillService implements AutoCloseable {
                 if (job != null) {
                   job.close();
                 }
-                job = new FormatJob(context, format, target, job, scheduler::offerRanges);
+                job =
+                    new FormatJob(
+                        context, format, target, /* pass= */ null, job, scheduler::offerRanges);
                 jobs.put(format, job);
               }
               job.updateSettings(
                   state.getEpoch(), policies.getOrDefault(format, BackfillPolicy.DEFAULT));
             });
+  }
+
+  /** Sets the checks and named jobs to run, after {@link #updateTargets}. Idempotent. */
+  public void updatePasses(Collection<RecordPass> requestedPasses) {
+    passes.updatePasses(completedState, requestedPasses);
+  }
+
+  /**
+   * Checks the records of {@code format} again, because a client has met one that fails to convert.
+   */
+  public void repeatFinishedChecks(String format) {
+    passes.repeatFinishedChecks(format);
+  }
+
+  /** Returns the passes of {@code format}, or of all formats if it is empty. */
+  public List<PassStatus> listPasses(String format) {
+    return passes.listStatuses(format);
   }
 
   public void recordLatencies(List<LatencyReport> reports) {
@@ -102,18 +129,25 @@ public final class BackfillService implements AutoCloseable {
       return BackfillProgress.getDefaultInstance();
     }
     BackfillProgress.Builder progress =
-        job.getProgress().setWorkerCount(scheduler.countWorkers(job));
+        job.getProgress()
+            .setWorkerCount(scheduler.countWorkers(job))
+            .setLacksWorker(scheduler.lacksWorker(job));
     return progress
         .setThrottleReason(
             progress.getRemainingRecordCount() > 0 ? scheduler.describeLimit(job) : "")
         .build();
   }
 
-  /** Returns the latest number of records of each version, over the shards that have answered. */
+  /**
+   * Returns the latest number of records of each version, or none until every table and queue shard
+   * has answered.
+   */
   public Map<Integer, Long> getRecordCounts(String format) {
     Map<Integer, Long> totals = new TreeMap<>();
     FormatJob job = jobs.get(format);
-    if (job != null) {
+    if (job != null
+        && job.getShards().stream()
+            .allMatch(shard -> shard.hasCounts() || shard.id.store() == StoreKind.CACHE)) {
       for (ShardJob shard : job.getShards()) {
         shard
             .getCounts()
@@ -149,14 +183,22 @@ public final class BackfillService implements AutoCloseable {
 
   ListQuarantineResponse listQuarantine(ListQuarantineRequest request) {
     return ListQuarantineResponse.newBuilder()
-        .addAllRecords(getJob(request.getFormat()).quarantine.getRecords())
+        .addAllRecords(getQuarantineOwner(request.getFormat()).quarantine.getRecords())
         .build();
   }
 
   CompletableFuture<QuarantineResponse> manageQuarantine(QuarantineRequest request) {
     return trackResponse(
-        new QuarantineAction(context, workers, completedState, getJob(request.getFormat()), request)
+        new QuarantineAction(
+                context, workers, completedState, getQuarantineOwner(request.getFormat()), request)
             .execute());
+  }
+
+  private FormatJob getQuarantineOwner(String key) {
+    return Optional.ofNullable(jobs.get(key))
+        .filter(job -> !job.quarantine.getRecords().isEmpty())
+        .or(() -> passes.findQuarantineOwner(key))
+        .orElseGet(() -> getJob(key));
   }
 
   private FormatJob getJob(String format) {
@@ -178,8 +220,10 @@ public final class BackfillService implements AutoCloseable {
 
   private void scheduleWork() {
     workers.expireRequests();
-    jobs.values().forEach(job -> job.getShards().forEach(ShardJob::countIfDue));
-    scheduler.rebalanceLeases(jobs.values());
+    List<FormatJob> allJobs =
+        Stream.concat(jobs.values().stream(), passes.getJobs().stream()).toList();
+    allJobs.forEach(job -> job.getShards().forEach(ShardJob::countIfDue));
+    scheduler.rebalanceLeases(allJobs);
   }
 
   private void closeBudgetWindow() {

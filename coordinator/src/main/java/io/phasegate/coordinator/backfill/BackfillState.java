@@ -1,13 +1,18 @@
 package io.phasegate.coordinator.backfill;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.core.Limits;
+import io.phasegate.core.store.RecordPasses;
 import io.phasegate.protocol.BackfillCheckpoint;
 import io.phasegate.protocol.BackfillCommand;
 import io.phasegate.protocol.BackfillSnapshot;
 import io.phasegate.protocol.FormatBackfill;
+import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.LatencyBaselines;
 import io.phasegate.protocol.QuarantinedRecord;
+import io.phasegate.protocol.RecordPass;
+import io.phasegate.protocol.ShardCheckpoint;
 import io.phasegate.protocol.StoreKind;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,6 +26,8 @@ public final class BackfillState {
   /** The limit for each format. A backfill that reaches it stops. */
   static final int MAX_QUARANTINED_RECORDS = 10_000;
 
+  private static final int MAX_JOB_COUNT = 4096;
+
   private final Map<String, FormatBackfill> formats = new TreeMap<>();
   private LatencyBaselines baselines = LatencyBaselines.getDefaultInstance();
 
@@ -31,9 +38,43 @@ public final class BackfillState {
       case RELEASE ->
           releaseRecords(command.getFormat(), new HashSet<>(command.getRelease().getIdsList()));
       case BASELINES -> baselines = command.getBaselines();
+      case REMOVE_PASS -> formats.remove(command.getFormat());
       case COMMAND_NOT_SET -> {}
     }
     return command.getAuditDescription();
+  }
+
+  /** Starts a named job or replaces its settings, and returns whether that changed anything. */
+  public boolean configureJob(RecordPass job) {
+    String key = RecordPasses.formatKey(job);
+    FormatBackfill stored = getStoredBackfill(key);
+    if (!stored.hasJob()) {
+      Limits.checkSize("jobCount", listJobs().size() + 1L, MAX_JOB_COUNT);
+    }
+    formats.put(key, stored.toBuilder().setJob(job).build());
+    return !stored.getJob().equals(job);
+  }
+
+  public List<RecordPass> listJobs() {
+    return formats.values().stream()
+        .filter(FormatBackfill::hasJob)
+        .map(FormatBackfill::getJob)
+        .toList();
+  }
+
+  /**
+   * Returns the number of stored records on which the converters of {@code capability} are known to
+   * fail.
+   */
+  public int countCheckFailures(FormatCapability capability) {
+    return getStoredBackfill(RecordPasses.formatKey(RecordPasses.createCheck(capability)))
+        .getQuarantinedRecordsCount();
+  }
+
+  List<String> listCheckKeys() {
+    return formats.keySet().stream()
+        .filter(key -> key.contains("/") && !getStoredBackfill(key).hasJob())
+        .toList();
   }
 
   public BackfillSnapshot toSnapshot() {
@@ -80,14 +121,22 @@ public final class BackfillState {
         .getCheckpointsMap()
         .forEach(
             (shardName, shard) -> {
-              if (shard.getRangesCount() == 0) {
+              if (shard.equals(ShardCheckpoint.getDefaultInstance())) {
                 next.removeCheckpoints(shardName);
               } else {
                 next.putCheckpoints(shardName, shard);
               }
             });
     if (checkpoint.getQuarantinedRecordsCount() > 0) {
+      // A format's name addresses the lists of its conversion and its checks, so they share IDs.
+      String formatName = format.split("/", -1)[0];
+      next.setLastQuarantineId(getStoredBackfill(formatName).getLastQuarantineId());
       addQuarantinedRecords(next, checkpoint.getQuarantinedRecordsList());
+      formats.put(
+          formatName,
+          getStoredBackfill(formatName).toBuilder()
+              .setLastQuarantineId(next.getLastQuarantineId())
+              .build());
     }
     formats.put(format, next.build());
   }
@@ -119,9 +168,21 @@ public final class BackfillState {
         stored.getQuarantinedRecordsList().stream()
             .filter(record -> !ids.contains(record.getId()))
             .toList();
-    formats.put(
-        format,
-        stored.toBuilder().clearQuarantinedRecords().addAllQuarantinedRecords(kept).build());
+    FormatBackfill.Builder next =
+        stored.toBuilder().clearQuarantinedRecords().addAllQuarantinedRecords(kept);
+    if (stored.hasJob()) {
+      // In the same entry, so that no leader finishes the job without visiting the released rows
+      // again.
+      stored
+          .getCheckpointsMap()
+          .forEach(
+              (shardName, shard) -> {
+                if (!shard.getSettled()) {
+                  next.removeCheckpoints(shardName);
+                }
+              });
+    }
+    formats.put(format, next.build());
   }
 
   private record RecordAddress(StoreKind store, int shard, ByteString locator) {

@@ -1,12 +1,15 @@
 package io.phasegate.coordinator.backfill;
 
+import io.phasegate.core.store.RecordPasses;
 import io.phasegate.protocol.BackfillCheckpoint;
 import io.phasegate.protocol.BackfillCommand;
 import io.phasegate.protocol.BackfillProgress;
 import io.phasegate.protocol.FormatBackfill;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.QuarantinedRecord;
+import io.phasegate.protocol.RecordPass;
 import io.phasegate.protocol.ShardCheckpoint;
+import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.VersionCounts;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -29,6 +32,18 @@ final class FormatJob {
 
   final String format;
   final FormatState target;
+
+  /** Null for the conversion of the format. */
+  final @Nullable RecordPass pass;
+
+  /** Identifies this job in the replicated state. */
+  final String key;
+
+  /**
+   * The target of the checkpoints. Those of a pass stay valid when the format's versions change.
+   */
+  private final FormatState checkpointTarget;
+
   final Quarantine quarantine;
   private final BackfillContext context;
   private final Consumer<ShardJob> rangeListener;
@@ -47,14 +62,18 @@ final class FormatJob {
       BackfillContext context,
       String format,
       FormatState target,
+      @Nullable RecordPass pass,
       @Nullable FormatJob predecessor,
       Consumer<ShardJob> rangeListener) {
     this.context = context;
     this.format = format;
     this.target = target;
     this.rangeListener = rangeListener;
-    this.quarantine = new Quarantine(context, format, target);
-    FormatBackfill stored = context.state().getBackfill(format, target);
+    this.pass = pass;
+    this.key = pass == null ? format : RecordPasses.formatKey(pass);
+    this.checkpointTarget = pass == null ? target : FormatState.getDefaultInstance();
+    this.quarantine = new Quarantine(context, format, key, checkpointTarget);
+    FormatBackfill stored = context.state().getBackfill(key, checkpointTarget);
     this.convertedCount =
         predecessor != null && predecessor.target.getWriteVersion() == target.getWriteVersion()
             ? predecessor.convertedCount
@@ -63,12 +82,17 @@ final class FormatJob {
         .stores()
         .forEach(
             (kind, store) -> {
+              if (pass != null
+                  && kind != StoreKind.TABLE
+                  && (isNamedJob() || kind != StoreKind.QUEUE)) {
+                return;
+              }
               for (int index = 0; index < store.getShardCount(); index++) {
                 ShardId id = new ShardId(kind, index);
                 ShardCheckpoint checkpoint =
                     stored.getCheckpointsOrDefault(
                         id.getName(), ShardCheckpoint.getDefaultInstance());
-                shards.put(id, new ShardJob(context, this, id, checkpoint.getRangesList()));
+                shards.put(id, new ShardJob(context, this, id, checkpoint));
               }
             });
     rateSamples.add(new RateSample(context.getNowNanos(), convertedCount));
@@ -80,7 +104,8 @@ final class FormatJob {
    */
   void updateSettings(long newCompletedEpoch, BackfillPolicy newPolicy) {
     policy = newPolicy;
-    if (newCompletedEpoch > completedEpoch
+    if (pass == null
+        && newCompletedEpoch > completedEpoch
         && (completedEpoch == 0 || target.getLiveVersionsCount() > 1)) {
       completedEpoch = newCompletedEpoch;
       shards.values().forEach(ShardJob::restartWithoutDelay);
@@ -89,6 +114,10 @@ final class FormatJob {
 
   void close() {
     closed = true;
+  }
+
+  boolean isNamedJob() {
+    return pass != null && pass.getKind() == RecordPass.Kind.JOB;
   }
 
   boolean isClosed() {
@@ -149,7 +178,7 @@ final class FormatJob {
 
   void saveCheckpointIfChanged() {
     if (changedShards.isEmpty()
-        && context.state().getStoredBackfill(format).getTarget().equals(target)) {
+        && context.state().getStoredBackfill(key).getTarget().equals(checkpointTarget)) {
       return;
     }
     BackfillCheckpoint.Builder checkpoint = BackfillCheckpoint.newBuilder();
@@ -166,8 +195,11 @@ final class FormatJob {
         record ->
             checkpoint.addQuarantinedRecords(
                 record.toBuilder().setStore(shard.store()).setShard(shard.index())));
-    submitCheckpoint(checkpoint)
-        .thenRunAsync(() -> quarantine.haltIfFailuresRise(convertedCount), context.executor());
+    CompletableFuture<?> replicated = submitCheckpoint(checkpoint);
+    if (pass == null) {
+      replicated.thenRunAsync(
+          () -> quarantine.haltIfFailuresRise(convertedCount), context.executor());
+    }
   }
 
   void sampleRate() {
@@ -196,11 +228,11 @@ final class FormatJob {
   }
 
   private CompletableFuture<?> submitCheckpoint(BackfillCheckpoint.Builder checkpoint) {
-    checkpoint.setTarget(target).setConvertedRecordCount(convertedCount);
+    checkpoint.setTarget(checkpointTarget).setConvertedRecordCount(convertedCount);
     return context
         .host()
         .submitCommand(
-            BackfillCommand.newBuilder().setFormat(format).setCheckpoint(checkpoint).build());
+            BackfillCommand.newBuilder().setFormat(key).setCheckpoint(checkpoint).build());
   }
 
   private record RateSample(long timeNanos, long convertedCount) {}

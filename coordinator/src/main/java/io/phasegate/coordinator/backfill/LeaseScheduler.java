@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -84,13 +85,13 @@ final class LeaseScheduler {
       shard.finishLease(lease);
     } else if (report.getStatus() == LeaseReport.Status.FAILED) {
       formatFailures.put(
-          shard.job.format,
+          shard.job.key,
           "shard=" + shard.id.getName() + " failed with " + report.getFailureMessage());
       shard.recordFailure();
       returnLease(lease);
     } else if (context.hasElapsed(lease.lastProgressNanos, PROGRESS_TIMEOUT)) {
       formatFailures.put(
-          shard.job.format,
+          shard.job.key,
           "a lease of shard="
               + shard.id.getName()
               + " made no progress within timeoutSeconds="
@@ -146,12 +147,12 @@ final class LeaseScheduler {
     if (!job.isRunnable()) {
       return job.getStopReason();
     }
-    String failure = formatFailures.get(job.format);
+    String failure = formatFailures.get(job.key);
     if (failure != null) {
       return failure;
     }
-    if (formatLeaseCounts.getOrDefault(job.format, 0) == 0) {
-      return job.getShards().stream().anyMatch(ShardJob::hasAvailableRange)
+    if (formatLeaseCounts.getOrDefault(job.key, 0) == 0) {
+      return lacksWorker(job)
           ? "no backfill worker with codecs for versions="
               + job.target.getLiveVersionsList()
               + " is available"
@@ -161,6 +162,12 @@ final class LeaseScheduler {
       return "an operator set maxRecordsPerSecond=" + job.getPolicy().maxRecordsPerSecond();
     }
     return job.getPolicy().unthrottled() ? "" : budget.getThrottleReason();
+  }
+
+  boolean lacksWorker(FormatJob job) {
+    return job.isRunnable()
+        && formatLeaseCounts.getOrDefault(job.key, 0) == 0
+        && job.getShards().stream().anyMatch(ShardJob::hasAvailableRange);
   }
 
   private void recordProgress(Lease lease, LeaseReport report) {
@@ -181,7 +188,7 @@ final class LeaseScheduler {
     shard.recordConversions(recordCount);
     budget.recordStoreLag(report.getLagMillis());
     if (recordCount > 0 || report.getStatus() == LeaseReport.Status.FINISHED) {
-      formatFailures.remove(shard.job.format);
+      formatFailures.remove(shard.job.key);
     }
     if (report.getQuarantinedRecordsCount() > 0) {
       shard.job.addQuarantinedRecords(shard.id, report.getQuarantinedRecordsList());
@@ -242,6 +249,7 @@ final class LeaseScheduler {
             .setShard(shard.id.index())
             .setStart(lease.remainingRange.getStart())
             .setTerms(terms);
+    Optional.ofNullable(shard.job.pass).ifPresent(granted::setPass);
     shard
         .job
         .quarantine
@@ -263,7 +271,7 @@ final class LeaseScheduler {
             .setEnd(lease.remainingRange.getEnd())
             .setMaxRecordsPerSecond(
                 (double) shard.job.getPolicy().maxRecordsPerSecond()
-                    / formatLeaseCounts.getOrDefault(shard.job.format, 1))
+                    / formatLeaseCounts.getOrDefault(shard.job.key, 1))
             .build();
     lease.expiryNanos =
         context.getNowNanos() + LEASE_TIMEOUT.plusMillis(terms.getReportIntervalMillis()).toNanos();
@@ -279,7 +287,7 @@ final class LeaseScheduler {
       return AdaptiveBudget.MAX_CONCURRENCY;
     }
     return Math.max(
-        budget.getShardConcurrency(remainingShare),
+        budget.getShardConcurrency(shard.job.pass == null ? remainingShare : 1),
         shard.isShortRollback() ? SHORT_ROLLBACK_CONCURRENCY : 0);
   }
 
@@ -312,6 +320,6 @@ final class LeaseScheduler {
 
   private void adjustLeaseCounts(ShardJob shard, int delta) {
     shardLeaseCounts.merge(shard.id, delta, Integer::sum);
-    formatLeaseCounts.merge(shard.job.format, delta, Integer::sum);
+    formatLeaseCounts.merge(shard.job.key, delta, Integer::sum);
   }
 }

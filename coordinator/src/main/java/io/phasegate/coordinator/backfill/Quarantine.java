@@ -19,19 +19,20 @@ final class Quarantine {
 
   private final BackfillContext context;
   private final String format;
+  private final String key;
   private final FormatState target;
   private int acknowledgedCount;
 
-  Quarantine(BackfillContext context, String format, FormatState target) {
+  Quarantine(BackfillContext context, String format, String key, FormatState target) {
+    this.key = key;
     this.context = context;
     this.format = format;
     this.target = target;
-    this.acknowledgedCount =
-        context.state().getBackfill(format, target).getQuarantinedRecordsCount();
+    this.acknowledgedCount = context.state().getBackfill(key, target).getQuarantinedRecordsCount();
   }
 
   List<QuarantinedRecord> getRecords() {
-    return context.state().getBackfill(format, target).getQuarantinedRecordsList();
+    return context.state().getBackfill(key, target).getQuarantinedRecordsList();
   }
 
   List<QuarantinedRecord> getRecords(ShardId shard) {
@@ -104,7 +105,7 @@ final class Quarantine {
     records.forEach(record -> release.addIds(record.getId()));
     return context
         .host()
-        .submitCommand(BackfillCommand.newBuilder().setFormat(format).setRelease(release).build())
+        .submitCommand(BackfillCommand.newBuilder().setFormat(key).setRelease(release).build())
         .thenRunAsync(
             () -> acknowledgedCount = Math.min(acknowledgedCount, getRecords().size()),
             context.executor());

@@ -14,7 +14,9 @@ import io.phasegate.protocol.RepairRecordRequest;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.StoreKind;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One operator request to show, repair, retry or discard quarantined records. */
@@ -25,6 +27,12 @@ record QuarantineAction(
     FormatJob job,
     QuarantineRequest request) {
   CompletableFuture<QuarantineResponse> execute() {
+    if (job.isNamedJob() && request.getAction() != QuarantineRequest.Action.RETRY) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "action=%s does not apply to job=%s; correct the row or the function, then retry"
+              .formatted(request.getAction(), job.key));
+    }
     return switch (request.getAction()) {
       case SHOW -> inspectRecord();
       case RETRY ->
@@ -78,10 +86,10 @@ record QuarantineAction(
         .thenComposeAsync(unused -> job.quarantine.releaseRecords(records), context.executor())
         .thenApplyAsync(
             unused -> {
-              records.stream()
-                  .map(ShardId::of)
-                  .distinct()
-                  .forEach(id -> job.getShard(id).restartWithoutDelay());
+              Set<ShardId> shardIds = records.stream().map(ShardId::of).collect(Collectors.toSet());
+              job.getShards().stream()
+                  .filter(shard -> job.pass != null || shardIds.contains(shard.id))
+                  .forEach(ShardJob::restartWithoutDelay);
               return QuarantineResponse.getDefaultInstance();
             },
             context.executor());

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The backfill of one format on one shard: count, divide into ranges, convert, and count again.
@@ -36,6 +37,10 @@ final class ShardJob {
   final ShardId id;
   private final BackfillContext context;
   private final long startNanos;
+
+  /** Null unless the job is a {@link RecordPass}, which ends after one scan and uses no counts. */
+  private final @Nullable PassProgress passProgress;
+
   private final Deque<LocatorRange> pendingRanges = new ArrayDeque<>();
   private final List<Lease> leases = new ArrayList<>();
   private VersionCounts counts = VersionCounts.getDefaultInstance();
@@ -50,12 +55,13 @@ final class ShardJob {
   private int unproductivePassCount;
   private int failureCount;
 
-  ShardJob(BackfillContext context, FormatJob job, ShardId id, List<LocatorRange> checkpoint) {
+  ShardJob(BackfillContext context, FormatJob job, ShardId id, ShardCheckpoint checkpoint) {
     this.context = context;
     this.startNanos = context.getNowNanos();
     this.job = job;
     this.id = id;
-    pendingRanges.addAll(checkpoint);
+    pendingRanges.addAll(checkpoint.getRangesList());
+    passProgress = job.pass == null ? null : new PassProgress(context, job.pass, id, checkpoint);
     nextCountNanos = context.getNowNanos();
     nextPassNanos = nextCountNanos;
     nextLeaseNanos = nextCountNanos;
@@ -63,6 +69,10 @@ final class ShardJob {
 
   VersionCounts getCounts() {
     return counts;
+  }
+
+  boolean hasCounts() {
+    return counts.getFenceEpoch() > 0;
   }
 
   long getRemainingCount() {
@@ -89,6 +99,9 @@ final class ShardJob {
   ShardCheckpoint getCheckpoint() {
     ShardCheckpoint.Builder checkpoint = ShardCheckpoint.newBuilder().addAllRanges(pendingRanges);
     leases.forEach(lease -> checkpoint.addRanges(lease.remainingRange));
+    if (passProgress != null) {
+      checkpoint.setScanned(passProgress.scanned).setSettled(passProgress.settled);
+    }
     return checkpoint.build();
   }
 
@@ -96,7 +109,13 @@ final class ShardJob {
    * Counts periodically while records remain, because applications also rewrite and remove them.
    */
   void countIfDue() {
-    if (!counting
+    if (passProgress != null) {
+      if (!passProgress.scanned && !isPassRunning()) {
+        pendingRanges.add(LocatorRange.getDefaultInstance());
+        job.announceRanges(this);
+      }
+      passProgress.settleIfDue(() -> job.recordProgress(this, 0));
+    } else if (!counting
         && (!countCurrent || remainingCount > 0 || isPassRunning())
         && context.getNowNanos() - nextCountNanos >= 0) {
       startCount();
@@ -105,6 +124,15 @@ final class ShardJob {
 
   /** Counts at once, and starts a pass without delay if records remain. */
   void restartWithoutDelay() {
+    if (passProgress != null) {
+      passProgress.scanned = passProgress.settled;
+      if (!passProgress.scanned) {
+        pendingRanges.clear();
+        pendingRanges.add(LocatorRange.getDefaultInstance());
+        job.announceRanges(this);
+      }
+      return;
+    }
     unproductivePassCount = 0;
     nextPassNanos = context.getNowNanos();
     startCount();
@@ -151,7 +179,7 @@ final class ShardJob {
 
   /** Halves the range that has run longest without a split, if that is at least {@code minAge}. */
   void splitSlowestLease(Duration minAge) {
-    if (splitting || !pendingRanges.isEmpty() || leases.isEmpty()) {
+    if (splitting || job.isNamedJob() || !pendingRanges.isEmpty() || leases.isEmpty()) {
       return;
     }
     Lease lease =
@@ -176,7 +204,10 @@ final class ShardJob {
   }
 
   private void finishPassIfComplete() {
-    if (!isPassRunning()) {
+    if (passProgress != null) {
+      passProgress.scanned = !isPassRunning();
+      job.recordProgress(this, 0);
+    } else if (!isPassRunning()) {
       nextPassNanos = computeBackoffDeadline(unproductivePassCount++, MAX_PASS_DELAY);
       startCount();
     }

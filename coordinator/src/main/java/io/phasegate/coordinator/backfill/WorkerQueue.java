@@ -75,6 +75,7 @@ final class WorkerQueue {
             .setTaskId(context.environment().nextRandomLong())
             .setFormat(job.format)
             .setState(job.target)
+            .setChecksNewestVersion(job.pass != null)
             .setEnvelope(envelope)
             .build();
     Repair repair = new Repair(job, store, task, new CompletableFuture<>(), context.getNowNanos());
@@ -153,6 +154,8 @@ final class WorkerQueue {
             .anyMatch(
                 format ->
                     format.getFormat().equals(job.format)
+                        && (job.pass == null
+                            || format.getPassNamesList().contains(job.pass.getName()))
                         && format.getVersionsList().containsAll(job.target.getLiveVersionsList()));
   }
 }

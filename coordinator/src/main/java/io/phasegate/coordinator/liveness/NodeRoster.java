@@ -2,11 +2,14 @@ package io.phasegate.coordinator.liveness;
 
 import io.phasegate.coordinator.state.MemberRegistry;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
+import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.EvictMembers;
+import io.phasegate.protocol.ReplaceCacheReplica;
 import io.phasegate.protocol.StoreKind;
 import java.util.List;
 import java.util.stream.Stream;
@@ -43,6 +46,22 @@ public final class NodeRoster {
                     || node.address().host().equals(command.getHost()))
         .map(NodeConfig::id)
         .toList();
+  }
+
+  /**
+   * Throws INVALID_ARGUMENT if another node has the address: it would form a majority by itself.
+   */
+  public void checkAddressUnused(ReplaceCacheReplica replacement, CacheReplicaMap replicaMap) {
+    for (NodeConfig node : nodes) {
+      if (!node.id().equals(replacement.getNodeId())
+          && replicaMap
+              .getReplacedAddressesOrDefault(node.id(), node.address().toString())
+              .equalsIgnoreCase(Address.parse(replacement.getAddress()).toString())) {
+        throw new PhasegateException(
+            ErrorCode.INVALID_ARGUMENT,
+            "address=" + replacement.getAddress() + " belongs to nodeId=" + node.id());
+      }
+    }
   }
 
   /** Throws NOT_FOUND unless {@code nodeId} is a built-in cache node. */

@@ -17,6 +17,7 @@ import io.phasegate.protocol.UnregisteredProcess;
 import io.phasegate.protocol.VersionLayout;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Admits processes, and registers the formats and cache bindings that they introduce. */
 public final class Admission {
@@ -78,6 +79,19 @@ public final class Admission {
       reserveVersions(build);
       members.registerMember(identity, request.getKind(), build);
     }
+  }
+
+  /** Registers the formats and versions of a build that is about to run, or throws its refusal. */
+  void registerBuild(ServiceBuild build, long timeMillis) {
+    Optional<PhasegateException> refusal = findRefusal(build);
+    if (refusal.isPresent()) {
+      throw refusal.get();
+    }
+    members.checkCapacity(build);
+    registerDefinitions(
+        RegisterRequest.newBuilder().addAllCapabilities(build.getCapabilitiesList()).build(),
+        timeMillis);
+    cancelUnsupportedProposal(build);
   }
 
   /** Makes a member of a process that a shard admitted, so that steps and verdicts include it. */
@@ -163,6 +177,7 @@ public final class Admission {
     FleetState.Builder state = committedState.toBuilder();
     for (CacheBinding binding : newBindings) {
       state.getCacheBindingsList().forEach(other -> checkDisjointKeys(binding, other));
+      state.getRemovedCacheBindingsList().forEach(other -> checkDisjointKeys(binding, other));
       state.addCacheBindings(binding);
     }
     for (FormatCapability capability : newFormats) {
@@ -223,7 +238,9 @@ public final class Admission {
   }
 
   private boolean isBindingRegistered(CacheBinding binding) {
-    return steps.getCommittedState().getCacheBindingsList().stream()
+    FleetState state = steps.getCommittedState();
+    return Stream.concat(
+            state.getCacheBindingsList().stream(), state.getRemovedCacheBindingsList().stream())
         .anyMatch(
             other ->
                 other.getTableFormat().equals(binding.getTableFormat())

@@ -11,6 +11,7 @@ import io.phasegate.protocol.AdminResult;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ContractChange;
 import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.HaltCause;
 import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.PauseChange;
 import io.phasegate.protocol.Phase;
@@ -68,10 +69,7 @@ final class ChangeCommands {
           "targetVersion=%d of format=%s must be above version=%d; use rollback to return to a live version"
               .formatted(targetVersion, format, fromVersion));
     }
-    Limits.checkSize(
-        "unfinishedChangeCount",
-        changes.listUnfinishedChanges(format).size() + 1L,
-        MAX_CHAIN_LENGTH);
+    checkChainLength(format, 1);
     Set<Hold> holds = new TreeSet<>(command.getHoldsList());
     if (!command.hasContractDelayMillis()) {
       holds.add(Hold.BEFORE_CONTRACT);
@@ -90,6 +88,13 @@ final class ChangeCommands {
             "started the change from version=%d to version=%d with holds=%s"
                 .formatted(fromVersion, targetVersion, holds))
         .setChange(change);
+  }
+
+  void checkChainLength(String format, int addedChangeCount) {
+    Limits.checkSize(
+        "unfinishedChangeCount",
+        (long) changes.listUnfinishedChanges(format).size() + addedChangeCount,
+        MAX_CHAIN_LENGTH);
   }
 
   AdminResult.Builder promoteChange(PromoteChange command) {
@@ -129,17 +134,20 @@ final class ChangeCommands {
         command.getReason().isEmpty() ? "requested by an operator" : command.getReason();
     return updateChanges(
         command.getFormat(),
-        change -> change.getPauseReason().isEmpty(),
+        change ->
+            change.getPauseReason().isEmpty()
+                || (change.getHaltCause() != HaltCause.NOT_HALTED
+                    && command.getHaltCause() == HaltCause.NOT_HALTED),
         "paused: " + reason,
-        change -> change.toBuilder().setPauseReason(reason));
+        change -> change.toBuilder().setPauseReason(reason).setHaltCause(command.getHaltCause()));
   }
 
   AdminResult.Builder resumeChange(ResumeChange command) {
     return updateChanges(
         command.getFormat(),
-        change -> true,
+        change -> !command.getOnlyHalt() || change.getHaltCause() != HaltCause.NOT_HALTED,
         "resumed",
-        change -> change.toBuilder().clearPauseReason());
+        change -> change.toBuilder().clearPauseReason().clearHaltCause());
   }
 
   AdminResult.Builder throttleChange(ThrottleChange command) {
@@ -184,7 +192,12 @@ final class ChangeCommands {
       Phase phase = isExpanded(change) ? Phase.ROLLING_BACK : Phase.ROLLED_BACK;
       steps.abandonOperations(change);
       changes.putChange(
-          change.toBuilder().clearHolds().clearPauseReason().clearMaxRecordsPerSecond().build());
+          change.toBuilder()
+              .clearHolds()
+              .clearPauseReason()
+              .clearHaltCause()
+              .clearMaxRecordsPerSecond()
+              .build());
       changes.setPhase(change.getId(), phase, timeMillis);
     }
     // The step runs even if the write version stays: it raises the fence that the count needs,
@@ -250,7 +263,9 @@ final class ChangeCommands {
   }
 
   private static Change.Builder releaseHold(Change change, Hold hold) {
-    return change.toBuilder()
+    return (hold == Hold.BEFORE_EXPAND
+            ? change.toBuilder().clearRevertWindow()
+            : change.toBuilder())
         .clearHolds()
         .addAllHolds(change.getHoldsList().stream().filter(other -> other != hold).toList());
   }

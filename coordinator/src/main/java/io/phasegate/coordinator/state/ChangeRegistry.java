@@ -44,6 +44,13 @@ public final class ChangeRegistry {
     return unfinishedChanges.values().stream().map(Change::getFormat).distinct().toList();
   }
 
+  /** Returns the PENDING changes that have a revert window, running or not. */
+  public List<Change> listChangesInRevertWindow() {
+    return unfinishedChanges.values().stream()
+        .filter(change -> change.getPhase() == Phase.PENDING && change.hasRevertWindow())
+        .toList();
+  }
+
   public boolean isRollingBack(String format) {
     return listUnfinishedChanges(format).stream()
         .anyMatch(change -> change.getPhase() == Phase.ROLLING_BACK);

@@ -4,11 +4,13 @@ import io.phasegate.coordinator.backfill.BackfillState;
 import io.phasegate.coordinator.log.CoordinatorSnapshot;
 import io.phasegate.coordinator.log.Eviction;
 import io.phasegate.coordinator.log.LogCommand;
+import io.phasegate.core.store.RecordPasses;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.AdminResult;
 import io.phasegate.protocol.BackfillCommand;
 import io.phasegate.protocol.MemberKind;
 import io.phasegate.protocol.MemberStatus.Verdict;
+import io.phasegate.protocol.RecordPass;
 import java.util.Optional;
 
 /**
@@ -31,6 +33,7 @@ public final class CoordinatorState {
   private final StepTransitions transitions;
   private final ChangeCommands changeCommands;
   private final FleetCommands fleetCommands;
+  private final Releases releases;
   private final BackfillState backfill = new BackfillState();
   private long termCount;
 
@@ -53,11 +56,12 @@ public final class CoordinatorState {
     auditLog = new AuditLog(snapshot.getAuditEntriesList(), steps);
     changes = new ChangeRegistry(snapshot.getChangesList(), steps, auditLog);
     recentRequestIds = new RecentIds(snapshot.getRecentRequestIdsList());
-    planner = new StepPlanner(steps, members, changes);
+    planner = new StepPlanner(steps, members, changes, backfill);
     admission = new Admission(steps, members, versions, changes, auditLog);
     transitions = new StepTransitions(steps, versions, changes, planner);
     changeCommands = new ChangeCommands(steps, members, changes, transitions);
     fleetCommands = new FleetCommands(steps, members, transitions);
+    releases = new Releases(steps, members, changes, admission, changeCommands);
     backfill.restore(snapshot.getBackfill());
   }
 
@@ -121,6 +125,9 @@ public final class CoordinatorState {
       case BEGIN_TERM -> {
         termCount++;
         startCountInTerm = 0;
+        if (command.hasCluster()) {
+          new ClusterBinding(steps, auditLog).bindCluster(command.getCluster(), timeMillis);
+        }
         admission.commitInitialState();
       }
       case REGISTER -> {
@@ -139,12 +146,19 @@ public final class CoordinatorState {
           transitions.commitProposal(command.getLegacyCommitProposalId(), timeMillis);
       case FENCE_EPOCH -> steps.recordFence(command.getFenceEpoch());
       case COMPLETE -> transitions.completeStep(command.getComplete(), timeMillis);
+      case CANCEL_PROPOSAL_ID -> {
+        if (command.getCancelProposalId() == steps.getProposalId()) {
+          steps.cancelProposal();
+        }
+      }
       case ZERO_COUNT -> transitions.recordZeroCount(command.getZeroCount(), timeMillis);
       case BACKFILL -> applyBackfillCommand(command.getBackfill(), timeMillis);
+      case WINDOW_PROGRESS -> releases.recordProgress(command.getWindowProgress());
       case ADMIN -> result = applyAdminCommand(command);
       case ACTION_NOT_SET ->
           throw new IllegalStateException("the log has a command that this release does not know");
     }
+    releases.updateWindows();
     transitions.proposeReadyStep(timeMillis);
     return result;
   }
@@ -171,6 +185,17 @@ public final class CoordinatorState {
     }
   }
 
+  private AdminResult.Builder configureJob(RecordPass job) {
+    steps.checkFormat(job.getFormat());
+    return AdminResults.createUnchanged(
+            "job=%s is %s with maxRecordsPerSecond=%d"
+                .formatted(
+                    RecordPasses.formatKey(job),
+                    job.getPaused() ? "paused" : "started",
+                    job.getMaxRecordsPerSecond()))
+        .setChanged(backfill.configureJob(job));
+  }
+
   private void evictMember(Eviction eviction, long timeMillis) {
     Optional<Member> member = members.findMember(eviction.getSessionId());
     member.ifPresent(members::removeMember);
@@ -194,6 +219,8 @@ public final class CoordinatorState {
     AdminResult.Builder result =
         switch (command.getActionCase()) {
           case START -> changeCommands.startChange(command.getStart(), timeMillis);
+          case APPLY -> releases.applyBuild(command.getApply(), timeMillis);
+          case CONFIGURE_JOB -> configureJob(command.getConfigureJob());
           case PROMOTE -> changeCommands.promoteChange(command.getPromote());
           case CONTRACT -> changeCommands.contractChange(command.getContract());
           case ROLLBACK -> changeCommands.rollBackChange(command.getRollback(), timeMillis);
@@ -207,6 +234,8 @@ public final class CoordinatorState {
               logCommand.getKeepsRecordedBuild()
                   ? fleetCommands.recordBuild(command.getRecordBuild())
                   : fleetCommands.replaceRememberedBuild(command.getRecordBuild());
+          case REMOVE_CACHE_BINDING ->
+              BindingRemoval.disableBinding(steps, command.getRemoveCacheBinding());
           case REPLACE_CACHE_REPLICA ->
               fleetCommands.replaceCacheReplica(command.getReplaceCacheReplica());
           case ACTION_NOT_SET ->

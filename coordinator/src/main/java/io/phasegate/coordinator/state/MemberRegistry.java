@@ -2,6 +2,7 @@ package io.phasegate.coordinator.state;
 
 import io.phasegate.coordinator.log.MembersSnapshot;
 import io.phasegate.core.Limits;
+import io.phasegate.membership.ReservedServices;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.MemberKind;
 import io.phasegate.protocol.ServiceBuild;
@@ -153,7 +154,9 @@ public final class MemberRegistry {
     sessionIds.remove(member.getSessionId());
     if (sessionIds.isEmpty()) {
       sessionIdsByBuild.remove(build);
-      if (build.getCapabilitiesCount() > 0 && !isServiceRunning(build.getService())) {
+      if (build.getCapabilitiesCount() > 0
+          && !build.getService().equals(ReservedServices.WORKER)
+          && !isServiceRunning(build.getService())) {
         rememberBuild(build);
       }
     }

@@ -3,6 +3,7 @@ package io.phasegate.coordinator.state;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
+import io.phasegate.core.store.RecordPasses;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.ErrorCode;
@@ -11,6 +12,7 @@ import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.MemberKind;
+import io.phasegate.protocol.RecordPass;
 import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.protocol.ServiceBuild;
 import io.phasegate.protocol.StartChange;
@@ -74,7 +76,7 @@ public final class RequestChecks {
     Limits.checkSize(
         "commandBytes",
         command.getSerializedSize(),
-        command.hasRecordBuild() ? MAX_REQUEST_BYTES : MAX_COMMAND_BYTES);
+        command.hasRecordBuild() || command.hasApply() ? MAX_REQUEST_BYTES : MAX_COMMAND_BYTES);
     Limits.checkSize("operatorLength", command.getOperator().length(), MAX_NAME_LENGTH);
     switch (command.getActionCase()) {
       case START -> {
@@ -95,7 +97,20 @@ public final class RequestChecks {
                 || !evict.getHost().isEmpty(),
             "evict needs a sessionId, an instance or a host");
       }
+      case APPLY -> {
+        checkBuild(command.getApply().getBuild());
+        checkNotNegative("revertWindowMillis", command.getApply().getRevertWindowMillis());
+      }
+      case CONFIGURE_JOB -> {
+        RecordPass job = command.getConfigureJob();
+        RecordPasses.checkJobName(job.getName());
+        checkArgument(
+            job.getKind() == RecordPass.Kind.JOB, "kind=" + job.getKindValue() + " must be JOB");
+        checkNotNegative("maxRecordsPerSecond", job.getMaxRecordsPerSecond());
+      }
       case RECORD_BUILD -> checkBuild(command.getRecordBuild());
+      case REMOVE_CACHE_BINDING ->
+          checkName("cacheFormat", command.getRemoveCacheBinding().getFormat());
       case REPLACE_CACHE_REPLICA -> checkAddress(command.getReplaceCacheReplica().getAddress());
       case ACTION_NOT_SET ->
           throw new PhasegateException(

@@ -1,5 +1,6 @@
 package io.phasegate.coordinator.state;
 
+import io.phasegate.coordinator.backfill.BackfillState;
 import io.phasegate.coordinator.log.Operation;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.Hold;
@@ -16,8 +17,10 @@ public final class StepPlanner {
   private final Steps steps;
   private final MemberRegistry members;
   private final ChangeRegistry changes;
+  private final BackfillState backfill;
 
-  StepPlanner(Steps steps, MemberRegistry members, ChangeRegistry changes) {
+  StepPlanner(Steps steps, MemberRegistry members, ChangeRegistry changes, BackfillState backfill) {
+    this.backfill = backfill;
     this.steps = steps;
     this.members = members;
     this.changes = changes;
@@ -80,14 +83,42 @@ public final class StepPlanner {
     return Optional.empty();
   }
 
+  /** Returns the number of unconvertible records that keep a change of {@code apply} revertible. */
+  public int countBlockingRecords(Change change) {
+    return members
+        .streamBuilds()
+        .flatMap(build -> build.getCapabilitiesList().stream())
+        .filter(
+            capability ->
+                change.hasRevertWindow() && capability.getFormat().equals(change.getFormat()))
+        .mapToInt(backfill::countCheckFailures)
+        .max()
+        .orElse(0);
+  }
+
   private boolean canExpand(Change change) {
     return !change.getHoldsList().contains(Hold.BEFORE_EXPAND)
+        && !isInRevertWindow(change)
+        && countBlockingRecords(change) == 0
         && members
             .streamBuilds()
             .noneMatch(
                 build -> Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion()))
         && findTargetLayout(change).isPresent()
         && ConverterRules.findDisagreeingBuilds(members, change).isEmpty();
+  }
+
+  /** An earlier change's running window counts, because expanding this version would end it. */
+  private boolean isInRevertWindow(Change change) {
+    return changes.listChangesInRevertWindow().stream()
+        .filter(
+            other ->
+                other.getId() == change.getId()
+                    || (other.getFormat().equals(change.getFormat())
+                        && other.getId() < change.getId()
+                        && other.getRevertWindow().getRunning()))
+        .map(Change::getRevertWindow)
+        .anyMatch(window -> window.getElapsedMillis() < window.getDurationMillis());
   }
 
   private Optional<Operation> planSwitch(Change change) {

@@ -90,6 +90,7 @@ final class StepTransitions {
         case SWITCH -> changes.setPhase(changeId, Phase.MIGRATING, timeMillis);
         case CONTRACT -> changes.setPhase(changeId, Phase.STABLE, timeMillis);
         case ROLLBACK_CONTRACT -> changes.setPhase(changeId, Phase.ROLLED_BACK, timeMillis);
+        case REGISTER -> BindingRemoval.removeBinding(steps, operation.getDisabledBinding());
         case SEAL_REPLICA_MAP -> publishReplicaMap(operation.getReplacement());
         default -> {}
       }

@@ -10,8 +10,11 @@ import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ChangeStatus;
 import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.RevertWindow;
 import io.phasegate.protocol.ServiceBuild;
+import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -66,6 +69,8 @@ final class ChangeBlockers {
 
   private void addExpandBlockers() {
     addHold(Hold.BEFORE_EXPAND, "promote");
+    addRevertWindow();
+    addQuarantine(state.getPlanner().countBlockingRecords(change));
     addConverterBlocker();
     MemberRegistry members = state.getMembers();
     int version = change.getTargetVersion();
@@ -101,6 +106,33 @@ final class ChangeBlockers {
     }
   }
 
+  private void addQuarantine(long recordCount) {
+    if (recordCount > 0) {
+      blockers.add(
+          Blocker.Kind.QUARANTINE,
+          "recordCount=" + recordCount + " could not be converted",
+          "run `phasegate quarantine list " + format + "`, then repair, retry or discard them");
+    }
+  }
+
+  private void addRevertWindow() {
+    RevertWindow window = change.getRevertWindow();
+    long remainingMillis = window.getDurationMillis() - window.getElapsedMillis();
+    if (remainingMillis > 0) {
+      String remaining =
+          Duration.ofSeconds((remainingMillis - 1) / 1000 + 1)
+              .toString()
+              .substring("PT".length())
+              .toLowerCase(Locale.ROOT);
+      blockers.add(
+          Blocker.Kind.REVERT_WINDOW,
+          window.getRunning()
+              ? "the revert window ends in about " + remaining
+              : "the revert window of " + remaining + " starts when the last old build is gone",
+          "wait, or run `phasegate promote " + format + "`");
+    }
+  }
+
   private void addConverterBlocker() {
     List<ServiceBuild> builds = ConverterRules.findDisagreeingBuilds(state.getMembers(), change);
     if (!builds.isEmpty()) {
@@ -131,12 +163,7 @@ final class ChangeBlockers {
   private void addBackfillBlockers(Predicate<Integer> isObsoleteVersion) {
     addHold(Hold.BEFORE_BACKFILL, "promote");
     long quarantinedCount = status.getBackfill().getQuarantinedRecordCount();
-    if (quarantinedCount > 0) {
-      blockers.add(
-          Blocker.Kind.QUARANTINE,
-          "recordCount=" + quarantinedCount + " could not be converted",
-          "run `phasegate quarantine list " + format + "`, then repair, retry or discard them");
-    }
+    addQuarantine(quarantinedCount);
     long remainingCount =
         status.getRecordCountsMap().entrySet().stream()
             .filter(entry -> isObsoleteVersion.test(entry.getKey()))

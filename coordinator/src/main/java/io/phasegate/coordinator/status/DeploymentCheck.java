@@ -9,11 +9,15 @@ import io.phasegate.protocol.CanDeployResponse;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.ServiceBuild;
 import io.phasegate.protocol.VersionLayout;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Answers whether a build can be deployed, or rolled back to, now. */
 public final class DeploymentCheck {
@@ -21,6 +25,7 @@ public final class DeploymentCheck {
 
   public static CanDeployResponse checkBuild(CoordinatorState state, ServiceBuild build) {
     CanDeployResponse.Builder response = CanDeployResponse.newBuilder();
+    boolean temporary = true;
     for (FormatCapability capability : build.getCapabilitiesList()) {
       String format = capability.getFormat();
       List<Change> unsupportedChanges =
@@ -32,7 +37,19 @@ public final class DeploymentCheck {
               .getAdmission()
               .findRefusal(
                   build.toBuilder().clearCapabilities().addCapabilities(capability).build());
+      int failureCount = state.getBackfill().countCheckFailures(capability);
+      if (failureCount > 0) {
+        temporary = false;
+        response.addBlockers(
+            Blockers.createBlocker(
+                Blocker.Kind.QUARANTINE,
+                "the build's converters fail on recordCount=%d of format=%s"
+                    .formatted(failureCount, format),
+                "run `phasegate quarantine list %s` and repair them, or correct the converter and raise its revision"
+                    .formatted(format)));
+      }
       if (refusal.isPresent()) {
+        temporary &= willBeAdmitted(state, capability);
         boolean isConverterConflict =
             refusal.get().getCode() == ErrorCode.NOT_ADMITTED
                 && FenceRules.findMissingCodec(
@@ -59,7 +76,36 @@ public final class DeploymentCheck {
                         .formatted(format, change.getTargetVersion())));
       }
     }
-    return response.setDeployable(response.getBlockersCount() == 0).build();
+    return response
+        .setDeployable(response.getBlockersCount() == 0)
+        .setTemporary(temporary && response.getBlockersCount() > 0)
+        .build();
+  }
+
+  /**
+   * Returns whether the build lacks only versions that changes will remove with no further command.
+   */
+  private static boolean willBeAdmitted(CoordinatorState state, FormatCapability capability) {
+    FormatState format =
+        state
+            .getSteps()
+            .getCommittedState()
+            .getFormatsOrDefault(capability.getFormat(), FormatState.getDefaultInstance());
+    List<Integer> builtVersions =
+        capability.getVersionsList().stream().map(VersionLayout::getVersion).toList();
+    Set<Integer> finalVersions = new TreeSet<>(format.getLiveVersionsList());
+    for (Change change : state.getChanges().listUnfinishedChanges(capability.getFormat())) {
+      if (change.getPhase() == Phase.ROLLING_BACK) {
+        finalVersions.remove(change.getTargetVersion());
+      } else if (change.getHoldsCount() == 0
+          && change.getPauseReason().isEmpty()
+          && change.getTargetVersion() <= builtVersions.get(0)) {
+        finalVersions.remove(change.getFromVersion());
+        finalVersions.add(change.getTargetVersion());
+      }
+    }
+    return !builtVersions.containsAll(format.getLiveVersionsList())
+        && builtVersions.containsAll(finalVersions);
   }
 
   private static String describeNextAction(CoordinatorState state, FormatCapability capability) {

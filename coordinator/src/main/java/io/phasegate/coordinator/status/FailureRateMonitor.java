@@ -48,6 +48,11 @@ public final class FailureRateMonitor {
             .formatted(baselineCount, windowCount, WINDOW.toSeconds()));
   }
 
+  /** Returns whether the current window has too few failures to halt a change of {@code format}. */
+  public boolean hasFewFailures(String format) {
+    return windowCounts.getOrDefault(format, 0L) < MIN_RISE;
+  }
+
   public void closeWindow() {
     Predicate<String> measuresBaseline =
         format -> formatsWithoutBaseline.contains(format) || !isMonitored(format);

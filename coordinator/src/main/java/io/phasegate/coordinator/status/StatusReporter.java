@@ -17,11 +17,16 @@ import io.phasegate.protocol.Blocker;
 import io.phasegate.protocol.BuildStatus;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ChangeStatus;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FleetStatus;
+import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.MemberStatus;
 import io.phasegate.protocol.MemberStatus.Verdict;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.ServiceBuild;
+import io.phasegate.protocol.VersionLayout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -66,6 +71,7 @@ public final class StatusReporter {
             .setCompletedEpoch(steps.getCompletedState().getEpoch())
             .setSessionCount(members.countApplicationSessions())
             .addAllBlockers(verdictBlockers)
+            .addAllPasses(backfill.listPasses(format))
             .setLastConfirmRoundMicros(
                 TimeUnit.MICROSECONDS.convert(barrier.getLastRoundDuration()))
             .putAllForegroundP99Micros(backfill.getForegroundP99Micros());
@@ -101,8 +107,30 @@ public final class StatusReporter {
                     .forEach(layout -> layout.clearFields().clearEncodings().clearConverter()));
     return BuildStatus.newBuilder()
         .setBuild(summary)
+        .addAllDeletableCodecs(listDeletableCodecs(build))
         .setSessionCount(state.getMembers().countMembers(build))
         .build();
+  }
+
+  private List<FormatCapability> listDeletableCodecs(ServiceBuild build) {
+    FleetState completedState = state.getSteps().getCompletedState();
+    List<FormatCapability> deletable = new ArrayList<>();
+    for (FormatCapability capability : build.getCapabilitiesList()) {
+      FormatState format = completedState.getFormatsMap().get(capability.getFormat());
+      List<VersionLayout> versions =
+          capability.getVersionsList().stream()
+              .filter(layout -> format != null && layout.getVersion() < format.getLiveVersions(0))
+              .map(layout -> VersionLayout.newBuilder().setVersion(layout.getVersion()).build())
+              .toList();
+      if (!versions.isEmpty()) {
+        deletable.add(
+            FormatCapability.newBuilder()
+                .setFormat(capability.getFormat())
+                .addAllVersions(versions)
+                .build());
+      }
+    }
+    return deletable;
   }
 
   private ChangeStatus describeChange(Change change, List<Blocker> verdictBlockers) {

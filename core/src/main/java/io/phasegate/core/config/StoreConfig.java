@@ -31,4 +31,12 @@ public record StoreConfig(
                     (shard * replicaCount + (index + leaderOffset) % replicaCount) % nodes.size()))
         .toList();
   }
+
+  /** Returns the shards of which {@code node} holds a replica, in ascending order. */
+  public List<Integer> listShards(NodeConfig node) {
+    return IntStream.range(0, shardCount)
+        .filter(shard -> getReplicas(shard).contains(node))
+        .boxed()
+        .toList();
+  }
 }

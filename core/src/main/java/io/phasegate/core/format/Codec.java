@@ -16,6 +16,15 @@ public interface Codec<T> {
 
   T decode(ByteString payload) throws IOException;
 
+  /**
+   * Returns whether {@code encoded}, the encoding of the value that {@code stored} decodes to, has
+   * all the data of {@code stored}. A record for which it has not is never converted. Override this
+   * if a value has several encodings, unless they are JSON or differ at every call by a nonce.
+   */
+  default boolean isEquivalent(ByteString stored, ByteString encoded) throws IOException {
+    return stored.equals(encoded);
+  }
+
   /** Returns a map from field path to type description, from which the fingerprint is computed. */
   default Map<String, String> describeLayout() {
     return Map.of();

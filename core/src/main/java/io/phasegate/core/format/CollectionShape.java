@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A type with any number of elements of one shape. */
@@ -60,7 +61,7 @@ sealed interface CollectionShape extends Shape {
   record ListShape(
       Codec<Object> codec,
       Shape element,
-      @Nullable String key,
+      @Nullable Supplier<StructShape.Field> key,
       Function<List<Object>, Object> factory)
       implements CollectionShape {
     @Override
@@ -70,14 +71,10 @@ sealed interface CollectionShape extends Shape {
 
     @Override
     public Map<String, Object> toEntries(Object collection) {
-      StructShape.Field keyField =
-          Objects.requireNonNull(((StructShape) element).findField(Objects.requireNonNull(key)));
+      StructShape.Field keyField = Objects.requireNonNull(key).get();
       Map<String, Object> entries = new LinkedHashMap<>();
       Map<String, Integer> duplicateCounts = new HashMap<>();
-      for (Object value :
-          collection instanceof Object[] array
-              ? Arrays.asList(array)
-              : (Collection<?>) collection) {
+      for (Object value : getElements(collection)) {
         String segment = hashKey(keyField, value);
         if (entries.containsKey(segment)) {
           segment += "." + duplicateCounts.merge(segment, 1, Integer::sum);
@@ -90,6 +87,12 @@ sealed interface CollectionShape extends Shape {
     @Override
     public Object fromEntries(Map<String, Object> entries) {
       return factory.apply(new ArrayList<>(entries.values()));
+    }
+
+    static Collection<?> getElements(Object collection) {
+      return collection instanceof Object[] array
+          ? Arrays.asList(array)
+          : (Collection<?>) collection;
     }
 
     /** Both versions have the key, so a residual must not keep it after the element is erased. */

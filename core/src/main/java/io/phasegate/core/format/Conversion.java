@@ -1,12 +1,11 @@
 package io.phasegate.core.format;
 
-import io.phasegate.protocol.Residual;
+import com.google.protobuf.Message;
 import io.phasegate.protocol.ResidualData;
 import io.phasegate.protocol.ResidualField;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** One direction between two adjacent versions. */
 record Conversion(
@@ -14,61 +13,90 @@ record Conversion(
     Version target,
     Converter<Object, Object> forward,
     Converter<Object, Object> backward) {
-  private static final int RESIDUAL_ENCODING_VERSION = 1;
-
   Conversion reverse() {
     return new Conversion(target, source, backward, forward);
   }
 
   Object convertForward(Object sourceValue) {
-    return Objects.requireNonNull(forward.function.apply(sourceValue), "a converter returned null");
+    Object result =
+        Objects.requireNonNull(forward.function.apply(sourceValue), "a converter returned null");
+    return source.isProtobuf() && target.isProtobuf()
+        ? UnknownFields.removeIntroducedFields((Message) result, (Message) sourceValue)
+        : result;
   }
 
   Object convertBackward(Object targetValue) {
     return reverse().convertForward(targetValue);
   }
 
-  /** Converts {@code sourceValue} and merges the target version's residual into the result. */
-  Object convertAndMerge(Object sourceValue, @Nullable Residual targetResidual) throws IOException {
-    Object converted = convertForward(sourceValue);
-    if (targetResidual == null) {
+  /** Converts {@code sourceValue} and merges the fields of the target version's residual. */
+  Object convertAndMerge(Object sourceValue, ResidualData residual) throws IOException {
+    Object converted = convertStoredValue(sourceValue);
+    List<ResidualField> fields = residual.getFieldsList();
+    if (fields.isEmpty()) {
       return converted;
     }
-    ResidualData data = ResidualData.parseFrom(targetResidual.getData());
-    if (data.getEncodingVersion() != RESIDUAL_ENCODING_VERSION) {
-      throw new IOException(
-          "the residual of version=%d has unknown encodingVersion=%d"
-              .formatted(target.number(), data.getEncodingVersion()));
-    }
-    if (forward.merge != null) {
-      Object previous = FieldPatch.applyFields(target.shape(), converted, data.getFieldsList());
-      return Objects.requireNonNull(
-          forward.merge.merge(converted, previous), "a merge function returned null");
-    }
-    return new ResidualMerge(this, sourceValue, converted).restoreFields(data.getFieldsList());
+    return forward.merge == null
+        ? new ResidualMerge(this, sourceValue, converted).restoreFields(fields)
+        : restoreAllFields(converted, fields);
   }
 
-  /** Returns what {@code targetValue} lacks of {@code sourceValue}, or null if it lacks nothing. */
-  @Nullable Residual computeResidual(Object sourceValue, Object targetValue) throws IOException {
+  /** Returns what {@code targetValue} lacks of {@code sourceValue}. */
+  ResidualData.Builder computeResidual(Object sourceValue, Object targetValue) throws IOException {
+    Object roundTripped = convertBackward(targetValue);
     List<ResidualField> fields =
-        FieldDiff.findDifferences(source.shape(), sourceValue, convertBackward(targetValue));
-    if (fields.isEmpty()) {
-      return null;
-    }
-    if (forward.lossless) {
+        FieldDiff.findDifferences(source.shape(), sourceValue, roundTripped);
+    if (forward.lossless && !fields.isEmpty()) {
       throw new IOException(
           "the converter from version=%d to version=%d is declared lossless but loses field=%s"
               .formatted(source.number(), target.number(), fields.get(0).getPathList()));
     }
-    return Residual.newBuilder()
-        .setVersion(source.number())
-        .setConvertedVersion(target.number())
-        .setData(
-            ResidualData.newBuilder()
-                .setEncodingVersion(RESIDUAL_ENCODING_VERSION)
-                .addAllFields(fields)
-                .build()
-                .toByteString())
-        .build();
+    if (!source.isExact() || backward.merge != null) {
+      checkRestored(
+          sourceValue,
+          fields.isEmpty() ? roundTripped : reverse().restoreAllFields(roundTripped, fields));
+    }
+    return ResidualData.newBuilder().addAllFields(fields);
+  }
+
+  /**
+   * A converter can turn unknown Protobuf fields of a stored value into declared ones. These are
+   * merged like a residual, so that they do not replace a member of a oneof that was set later.
+   */
+  private Object convertStoredValue(Object sourceValue) throws IOException {
+    Object converted = convertForward(sourceValue);
+    if (!source.isProtobuf() || !UnknownFields.hasAnyField((Message) sourceValue)) {
+      return converted;
+    }
+    Object declaredPart = convertForward(UnknownFields.removeAllFields((Message) sourceValue));
+    List<ResidualField> fields = FieldDiff.findDifferences(target.shape(), converted, declaredPart);
+    return fields.isEmpty()
+        ? converted
+        : new ResidualMerge(this, sourceValue, declaredPart).restoreInvisibleFields(fields);
+  }
+
+  private Object restoreAllFields(Object converted, List<ResidualField> fields) throws IOException {
+    Object previous = FieldPatch.applyFields(target.shape(), converted, fields);
+    return forward.merge == null
+        ? previous
+        : Objects.requireNonNull(
+            forward.merge.merge(converted, previous), "a merge function returned null");
+  }
+
+  /** Compares the encodings, because a codec may store more than its shape shows. */
+  private void checkRestored(Object original, Object restored) throws IOException {
+    try {
+      source.checkPreserved(source.codec().encode(original), restored);
+      List<ResidualField> differences =
+          FieldDiff.findDifferences(source.shape(), original, restored);
+      if (!differences.isEmpty()) {
+        throw new IOException("field=" + differences.get(0).getPathList() + " differs");
+      }
+    } catch (IOException e) {
+      throw new IOException(
+          "the merge does not restore version=%d from version=%d of an unedited record: %s"
+              .formatted(source.number(), target.number(), e.getMessage()),
+          e);
+    }
   }
 }

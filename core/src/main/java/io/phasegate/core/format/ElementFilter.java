@@ -86,7 +86,7 @@ final class ElementFilter {
     }
     StructShape struct = (StructShape) shape;
     Map<String, @Nullable Object> changes = new LinkedHashMap<>();
-    for (StructShape.Field field : struct.getFields()) {
+    for (StructShape.Field field : struct.getComparedFields()) {
       List<Element> nested = children.get(field.name());
       if (nested != null) {
         changes.put(
@@ -108,7 +108,9 @@ final class ElementFilter {
       }
       shape = child.shape();
     }
-    return depth == field.getPathCount() || field.getPath(depth).equals(FieldDiff.ORDER_SEGMENT)
+    return !(shape instanceof CollectionShape)
+            || depth == field.getPathCount()
+            || field.getPath(depth).equals(FieldDiff.ORDER_SEGMENT)
         ? List.of()
         : List.copyOf(field.getPathList().subList(0, depth + 1));
   }

@@ -3,11 +3,16 @@ package io.phasegate.core.format;
 import com.google.protobuf.ByteString;
 import io.phasegate.protocol.ResidualField;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -58,34 +63,105 @@ final class FieldDiff {
     return ByteString.copyFromUtf8(String.join(",", entries.keySet()));
   }
 
-  private void compareValues(Shape shape, @Nullable Object original, @Nullable Object roundTripped)
+  private void compareValues(
+      Shape declaredShape, @Nullable Object original, @Nullable Object roundTripped)
       throws IOException {
-    int initialCount = differences.size();
-    // An absent container is compared as an empty one, so that its fields can still be restored one
-    // by one after the other version has created it.
-    if (original != null && shape instanceof StructShape struct) {
-      Object base = roundTripped == null ? struct.getEmptyValue() : roundTripped;
-      if (base != null) {
-        compareStructs(struct, original, base);
-      }
-    } else if (original != null
-        && shape instanceof CollectionShape collection
-        && collection.isKeyed()) {
+    if (original == null) {
+      compareEncodings(declaredShape, null, roundTripped);
+      return;
+    }
+    Shape shape = declaredShape.resolveShape(original);
+    if (roundTripped == null) {
+      compareWithAbsentValue(declaredShape, original);
+    } else if (declaredShape instanceof Shape.Scalar
+        && !declaredShape.hasExactEquals()
+        && StructuralEquality.isEqual(original, roundTripped)) {
+      return;
+    } else if (!shape.equals(declaredShape.resolveShape(roundTripped))) {
+      compareEncodings(declaredShape, original, roundTripped);
+    } else if (shape instanceof StructShape struct) {
+      compareStructs(struct, original, roundTripped);
+    } else if (shape instanceof CollectionShape collection && collection.isKeyed()) {
       compareCollections(collection, original, roundTripped);
+    } else if (!(shape instanceof CollectionShape.ListShape list
+        && hasEquivalentElements(list.element(), original, roundTripped))) {
+      compareEncodings(shape, original, roundTripped);
+    }
+  }
+
+  /**
+   * An absent container is compared as an empty one, so that its fields can still be restored one
+   * by one after the other version has created it.
+   */
+  private void compareWithAbsentValue(Shape shape, Object original) throws IOException {
+    int initialCount = differences.size();
+    if (shape instanceof StructShape struct && struct.getEmptyValue() != null) {
+      compareStructs(struct, original, struct.getEmptyValue());
+    } else if (shape instanceof CollectionShape collection && collection.isKeyed()) {
+      compareCollections(collection, original, null);
     }
     if (differences.size() == initialCount) {
-      compareEncodings(shape, original, roundTripped);
+      compareEncodings(shape, original, null);
+    }
+  }
+
+  /** Equivalent lists can have different encodings: by a nonce, or the order of a set or map. */
+  private static boolean hasEquivalentElements(
+      Shape element, Object original, Object roundTripped) {
+    Collection<?> elements = CollectionShape.ListShape.getElements(original);
+    Collection<?> others = CollectionShape.ListShape.getElements(roundTripped);
+    if (elements.size() != others.size()) {
+      return false;
+    }
+    if (original instanceof Set) {
+      return Permutations.isPermutation(
+          elements,
+          others,
+          value -> encodeUnchecked(element, value),
+          (first, second) -> isEquivalent(element, first, second));
+    }
+    Iterator<?> iterator = others.iterator();
+    return elements.stream().allMatch(value -> isEquivalent(element, value, iterator.next()));
+  }
+
+  private static boolean isEquivalent(
+      Shape shape, @Nullable Object first, @Nullable Object second) {
+    if (first == null
+        || second == null
+        || (shape instanceof Shape.Scalar && shape.hasExactEquals())) {
+      return Objects.deepEquals(first, second);
+    }
+    try {
+      return findDifferences(shape, first, second).isEmpty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static ByteString encodeUnchecked(Shape shape, @Nullable Object value) {
+    try {
+      return value == null ? ByteString.EMPTY : shape.codec().encode(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
   private void compareStructs(StructShape struct, Object original, Object roundTripped)
       throws IOException {
-    for (StructShape.Field field : struct.getFields()) {
+    for (StructShape.Field field : struct.getComparedFields()) {
+      Function<Object, @Nullable Object> origin = field.origin();
+      if (origin != null
+          && StructuralEquality.isEqual(origin.apply(original), origin.apply(roundTripped))) {
+        continue;
+      }
       Object originalField = field.getter().apply(original);
       Object roundTrippedField = field.getter().apply(roundTripped);
       if (!isKnownEqual(field.shape(), originalField, roundTrippedField)) {
         path.add(field.name());
-        if (isCopyOfSibling(struct, field, original, roundTripped)) {
+        // The parts of an encoding with a nonce are valid only together.
+        boolean hasNonce =
+            origin != null && !Objects.equals(originalField, field.getter().apply(original));
+        if (hasNonce || isCopyOfSibling(struct, field, original, roundTripped)) {
           compareEncodings(field.shape(), originalField, roundTrippedField);
         } else {
           compareValues(field.shape(), originalField, roundTrippedField);
@@ -148,7 +224,7 @@ final class FieldDiff {
       }
       path.remove(path.size() - 1);
     }
-    if (!sameOrder && shape instanceof CollectionShape.ListShape) {
+    if (!sameOrder && shape instanceof CollectionShape.ListShape && !(original instanceof Set)) {
       path.add(ORDER_SEGMENT);
       addIfDifferent(encodeOrder(originalEntries), encodeOrder(roundTrippedEntries));
       path.remove(path.size() - 1);

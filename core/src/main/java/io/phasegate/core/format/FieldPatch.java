@@ -1,5 +1,6 @@
 package io.phasegate.core.format;
 
+import com.google.protobuf.Message;
 import io.phasegate.protocol.ResidualField;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,12 +24,13 @@ final class FieldPatch {
    * All of {@code fields} share the first {@code depth} path segments, which lead to {@code value}.
    */
   private static @Nullable Object patchValue(
-      Shape shape, @Nullable Object value, List<ResidualField> fields, int depth)
+      Shape declaredShape, @Nullable Object value, List<ResidualField> fields, int depth)
       throws IOException {
     ResidualField first = fields.get(0);
     if (first.getPathCount() == depth) {
-      return first.hasValue() ? shape.codec().decode(first.getValue()) : null;
+      return first.hasValue() ? decodeValue(declaredShape, first) : null;
     }
+    Shape shape = value == null ? declaredShape : declaredShape.resolveShape(value);
     Map<String, List<ResidualField>> children = new LinkedHashMap<>();
     for (ResidualField field : fields) {
       children.computeIfAbsent(field.getPath(depth), segment -> new ArrayList<>()).add(field);
@@ -39,7 +41,19 @@ final class FieldPatch {
     if (shape instanceof CollectionShape collection && collection.isKeyed()) {
       return patchCollection(collection, value, children, depth + 1);
     }
-    throw new UnknownPathException(first);
+    if (declaredShape instanceof Shape.Scalar) {
+      // An edit has replaced the untyped object or array that had these fields.
+      return value;
+    }
+    throw new UnreadableFieldException(first, null);
+  }
+
+  private static Object decodeValue(Shape shape, ResidualField field) throws IOException {
+    try {
+      return shape.codec().decode(field.getValue());
+    } catch (IOException | RuntimeException e) {
+      throw new UnreadableFieldException(field, e);
+    }
   }
 
   private static @Nullable Object patchStruct(
@@ -56,7 +70,7 @@ final class FieldPatch {
     for (Map.Entry<String, List<ResidualField>> child : children.entrySet()) {
       StructShape.Field field = struct.findField(child.getKey());
       if (field == null) {
-        throw new UnknownPathException(child.getValue().get(0));
+        throw new UnreadableFieldException(child.getValue().get(0), null);
       }
       changes.put(
           field.name(),
@@ -86,13 +100,19 @@ final class FieldPatch {
         }
       } else if (first.hasValue()) {
         entries.put(
-            segment,
-            first.getValue().isEmpty() ? null : shape.element().codec().decode(first.getValue()));
+            segment, isNullElement(shape, first) ? null : decodeValue(shape.element(), first));
       } else {
         entries.remove(segment);
       }
     }
     return shape.fromEntries(order == null ? entries : sortEntries(entries, order.get(0)));
+  }
+
+  /** No bytes stand for null, except in Protobuf, where they are a message with no field set. */
+  private static boolean isNullElement(CollectionShape shape, ResidualField field) {
+    return field.getValue().isEmpty()
+        && !(shape.element() instanceof StructShape struct
+            && struct.getEmptyValue() instanceof Message);
   }
 
   /** Elements that the recorded order lacks come last. */
@@ -107,12 +127,16 @@ final class FieldPatch {
     return sorted;
   }
 
-  /** The residual was written with a field or a list key that this build's codec lacks. */
-  static final class UnknownPathException extends IOException {
+  /** This build's codec lacks a field or list key of the residual, or cannot decode its value. */
+  static final class UnreadableFieldException extends IOException {
     private static final long serialVersionUID = 1;
 
-    UnknownPathException(ResidualField field) {
-      super("the codec has no field or list key for residualPath=" + field.getPathList());
+    UnreadableFieldException(ResidualField field, @Nullable Exception cause) {
+      super(
+          cause == null
+              ? "the codec has no field or list key for residualPath=" + field.getPathList()
+              : "the codec cannot decode residualPath=" + field.getPathList() + ": " + cause,
+          cause);
     }
   }
 }

@@ -9,6 +9,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.NotationDifference;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -44,7 +45,6 @@ public final class Format<T> {
 
   private final List<ConverterPair> converters;
   private final FormatCapability capability;
-  private final CodecWarmup warmup = new CodecWarmup();
 
   private Format(String name, List<Version> versions, List<ConverterPair> converters) {
     this.name = name;
@@ -74,7 +74,8 @@ public final class Format<T> {
 
   /**
    * Returns this format with a newer version, whose number need not be consecutive. Throws
-   * INVALID_ARGUMENT if the change can lose fields that no merge could restore.
+   * INVALID_ARGUMENT if a type cannot be decoded, or the change can lose fields that no merge could
+   * restore.
    */
   public <N> Format<N> addVersion(
       int version, Codec<N> codec, Function<T, N> up, Function<N, T> down) {
@@ -93,6 +94,8 @@ public final class Format<T> {
             added,
             (Converter<Object, Object>) up,
             (Converter<Object, Object>) down);
+    MergeValidator.checkDecodable(name, conversion.source());
+    MergeValidator.checkDecodable(name, added);
     MergeValidator.checkMergeable(name, conversion.reverse());
     MergeValidator.checkMergeable(name, conversion);
     return new Format<>(
@@ -160,14 +163,14 @@ public final class Format<T> {
     ByteString payload;
     try {
       Objects.requireNonNull(value, "value is null");
-      Object written = convertValue(value, getNewestIndex(), writeIndex, residuals);
-      refreshOlderResiduals(written, writeIndex, residuals);
-      payload = versions.get(writeIndex).codec().encode(written);
+      Version.Encoded written = versions.get(getNewestIndex()).encodeChecked(value);
+      if (writeIndex != getNewestIndex()) {
+        written = convertValue(written.value(), getNewestIndex(), writeIndex, residuals);
+      }
+      refreshOlderResiduals(written.value(), writeIndex, residuals);
+      payload = written.payload();
     } catch (IOException | RuntimeException | StackOverflowError e) {
       throw createFailure(getNewestVersion(), state.getWriteVersion(), e);
-    }
-    if (writeIndex != getNewestIndex()) {
-      warmup.runCodec(versions.get(getNewestIndex()).codec(), value);
     }
     Envelope envelope = createEnvelope(state, payload, residuals);
     checkRollback(envelope, state);
@@ -202,7 +205,7 @@ public final class Format<T> {
 
   /**
    * Converts a stored record to the write version of {@code state} without losing a field, and
-   * removes the residuals of contracted versions.
+   * removes the residuals of contracted versions. Fails if decoding loses data of the payload.
    */
   public Envelope convert(Envelope envelope, FormatState state) {
     int storedIndex = getIndex(envelope.getVersion(), ErrorCode.UNREADABLE_VERSION);
@@ -211,14 +214,50 @@ public final class Format<T> {
     ByteString payload = envelope.getPayload();
     if (storedIndex != writeIndex) {
       try {
-        Object value =
-            convertValue(decodePayload(storedIndex, envelope), storedIndex, writeIndex, residuals);
-        payload = versions.get(writeIndex).codec().encode(value);
+        Object stored = decodePayload(storedIndex, envelope);
+        List<NotationDifference> storedNotations =
+            versions.get(storedIndex).checkPreserved(payload, stored);
+        List<NotationDifference> earlierNotations = residuals.getNotations(state.getWriteVersion());
+        Version.Encoded converted = convertValue(stored, storedIndex, writeIndex, residuals);
+        payload = versions.get(writeIndex).restoreNotations(converted, earlierNotations);
+        if (storedIndex < writeIndex) {
+          residuals.recordNotations(upConversions.get(storedIndex), storedNotations);
+        }
       } catch (IOException | RuntimeException | StackOverflowError e) {
         throw createFailure(envelope.getVersion(), state.getWriteVersion(), e);
       }
     }
     return createEnvelope(state, payload, residuals);
+  }
+
+  /**
+   * Converts a stored record for use after a contract. It makes the checks of {@link #convert}, and
+   * in place of computing the residual of a version that is not live in {@code contractedState}, it
+   * only checks that the converter back to that version does not throw.
+   */
+  public Envelope convertForStaging(Envelope envelope, FormatState contractedState) {
+    int storedIndex = getIndex(envelope.getVersion(), ErrorCode.UNREADABLE_VERSION);
+    int writeIndex = getIndex(contractedState.getWriteVersion(), ErrorCode.NOT_ADMITTED);
+    if (storedIndex >= writeIndex) {
+      return convert(envelope, contractedState);
+    }
+    Residuals residuals = new Residuals(envelope, getOldestLiveVersion(contractedState));
+    ByteString payload = envelope.getPayload();
+    try {
+      Object value = decodePayload(storedIndex, envelope);
+      versions.get(storedIndex).checkPreserved(payload, value);
+      for (Conversion up : upConversions.subList(storedIndex, writeIndex)) {
+        Version.Encoded converted = convertOnce(up, value, residuals);
+        if (!residuals.isLive(up.source())) {
+          up.convertBackward(converted.value());
+        }
+        value = converted.value();
+        payload = converted.payload();
+      }
+    } catch (IOException | RuntimeException | StackOverflowError e) {
+      throw createFailure(envelope.getVersion(), contractedState.getWriteVersion(), e);
+    }
+    return createEnvelope(contractedState, payload, residuals);
   }
 
   @Override
@@ -232,7 +271,12 @@ public final class Format<T> {
     Residuals residuals = new Residuals(record, getOldestLiveVersion(state));
     if (storedIndex < getNewestIndex()) {
       try {
-        convertValue(decodePayload(storedIndex, record), storedIndex, getNewestIndex(), residuals);
+        Object value = decodePayload(storedIndex, record);
+        for (Conversion up : upConversions.subList(storedIndex, getNewestIndex())) {
+          Object converted = up.target().normalizeValue(residuals.convertAndMerge(up, value));
+          residuals.recordLoss(up, value, converted);
+          value = converted;
+        }
       } catch (IOException | RuntimeException | StackOverflowError e) {
         throw createFailure(record.getVersion(), getNewestVersion(), e);
       }
@@ -240,18 +284,27 @@ public final class Format<T> {
     return residuals;
   }
 
-  private Object convertValue(Object value, int sourceIndex, int targetIndex, Residuals residuals)
-      throws IOException {
-    Object current = value;
-    int step = Integer.signum(targetIndex - sourceIndex);
-    for (int index = sourceIndex; index != targetIndex; index += step) {
-      Conversion conversion =
-          step > 0 ? upConversions.get(index) : upConversions.get(index - 1).reverse();
-      Object converted = residuals.convertAndMerge(conversion, current);
-      residuals.recordLoss(conversion, current, converted);
-      current = converted;
-    }
-    return current;
+  /** Requires that {@code sourceIndex} differs from {@code targetIndex}. */
+  private Version.Encoded convertValue(
+      Object value, int sourceIndex, int targetIndex, Residuals residuals) throws IOException {
+    int nextIndex = sourceIndex + Integer.signum(targetIndex - sourceIndex);
+    Conversion conversion =
+        nextIndex > sourceIndex
+            ? upConversions.get(sourceIndex)
+            : upConversions.get(nextIndex).reverse();
+    Version.Encoded converted = convertOnce(conversion, value, residuals);
+    return nextIndex == targetIndex
+        ? converted
+        : convertValue(converted.value(), nextIndex, targetIndex, residuals);
+  }
+
+  /** Judges the loss on what readers decode, since a codec may round or omit a field. */
+  private static Version.Encoded convertOnce(
+      Conversion conversion, Object value, Residuals residuals) throws IOException {
+    Version.Encoded converted =
+        conversion.target().encodeChecked(residuals.convertAndMerge(conversion, value));
+    residuals.recordLoss(conversion, value, converted.value());
+    return converted;
   }
 
   /** Removes the fields that {@code written} overrides from the residuals of older versions. */
@@ -269,8 +322,7 @@ public final class Format<T> {
   }
 
   private Object decodePayload(int index, Envelope envelope) throws IOException {
-    return Objects.requireNonNull(
-        versions.get(index).codec().decode(envelope.getPayload()), "the payload decodes to null");
+    return versions.get(index).decodePayload(envelope.getPayload());
   }
 
   private static Envelope createEnvelope(

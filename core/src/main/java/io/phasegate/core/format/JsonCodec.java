@@ -14,15 +14,18 @@ public final class JsonCodec<T> extends StructuredCodec<T> {
       JsonMapper.builder()
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .addModule(JsonDefaults.createModule())
           .build();
 
   private final Class<T> type;
   private final JsonShapes shapes;
+  private final JsonEncodings encodings;
 
   private JsonCodec(Class<T> type, JsonShapes shapes) {
     super(shapes.getShape(type));
     this.type = type;
     this.shapes = shapes;
+    this.encodings = new JsonEncodings(shapes.getMapper(), type);
   }
 
   public static <T> JsonCodec<T> of(Class<T> type) {
@@ -42,6 +45,16 @@ public final class JsonCodec<T> extends StructuredCodec<T> {
    */
   public JsonCodec<T> withListKey(String listPath, String keyField) {
     return new JsonCodec<>(type, shapes.withKey(getKeyedElement(listPath, keyField), keyField));
+  }
+
+  @Override
+  public Map<String, String> describeEncodings() {
+    return encodings.getDescriptions();
+  }
+
+  JsonComparison createComparison() {
+    return new JsonComparison(
+        new JsonTrees(shapes.getMapper().getFactory()), encodings.getPropertiesByAlias());
   }
 
   @Override

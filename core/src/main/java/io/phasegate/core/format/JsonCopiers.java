@@ -1,53 +1,43 @@
 package io.phasegate.core.format;
 
 import com.fasterxml.jackson.databind.JavaType;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
-import com.fasterxml.jackson.databind.util.RawValue;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Copies a Jackson value with some of its properties replaced. */
 final class JsonCopiers {
   private JsonCopiers() {}
 
-  static StructShape.Copier createCopier(
-      ObjectMapper mapper,
-      JavaType type,
-      List<BeanPropertyWriter> properties,
-      Codec<Object> codec) {
-    if (type.isRecordType()) {
-      return createRecordCopier(type.getRawClass(), properties);
+  static StructShape.Copier createCopier(JavaType type, JsonBean bean) {
+    if (!type.isRecordType()) {
+      return bean::copyWith;
     }
-    return (value, changes) -> {
-      ObjectNode tree = mapper.valueToTree(value);
-      for (BeanPropertyWriter property : properties) {
-        if (changes.containsKey(property.getName())) {
-          String json =
-              mapper
-                  .writerFor(property.getType())
-                  .writeValueAsString(changes.get(property.getName()));
-          tree.putRawValue(property.getName(), new RawValue(json));
+    Map<String, String> propertyNames = new HashMap<>();
+    for (RecordComponent component : type.getRawClass().getRecordComponents()) {
+      for (BeanPropertyWriter property : bean.getProperties()) {
+        if (property.getMember().getName().equals(component.getName())) {
+          propertyNames.put(component.getName(), property.getName());
         }
       }
-      return codec.decode(UnsafeByteOperations.unsafeWrap(mapper.writeValueAsBytes(tree)));
-    };
+    }
+    Set<String> componentFields = Set.copyOf(propertyNames.values());
+    StructShape.Copier recordCopier = createRecordCopier(type.getRawClass(), propertyNames);
+    return (value, changes) ->
+        componentFields.containsAll(changes.keySet())
+            ? recordCopier.copyWith(value, changes)
+            : bean.copyWith(value, changes);
   }
 
   /** Calls the canonical constructor, which avoids serializing the unchanged components. */
   private static StructShape.Copier createRecordCopier(
-      Class<?> type, List<BeanPropertyWriter> properties) {
-    Map<String, String> propertyNames = new HashMap<>();
-    properties.forEach(
-        property -> propertyNames.put(property.getMember().getName(), property.getName()));
+      Class<?> type, Map<String, String> propertyNames) {
     Method[] accessors =
         Arrays.stream(type.getRecordComponents())
             .map(RecordComponent::getAccessor)

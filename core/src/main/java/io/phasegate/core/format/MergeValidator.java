@@ -2,8 +2,11 @@ package io.phasegate.core.format;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Refuses a change whose losses the built-in merge could not restore after an edit. */
@@ -14,6 +17,26 @@ final class MergeValidator {
           "uint32", "uint64");
 
   private MergeValidator() {}
+
+  /** Throws INVALID_ARGUMENT if the type of {@code version} contains one that never decodes. */
+  static void checkDecodable(String format, Version version) {
+    Set<StructShape> visited = new HashSet<>();
+    List<Shape> pending = new ArrayList<>(List.of(version.shape()));
+    while (!pending.isEmpty()) {
+      Shape shape = pending.remove(pending.size() - 1);
+      if (shape instanceof CollectionShape collection) {
+        pending.add(collection.element());
+      } else if (shape instanceof StructShape struct && visited.add(struct)) {
+        if (struct.getDecodingError() != null) {
+          throw new PhasegateException(
+              ErrorCode.INVALID_ARGUMENT,
+              "version=%d of format=%s cannot decode what it encodes: %s"
+                  .formatted(version.number(), format, struct.getDecodingError()));
+        }
+        struct.getComparedFields().forEach(field -> pending.add(field.shape()));
+      }
+    }
+  }
 
   /** Throws INVALID_ARGUMENT unless a residual of the conversion's source version can be merged. */
   static void checkMergeable(String format, Conversion conversion) {

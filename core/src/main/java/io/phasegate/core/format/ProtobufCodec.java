@@ -3,7 +3,9 @@ package io.phasegate.core.format;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Serializes a Protobuf message in its binary encoding. Immutable. */
 public final class ProtobufCodec<T extends Message> extends StructuredCodec<T> {
@@ -28,6 +30,14 @@ public final class ProtobufCodec<T extends Message> extends StructuredCodec<T> {
 
   Message.Builder createBuilder() {
     return defaultInstance.newBuilderForType();
+  }
+
+  @Override
+  public Map<String, String> describeEncodings() {
+    Map<String, String> encodings = new TreeMap<>();
+    ProtobufShapes.describeEncodings(
+        defaultInstance.getDescriptorForType(), "", new HashSet<>(), encodings);
+    return encodings;
   }
 
   @Override

@@ -4,11 +4,16 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import com.google.protobuf.TextFormat;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -51,22 +56,83 @@ final class ProtobufShapes {
                       : ((Message) value).getField(field),
               describeLabel(field)));
     }
+    struct.addImplicitField(UnknownFields.FIELD);
     return struct;
   }
 
   private Shape createFieldShape(Message prototype, FieldDescriptor field) {
     Codec<Object> codec = new FieldCodec(prototype, field);
     Shape element;
-    String key = null;
+    Supplier<StructShape.Field> key = null;
     if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
       element = getShape(prototype.newBuilderForType().newBuilderForField(field).buildPartial());
-      key = field.isMapField() ? "key" : keyFields.get(field.getMessageType().getFullName());
+      String keyName =
+          field.isMapField() ? "key" : keyFields.get(field.getMessageType().getFullName());
+      if (keyName != null) {
+        key = () -> Objects.requireNonNull(((StructShape) element).findField(keyName));
+      }
     } else {
       element = new Shape.Scalar(codec, describeScalar(field), true);
     }
     return field.isRepeated()
         ? new CollectionShape.ListShape(codec, element, key, elements -> elements)
         : element;
+  }
+
+  /** Adds what the layout omits for each field of {@code type}, and of the messages within it. */
+  static void describeEncodings(
+      Descriptor type, String path, Set<Descriptor> ancestors, Map<String, String> encodings) {
+    if (!ancestors.add(type)) {
+      return;
+    }
+    for (FieldDescriptor field : type.getFields()) {
+      String fieldPath = StructuredCodec.appendName(path, field.getName());
+      String encoding = describeEncoding(field);
+      if (!encoding.isEmpty()) {
+        encodings.put(fieldPath, encoding);
+      }
+      if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+        String suffix = field.isRepeated() ? StructuredCodec.ELEMENT_SUFFIX : "";
+        describeEncodings(field.getMessageType(), fieldPath + suffix, ancestors, encodings);
+      }
+    }
+    ancestors.remove(type);
+  }
+
+  private static String describeEncoding(FieldDescriptor field) {
+    List<String> traits = new ArrayList<>();
+    if (field.isRequired()) {
+      traits.add("required");
+    }
+    if (field.isMapField()) {
+      traits.add("map");
+    }
+    if (field.getType() == FieldDescriptor.Type.GROUP) {
+      traits.add("group");
+    }
+    if (field.isPackable() && !field.isPacked()) {
+      traits.add("unpacked");
+    }
+    if (field.getType() == FieldDescriptor.Type.STRING && !field.needsUtf8Check()) {
+      traits.add("uncheckedUtf8");
+    }
+    boolean isClosedEnum =
+        field.getType() == FieldDescriptor.Type.ENUM && field.legacyEnumFieldTreatedAsClosed();
+    if (isClosedEnum) {
+      traits.add("closed");
+    }
+    if (field.hasDefaultValue() || (isClosedEnum && !field.isRepeated())) {
+      Object value = field.getDefaultValue();
+      traits.add(
+          "default=" + (value instanceof ByteString bytes ? TextFormat.escapeBytes(bytes) : value));
+    }
+    return String.join(" ", traits);
+  }
+
+  /** Returns the part of the field's label that names its oneof, or null if it is in none. */
+  static @Nullable String findOneof(StructShape.Field field) {
+    int index = field.label().indexOf("oneof(");
+    return index < 0 ? null : field.label().substring(index);
   }
 
   private static String describeLabel(FieldDescriptor field) {
@@ -92,7 +158,9 @@ final class ProtobufShapes {
     changes.forEach(
         (name, fieldValue) -> {
           FieldDescriptor field = builder.getDescriptorForType().findFieldByName(name);
-          if (fieldValue == null) {
+          if (name.equals(UnknownFields.FIELD.name())) {
+            builder.setUnknownFields(UnknownFields.joinFields(fieldValue));
+          } else if (fieldValue == null) {
             builder.clearField(field);
           } else {
             builder.setField(field, fieldValue);

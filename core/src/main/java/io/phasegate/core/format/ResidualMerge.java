@@ -3,6 +3,7 @@ package io.phasegate.core.format;
 import io.phasegate.protocol.ResidualField;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * so a few edits in a large record cost a logarithmic number of conversions.
  */
 final class ResidualMerge {
+  /** Bounds the subsets that {@link #restoreValidSubset} tries at 254. */
+  private static final int MAX_SEARCHED_FIELDS = 8;
+
   private final Conversion conversion;
   private final Shape sourceShape;
   private final Shape targetShape;
@@ -38,19 +42,25 @@ final class ResidualMerge {
   /** Fields that were not restored, because restoring them changes {@code sourcePaths}. */
   private record Conflict(List<ResidualField> fields, Set<List<String>> sourcePaths) {}
 
-  ResidualMerge(Conversion conversion, Object sourceValue, Object converted) {
+  ResidualMerge(Conversion conversion, Object sourceValue, Object converted) throws IOException {
     this.conversion = conversion;
     this.sourceShape = conversion.source().shape();
     this.targetShape = conversion.target().shape();
     this.sourceValue = sourceValue;
     this.merged = converted;
-    this.mergedSourceForm = conversion.convertBackward(converted);
+    this.mergedSourceForm = computeSourceForm(converted);
   }
 
   Object restoreFields(List<ResidualField> fields) throws IOException {
     if (tryRestore(fields, Evidence.UNEDITED_SOURCE) != null) {
       restoreSeparately(ElementFilter.filterFields(conversion, merged, fields));
     }
+    return merged;
+  }
+
+  /** Restores only fields that leave the source form unchanged, and returns the merged value. */
+  Object restoreInvisibleFields(List<ResidualField> fields) throws IOException {
+    restoreByBisection(fields, Evidence.UNCHANGED_SOURCE);
     return merged;
   }
 
@@ -62,10 +72,33 @@ final class ResidualMerge {
     List<ResidualField> discarded = new ArrayList<>();
     for (Conflict conflict : conflicts) {
       if (tryRestore(conflict.fields(), Evidence.UNEDITED_SOURCE) != null) {
-        discarded.addAll(conflict.fields());
+        discarded.addAll(
+            conflict.sourcePaths().isEmpty()
+                ? restoreValidSubset(conflict.fields())
+                : conflict.fields());
       }
     }
     return discarded;
+  }
+
+  /**
+   * Takes fields that a constructor rejects both singly and together. Some may be valid only with
+   * each other, such as a latitude and a longitude, beside one that an edit has made invalid.
+   * Returns those that stay discarded.
+   */
+  private List<ResidualField> restoreValidSubset(List<ResidualField> fields) throws IOException {
+    List<ResidualField> remaining = new ArrayList<>(fields);
+    if (fields.size() > MAX_SEARCHED_FIELDS) {
+      return remaining;
+    }
+    for (int mask = (1 << fields.size()) - 2; mask > 0; mask--) {
+      List<ResidualField> subset =
+          BitSet.valueOf(new long[] {mask}).stream().mapToObj(fields::get).toList();
+      if (remaining.containsAll(subset) && tryRestore(subset, Evidence.UNCHANGED_SOURCE) == null) {
+        remaining.removeAll(subset);
+      }
+    }
+    return remaining;
   }
 
   private void restoreByBisection(List<ResidualField> fields, Evidence evidence)
@@ -105,7 +138,14 @@ final class ResidualMerge {
     Set<List<String>> changedPaths = new HashSet<>();
     try {
       Object candidate = FieldPatch.applyFields(targetShape, merged, fields);
-      Object sourceForm = conversion.convertBackward(candidate);
+      Object sourceForm = computeSourceForm(candidate);
+      if (conversion.source().isProtobuf() && conversion.target().isProtobuf()) {
+        Set<List<String>> replacedMembers =
+            OneofSelections.findReplacedMembers(conversion, fields, sourceValue, sourceForm);
+        if (!replacedMembers.isEmpty()) {
+          return new Conflict(new ArrayList<>(fields), replacedMembers);
+        }
+      }
       changedPaths = findChangedSourcePaths(sourceForm);
       if (changedPaths.isEmpty()
           || (evidence == Evidence.UNEDITED_SOURCE
@@ -114,12 +154,17 @@ final class ResidualMerge {
         mergedSourceForm = sourceForm;
         return null;
       }
-    } catch (FieldPatch.UnknownPathException | CheckedFunction.ImpurityException e) {
+    } catch (FieldPatch.UnreadableFieldException | CheckedFunction.ImpurityException e) {
       throw e;
     } catch (IOException | RuntimeException invalidCombination) {
       // A constructor or converter rejects these fields beside the edited ones, so the edit wins.
     }
     return new Conflict(new ArrayList<>(fields), changedPaths);
+  }
+
+  /** Returns what the source version would read if {@code targetValue} were stored in it. */
+  private Object computeSourceForm(Object targetValue) throws IOException {
+    return conversion.source().normalizeValue(conversion.convertBackward(targetValue));
   }
 
   private Set<List<String>> findChangedSourcePaths(Object sourceForm) throws IOException {
@@ -131,8 +176,7 @@ final class ResidualMerge {
       Set<List<String>> ancestors = new HashSet<>();
       pathsUnlikeStored.forEach(path -> ancestors.addAll(listPrefixes(path)));
       paths.removeIf(path -> !ancestors.contains(path) && !isCovered(path, pathsUnlikeStored));
-      paths.removeAll(
-          findDifferingPaths(sourceShape, conversion.convertBackward(merged), mergedSourceForm));
+      paths.removeAll(findDifferingPaths(sourceShape, computeSourceForm(merged), mergedSourceForm));
     }
     return paths;
   }
@@ -143,6 +187,11 @@ final class ResidualMerge {
    */
   private boolean isSourceUnedited(List<ResidualField> fields, Object candidate, Object sourceForm)
       throws IOException {
+    if (fields.stream()
+        .anyMatch(field -> field.getPathList().contains(UnknownFields.FIELD.name()))) {
+      // An unknown field that changes the source form is an outdated copy of a source field.
+      return false;
+    }
     // A recomputed field equals the recorded one only if its round-trip checksum does.
     List<ResidualField> recomputed = FieldDiff.findDifferences(targetShape, candidate, merged);
     if (!new HashSet<>(fields).containsAll(recomputed)) {

@@ -2,7 +2,9 @@ package io.phasegate.core.format;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.NotationDifference;
 import io.phasegate.protocol.Residual;
+import io.phasegate.protocol.ResidualData;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The residuals of one envelope while it is rewritten, in ascending version order. */
 final class Residuals {
+  private static final int ENCODING_VERSION = 1;
   private static final int DIGEST_BYTES = 16;
 
   private final List<Residual> residuals = new ArrayList<>();
@@ -48,7 +51,21 @@ final class Residuals {
   Object convertAndMerge(Conversion conversion, Object sourceValue) throws IOException {
     Residual residual = findResidual(conversion.target().number());
     residuals.remove(residual);
-    return conversion.convertAndMerge(sourceValue, residual);
+    return conversion.convertAndMerge(sourceValue, parseData(residual));
+  }
+
+  List<NotationDifference> getNotations(int version) throws IOException {
+    return parseData(findResidual(version)).getNotationsList();
+  }
+
+  /** Adds {@code notations} to the residual of the conversion's source version. */
+  void recordNotations(Conversion conversion, List<NotationDifference> notations)
+      throws IOException {
+    int version = conversion.source().number();
+    if (!notations.isEmpty() && isLive(conversion.source())) {
+      replaceResidual(
+          conversion, parseData(findResidual(version)).toBuilder().addAllNotations(notations));
+    }
   }
 
   /**
@@ -57,16 +74,39 @@ final class Residuals {
    */
   void recordLoss(Conversion conversion, Object sourceValue, Object targetValue)
       throws IOException {
-    int version = conversion.source().number();
-    if (version < oldestLiveVersion) {
-      return;
+    if (isLive(conversion.source())) {
+      replaceResidual(conversion, conversion.computeResidual(sourceValue, targetValue));
     }
-    residuals.remove(findResidual(version));
-    Residual residual = conversion.computeResidual(sourceValue, targetValue);
-    if (residual != null) {
-      residuals.add(residual);
+  }
+
+  boolean isLive(Version version) {
+    return version.number() >= oldestLiveVersion;
+  }
+
+  private void replaceResidual(Conversion conversion, ResidualData.Builder data) {
+    residuals.remove(findResidual(conversion.source().number()));
+    if (data.getFieldsCount() > 0 || data.getNotationsCount() > 0) {
+      residuals.add(
+          Residual.newBuilder()
+              .setVersion(conversion.source().number())
+              .setConvertedVersion(conversion.target().number())
+              .setData(data.setEncodingVersion(ENCODING_VERSION).build().toByteString())
+              .build());
       residuals.sort(Comparator.comparingInt(Residual::getVersion));
     }
+  }
+
+  private static ResidualData parseData(@Nullable Residual residual) throws IOException {
+    if (residual == null) {
+      return ResidualData.getDefaultInstance();
+    }
+    ResidualData data = ResidualData.parseFrom(residual.getData());
+    if (data.getEncodingVersion() != ENCODING_VERSION) {
+      throw new IOException(
+          "the residual of version=%d has unknown encodingVersion=%d"
+              .formatted(residual.getVersion(), data.getEncodingVersion()));
+    }
+    return data;
   }
 
   /**

@@ -1,8 +1,10 @@
 package io.phasegate.core.format;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +14,27 @@ final class StructShape implements Shape {
   private final Codec<Object> codec;
   private final @Nullable Object emptyValue;
   private final Copier copier;
-  private final Map<String, Field> fields = new LinkedHashMap<>();
+  private final List<Field> declaredFields = new ArrayList<>();
+  private final List<Field> comparedFields = new ArrayList<>();
+  private final Map<String, Field> fields = new HashMap<>();
   private boolean exactEquals = true;
+  private @Nullable String decodingError;
 
-  record Field(String name, Shape shape, Function<Object, @Nullable Object> getter, String label) {}
+  /**
+   * A part of a value.
+   *
+   * @param origin for a field whose getter serializes, returns the objects that it serializes
+   */
+  record Field(
+      String name,
+      Shape shape,
+      Function<Object, @Nullable Object> getter,
+      String label,
+      @Nullable Function<Object, @Nullable Object> origin) {
+    Field(String name, Shape shape, Function<Object, @Nullable Object> getter, String label) {
+      this(name, shape, getter, label, null);
+    }
+  }
 
   interface Copier {
     /**
@@ -33,13 +52,35 @@ final class StructShape implements Shape {
 
   /** Fields are added after construction, because the shape of a recursive type contains itself. */
   void addField(Field field) {
+    addDeclaredField(field);
+    comparedFields.add(field);
+  }
+
+  /** Adds a field to the layout only, because it is derived or an implicit field covers it. */
+  void addDeclaredField(Field field) {
     fields.put(field.name(), field);
+    declaredFields.add(field);
     exactEquals &= field.shape().hasExactEquals();
+  }
+
+  /** Adds stored data that the layout does not list, such as Protobuf's unknown fields. */
+  void addImplicitField(Field field) {
+    fields.put(field.name(), field);
+    comparedFields.add(field);
   }
 
   @Override
   public Codec<Object> codec() {
     return codec;
+  }
+
+  /** Returns why no value of this type decodes, or null. */
+  @Nullable String getDecodingError() {
+    return decodingError;
+  }
+
+  void setDecodingError(@Nullable String decodingError) {
+    this.decodingError = decodingError;
   }
 
   void distrustEquals() {
@@ -51,8 +92,14 @@ final class StructShape implements Shape {
     return exactEquals;
   }
 
+  /** Returns the fields of the layout. */
   Collection<Field> getFields() {
-    return fields.values();
+    return declaredFields;
+  }
+
+  /** Returns fields that cover everything that is stored, each part once. */
+  List<Field> getComparedFields() {
+    return comparedFields;
   }
 
   @Nullable Field findField(String name) {

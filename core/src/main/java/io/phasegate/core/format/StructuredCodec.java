@@ -13,12 +13,33 @@ abstract class StructuredCodec<T> implements Codec<T> {
   static final String ELEMENT_SUFFIX = "[]";
 
   private final Shape shape;
-  private final Map<String, String> layout = new TreeMap<>();
+  private final Map<String, String> layout;
   private final Map<String, CollectionShape.ListShape> lists = new TreeMap<>();
 
   StructuredCodec(Shape shape) {
     this.shape = shape;
-    describeShape(shape, "", "", new ArrayList<>());
+    this.layout = describeLayout(shape);
+    visitShapes(
+        shape,
+        (path, description, current) -> {
+          if (current instanceof CollectionShape.ListShape list) {
+            lists.put(path, list);
+          }
+        });
+  }
+
+  private interface Visitor {
+    void visitShape(String path, String description, Shape shape);
+  }
+
+  static Map<String, String> describeLayout(Shape root) {
+    Map<String, String> descriptions = new TreeMap<>();
+    visitShapes(root, (path, description, current) -> descriptions.put(path, description));
+    return descriptions;
+  }
+
+  static String appendName(String path, String name) {
+    return path.isEmpty() ? name : path + "." + name;
   }
 
   @Override
@@ -52,27 +73,31 @@ abstract class StructuredCodec<T> implements Codec<T> {
         "the elements of listPath=" + listPath + " have no keyField=" + keyField);
   }
 
-  private void describeShape(Shape current, String path, String label, List<Shape> ancestors) {
+  private static void visitShapes(Shape root, Visitor visitor) {
+    visitShape(root, "", "", new ArrayList<>(), visitor);
+  }
+
+  private static void visitShape(
+      Shape current, String path, String label, List<Shape> ancestors, Visitor visitor) {
     if (current instanceof Shape.Scalar scalar) {
-      layout.put(path, label + scalar.description());
-    } else if (current instanceof CollectionShape.ListShape list) {
-      layout.put(path, label + "list");
-      lists.put(path, list);
-      describeShape(list.element(), path + ELEMENT_SUFFIX, "", ancestors);
-    } else if (current instanceof CollectionShape.MapShape map) {
-      layout.put(path, label + "map");
-      describeShape(map.element(), path + ELEMENT_SUFFIX, "", ancestors);
+      visitor.visitShape(path, label + scalar.description(), current);
+    } else if (current instanceof CollectionShape collection) {
+      visitor.visitShape(
+          path, label + (current instanceof CollectionShape.ListShape ? "list" : "map"), current);
+      visitShape(collection.element(), path + ELEMENT_SUFFIX, "", ancestors, visitor);
     } else if (ancestors.contains(current)) {
-      layout.put(
-          path, label + "recursive(" + (ancestors.size() - ancestors.indexOf(current)) + ")");
+      visitor.visitShape(
+          path,
+          label + "recursive(" + (ancestors.size() - ancestors.indexOf(current)) + ")",
+          current);
     } else {
       if (!path.isEmpty()) {
-        layout.put(path, label + "object");
+        visitor.visitShape(path, label + "object", current);
       }
       ancestors.add(current);
       for (StructShape.Field field : ((StructShape) current).getFields()) {
-        String fieldPath = path.isEmpty() ? field.name() : path + "." + field.name();
-        describeShape(field.shape(), fieldPath, field.label(), ancestors);
+        visitShape(
+            field.shape(), appendName(path, field.name()), field.label(), ancestors, visitor);
       }
       ancestors.remove(ancestors.size() - 1);
     }

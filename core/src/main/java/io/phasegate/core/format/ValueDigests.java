@@ -103,6 +103,10 @@ final class ValueDigests {
       return 0;
     }
     if (shape instanceof StructShape struct) {
+      if (struct.findField(JsonTreeShapes.TREE_FIELD) != null) {
+        // The declared fields may form a cycle, or omit those of a subclass.
+        return hashEncoding(shape.codec(), value);
+      }
       long digest = 1;
       for (StructShape.Field field : struct.getFields()) {
         Object fieldValue = field.getter().apply(value);

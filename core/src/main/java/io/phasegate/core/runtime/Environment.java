@@ -45,4 +45,12 @@ public interface Environment {
   default double sampleCpuUtilization() {
     return 0;
   }
+
+  /**
+   * Returns the share, from 0 to 1, of retransmissions among the TCP segments that this machine has
+   * recently sent. It is 0 if unknown.
+   */
+  default double sampleRetransmissionRatio() {
+    return 0;
+  }
 }

@@ -91,22 +91,22 @@ public interface CacheStore extends FencedStore {
    * <p>CONVERT replaces the envelope of the entry, if that has the command's revision and expected
    * version. It revokes no token.
    *
+   * <p>RESERVE returns the key's state and an order above all that were reserved or written for the
+   * key. It is granted unless a reservation of another writer version, with at least its priority,
+   * awaits its write. Several keys may share their reservations.
+   *
    * <p>For SET and DELETE, the first rule that matches decides:
    *
    * <ol>
-   *   <li>The stored entry has the same revision: its order is raised; applied.
-   *   <li>The stored entry must be merged: not applied, and the entry is returned.
-   *   <li>The command's order is not above the key's: not applied, unless the order is confirmed
-   *       and the key has a cache-only entry.
-   *   <li>The stored entry has a higher order, or the same order and a higher revision than a SET:
-   *       applied, and the entry stays.
-   *   <li>DELETE drops the entry and revokes every earlier token; applied.
-   *   <li>The batch's token is invalid: not applied.
+   *   <li>The stored entry has the same revision: applied.
+   *   <li>The replica knows a higher generation or start number than the command's order has, or
+   *       another writer version has reserved at least that order: not applied.
+   *   <li>The stored cache-only entry has a higher order, or the same order and a higher revision
+   *       than a SET: applied, and the entry stays.
+   *   <li>DELETE drops the entry; applied.
+   *   <li>The key has no cache-only entry, and at least the command's order: not applied.
    *   <li>The entry is stored; applied.
    * </ol>
-   *
-   * <p>An applied write revokes the key's tokens below the command's token or, if it has none of
-   * this incarnation, all that were issued so far.
    */
   CompletableFuture<EntryBatchResponse> runBatch(EntryBatch batch);
 }

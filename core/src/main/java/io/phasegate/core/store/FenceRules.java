@@ -1,6 +1,7 @@
 package io.phasegate.core.store;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.ClusterIdentities;
 import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
@@ -20,6 +21,7 @@ public final class FenceRules {
 
   /** Throws STALE_EPOCH, with the fence attached, if the request's epoch is below {@code fence}. */
   public static void checkEpoch(FleetState fence, RequestHeader header) {
+    ClusterIdentities.checkStore(fence, header.getClusterId());
     if (header.getEpoch() < fence.getEpoch()) {
       throw createRefusal(
           ErrorCode.STALE_EPOCH,
@@ -129,6 +131,7 @@ public final class FenceRules {
    * Returns {@code control} with its fence raised to {@code state}, unless it is already as high.
    */
   public static ShardControlState raiseFence(ShardControlState control, FleetState state) {
+    ClusterIdentities.checkStore(control.getFence(), state.getCluster().getId());
     if (state.getEpoch() <= control.getFence().getEpoch()) {
       return control;
     }
@@ -145,6 +148,8 @@ public final class FenceRules {
    */
   public static ShardControlState confirmProposal(
       ShardControlState control, ConfirmProposalRequest request) {
+    ClusterIdentities.checkStore(
+        control.getFence(), request.getProposedState().getCluster().getId());
     ShardControlState.Builder next = removeProcesses(control, request.getReleasedSessionIdsList());
     if (request.getProposalId() >= control.getProposalId()) {
       next.setProposalId(request.getProposalId()).clearConfirmedState();

@@ -2,15 +2,20 @@ package io.phasegate.core.store;
 
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.CacheBinding;
+import io.phasegate.protocol.CacheKey;
+import io.phasegate.protocol.ChangedRows;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.LoadRowsRequest;
 import io.phasegate.protocol.OutboxMessage;
 import io.phasegate.protocol.Residual;
 import io.phasegate.protocol.Row;
 import io.phasegate.protocol.RowWrite;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -87,5 +92,23 @@ public final class TableRules {
     return new PhasegateException(
         ErrorCode.INVALID_ARGUMENT,
         "key=" + key + " of format=" + format + " occurs twice in the request");
+  }
+
+  /** Returns the cache entries that {@code state} binds to {@code changedRows}. */
+  public static List<CacheKey> listCacheKeys(FleetState state, ChangedRows changedRows) {
+    Set<CacheKey> keys = new LinkedHashSet<>();
+    for (ChangedRows.RowKey row : changedRows.getRowsList()) {
+      for (CacheBinding binding : state.getCacheBindingsList()) {
+        if (binding.getTableFormat().equals(row.getFormat())) {
+          keys.add(
+              CacheKey.newBuilder()
+                  .setFormat(binding.getCacheFormat())
+                  .setKey(binding.getKeyPrefix() + row.getKey())
+                  .build());
+        }
+      }
+    }
+    // No entry has a longer key, and the cache would refuse the whole batch.
+    return keys.stream().filter(key -> key.getKeyBytes().size() <= Limits.MAX_KEY_BYTES).toList();
   }
 }

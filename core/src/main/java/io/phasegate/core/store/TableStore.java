@@ -56,6 +56,14 @@ public interface TableStore extends FencedStore {
    */
   CompletableFuture<CommitResponse> commit(CommitRequest request);
 
+  /**
+   * Returns whether a put must have {@code older_forms}, because the store keeps the columns of
+   * older versions up to date.
+   */
+  default boolean needsOlderForms(String format) {
+    return false;
+  }
+
   /** Returns what a step stored, so that a redelivery need not run the step again. */
   CompletableFuture<GetMarkerResponse> getMarker(GetMarkerRequest request);
 

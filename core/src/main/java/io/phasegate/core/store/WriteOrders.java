@@ -6,13 +6,15 @@ import io.phasegate.protocol.WriteOrder;
 
 /** Creates and compares the orders of cache-only writes. */
 public final class WriteOrders {
+  private static final long SEQUENCE_ALIGNMENT = 256;
+
   private WriteOrders() {}
 
-  public static WriteOrder createOrder(long generation, long startNumber, long timestampMicros) {
+  public static WriteOrder createOrder(long generation, long startNumber, long sequence) {
     return WriteOrder.newBuilder()
         .setGeneration(generation)
         .setStartNumber(startNumber)
-        .setTimestampMicros(timestampMicros)
+        .setSequence(sequence)
         .build();
   }
 
@@ -23,7 +25,7 @@ public final class WriteOrders {
     }
     return first.getStartNumber() != second.getStartNumber()
         ? Long.compare(first.getStartNumber(), second.getStartNumber())
-        : Long.compare(first.getTimestampMicros(), second.getTimestampMicros());
+        : Long.compare(first.getSequence(), second.getSequence());
   }
 
   public static WriteOrder getHigherOrder(WriteOrder first, WriteOrder second) {
@@ -32,10 +34,20 @@ public final class WriteOrders {
 
   /** Throws INVALID_ARGUMENT if {@code order} is so high that a later one could overflow. */
   public static void checkOrder(WriteOrder order) {
-    long bits = order.getGeneration() | order.getStartNumber() | order.getTimestampMicros();
+    long bits = order.getGeneration() | order.getStartNumber() | order.getSequence();
     if (bits >>> 62 != 0) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT, "each field of order=" + order + " must be below 2^62");
     }
+  }
+
+  /**
+   * Returns the lowest sequence that a reservation above {@code order} gets. It is rounded up, so
+   * that replicas whose sequences have diverged agree again even while other writers raise them.
+   */
+  public static long getSequenceAbove(WriteOrder order) {
+    return order.getSequence() == 0
+        ? 0
+        : (order.getSequence() / SEQUENCE_ALIGNMENT + 1) * SEQUENCE_ALIGNMENT;
   }
 }

@@ -125,7 +125,7 @@ class RandomHistoryTest {
     Class<?> type = RECORD_TYPES.get(MESSAGES.indexOf(message.getDefaultInstanceForType()));
     try {
       return MAPPER.readValue(
-          JsonFormat.printer().alwaysPrintFieldsWithNoPresence().print(message), type);
+          JsonFormat.printer().includingDefaultValueFields().print(message), type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

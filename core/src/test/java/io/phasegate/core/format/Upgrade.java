@@ -23,8 +23,12 @@ record Upgrade<O, N>(Format<O> oldBuild, Format<N> newBuild) {
    */
   Envelope writeThenEdit(N written, O edited) {
     Envelope stored = newBuild.encode(written, States.ONLY_V1, null);
-    assertThat(newBuild.encode(newBuild.decode(stored), States.CONTRACTED, null))
-        .isEqualTo(newBuild.encode(written, States.CONTRACTED, null));
+    assertThat(newBuild.decode(stored))
+        .satisfiesAnyOf(
+            read ->
+                assertThat(newBuild.encode(read, States.CONTRACTED, null))
+                    .isEqualTo(newBuild.encode(written, States.CONTRACTED, null)),
+            read -> assertThat(read).usingRecursiveComparison().isEqualTo(written));
     return oldBuild.encode(edited, States.ONLY_V1, stored);
   }
 

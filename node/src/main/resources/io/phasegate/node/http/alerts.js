@@ -3,7 +3,7 @@ import { sumValues } from "./chart.js";
 
 // Relays are absent, because they have no session.
 const MEMBER_NODE_KINDS = ["coordinator", "table", "queue", "cache"];
-const ALERTING_BLOCKER_KINDS = ["PAUSED", "QUARANTINE", "REMEMBERED_BUILD"];
+const ALERTING_BLOCKER_KINDS = ["PAUSED", "QUARANTINE", "REMEMBERED_BUILD", "SHARD", "CONVERTERS"];
 
 const createAlert = (reason, nextAction) => ({ kind: "ALERT", reason, nextAction, sessionIds: [] });
 
@@ -20,15 +20,20 @@ export function countNodes(cluster, status) {
   });
 }
 
-export function listAlerts(status, nodes) {
+export const lacksWorker = ({ backfill }) => backfill?.lacksWorker ?? false;
+
+export function listAlerts(status) {
   return [
-    ...nodes
-      .filter((group) => group.registeredCount < group.expectedCount)
-      .map((group) =>
-        createAlert(
-          `${group.registeredCount} of ${group.expectedCount} ${group.kind} nodes are registered`,
-          `find the others with \`phasegate members --service phasegate-${group.kind}\`, and start them`,
-        ),
+    ...status.unreadyNodes.map(({ nodeId, reason }) =>
+      createAlert(`node ${nodeId} is not ready: ${reason}`, "read its log, and start it if it has stopped"),
+    ),
+    ...status.storeErrors.map(({ store, shard, message }) =>
+      createAlert(`${store.toLowerCase()} server ${shard} failed: ${message}`, "restore that server"),
+    ),
+    ...status.changes
+      .filter(lacksWorker)
+      .map(({ change, backfill }) =>
+        createAlert(`${change.format}: ${backfill.throttleReason}`, "start a process with `backfill(true)`"),
       ),
     ...status.blockers,
     ...status.changes.flatMap(({ change, blockers }) =>

@@ -1,7 +1,10 @@
 import { createSvgElement } from "./elements.js";
 
 const COLOR_COUNT = 4;
-const CHART = { width: 860, height: 128, left: 46, right: 856, top: 8, bottom: 108 };
+// A wider drawing would be scaled down with its labels.
+const CHART_WIDTH = Math.min(860, window.innerWidth - 62);
+const CHART = { width: CHART_WIDTH, height: 128, left: 46, right: CHART_WIDTH - 4, top: 8, bottom: 108 };
+const MAX_SAMPLE_GAP_MILLIS = 3500;
 const SPARKLINE = { width: 150, height: 20 };
 const COMPACT_NUMBER = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
@@ -26,6 +29,17 @@ function createLabel(x, y, anchor, text) {
   return createSvgElement("text", { x, y, dy: 4, "text-anchor": anchor }, text);
 }
 
+function splitAtGaps(points) {
+  const series = [];
+  points.forEach((point, index) => {
+    if (index === 0 || point.timeMillis - points[index - 1].timeMillis > MAX_SAMPLE_GAP_MILLIS) {
+      series.push([]);
+    }
+    series.at(-1).push(point);
+  });
+  return series;
+}
+
 /** Plots two or more `{timeMillis, counts}` points as stacked areas, the newest version lowest. */
 export function createRecordChart(points) {
   const versions = [...new Set(points.flatMap((point) => Object.keys(point.counts)))];
@@ -37,11 +51,11 @@ export function createRecordChart(points) {
   const getX = createScale(startMillis, endMillis, CHART.left, CHART.right);
   const getY = createScale(0, maxCount, CHART.bottom, CHART.top);
   const areas = versions.map((version, index) => {
-    const outline = points.map((point) => `${getX(point.timeMillis)},${getY(sumFrom(point, index))}`);
-    return createSvgElement("path", {
-      class: `area ${getVersionClass(version)}`,
-      d: `M${CHART.left},${CHART.bottom} L${outline.join(" ")} V${CHART.bottom} Z`,
+    const outlines = splitAtGaps(points).map((series) => {
+      const outline = series.map((point) => `${getX(point.timeMillis)},${getY(sumFrom(point, index))}`);
+      return `M${getX(series[0].timeMillis)},${CHART.bottom} L${outline.join(" ")} V${CHART.bottom} Z`;
     });
+    return createSvgElement("path", { class: `area ${getVersionClass(version)}`, d: outlines.join(" ") });
   });
   return createSvgElement(
     "svg",

@@ -1,14 +1,16 @@
 // Each exported function turns part of the status into a list of elements.
-import { createRecordChart, createSparkline, formatTime, getVersionClass, sumValues } from "./chart.js";
+import { lacksWorker } from "./alerts.js";
+import { createRecordChart, createSparkline, getVersionClass, sumValues } from "./chart.js";
 import { createElement, createLimitedList, createNote } from "./elements.js";
 
 const FORWARD_PHASES = ["PENDING", "EXPANDED", "MIGRATING", "MIGRATED", "STABLE"];
 const ROLLBACK_PHASES = ["ROLLING_BACK", "ROLLED_BACK"];
 const BACKFILL_PHASES = ["MIGRATING", "ROLLING_BACK"];
 const FINAL_PHASES = ["STABLE", "ROLLED_BACK", "SUPERSEDED"];
-const MAX_LIST_LENGTH = 6;
-const MAX_BUILD_COUNT = 50;
+const MAX_LIST_LENGTH = 200;
 const MAX_FINISHED_CHANGE_COUNT = 5;
+
+const DATE_TIME = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "long" });
 
 const formatCount = (count) => Number(count).toLocaleString("en");
 const isFinished = ({ change }) => FINAL_PHASES.includes(change.phase);
@@ -69,30 +71,52 @@ function createProgress({ change, recordCounts, backfill }, samples) {
   return [
     legend.length && createRow(legend, createText("value", converting ? describeBackfill(backfill) : "")),
     points.length > 1 && createRecordChart(points),
-    converting && backfill.throttleReason && createNote(`Throttled: ${backfill.throttleReason}`),
+    converting && !lacksWorker({ backfill }) && backfill.throttleReason && createNote(`Throttled: ${backfill.throttleReason}`),
   ].filter(Boolean);
 }
 
-function describePhase({ phase, transitions }) {
-  const elapsedSeconds = Math.max(0, Math.round((Date.now() - transitions.at(-1).timeMillis) / 1000));
-  const canRollBack = FORWARD_PHASES.includes(phase);
-  const duration = elapsedSeconds < 60 ? "under 1 min" : formatDuration(elapsedSeconds - (elapsedSeconds % 60));
-  return `${duration} in this phase${canRollBack ? " · rollback is possible until the contract" : ""}`;
+function describeRollback({ format, fromVersion, phase }, state) {
+  if (!FORWARD_PHASES.includes(phase)) {
+    return "";
+  }
+  return phase === "PENDING" || state.formats[format].liveVersions.includes(fromVersion)
+    ? " · rollback is possible until the contract"
+    : " · the contract is committed and cannot be undone";
 }
 
-function createChange(status, samples) {
+function describePhase({ transitions }) {
+  const elapsedSeconds = Math.max(0, Math.round((Date.now() - transitions.at(-1).timeMillis) / 1000));
+  const duration = elapsedSeconds < 60 ? "under 1 min" : formatDuration(elapsedSeconds - (elapsedSeconds % 60));
+  return `${duration} in this phase`;
+}
+
+function createChange(status, state, samples) {
   const { format, fromVersion, targetVersion, phase } = status.change;
-  const title = createElement("h2", "", format, createText("versions", ` v${fromVersion} → v${targetVersion}`));
+  const direction = ROLLBACK_PHASES.includes(phase)
+    ? ` v${targetVersion} → v${fromVersion} (rollback)`
+    : ` v${fromVersion} → v${targetVersion}`;
+  const title = createElement("h2", "", format, createText("versions", direction));
+  const note = createNote(describePhase(status.change) + describeRollback(status.change, state));
   const details = isFinished(status)
     ? []
-    : [createNote(describePhase(status.change)), ...createProgress(status, samples), ...createBlockers(status.blockers)];
+    : [note, ...createProgress(status, samples), ...createBlockers(status.blockers)];
   return createElement("section", "change", createRow(title, createPhases(phase)), details);
 }
 
-export function createChanges(changes, samples) {
+export function createDeployableBuilds({ committedState }) {
+  return createLimitedList(Object.entries(committedState.formats), MAX_LIST_LENGTH, ([format, { liveVersions }]) =>
+    createRow(format, createText("value", `builds with ${liveVersions.map((version) => `v${version}`).join(" and ")}`)),
+  );
+}
+
+export function createChanges({ changes, committedState }, samples) {
   const activeChanges = changes.filter((change) => !isFinished(change));
   const finishedChanges = changes.filter(isFinished).slice(-MAX_FINISHED_CHANGE_COUNT).reverse();
-  return [...activeChanges, ...finishedChanges].map((change) => createChange(change, samples));
+  return [...activeChanges, ...finishedChanges].map((change) => createChange(change, committedState, samples));
+}
+
+function formatDurations(text) {
+  return text.replace(/(\w+)Millis=(\d{4,})/g, (field, name, millis) => `${name} ${formatDuration(Math.round(millis / 1000))}`);
 }
 
 function markCommands(text) {
@@ -111,7 +135,7 @@ export function createBlockers(blockers) {
     return createElement(
       "div",
       `blocker ${blocker.kind.toLowerCase()}`,
-      createElement("p", "", blocker.reason),
+      createElement("p", "", formatDurations(blocker.reason)),
       createNote(members.filter(Boolean).join(" · ")),
       createElement("p", "note", markCommands(blocker.nextAction && `Next: ${blocker.nextAction}`)),
     );
@@ -123,7 +147,7 @@ export function createBuilds(status) {
   const builds = status.builds
     .filter(({ build }) => !build.service.startsWith("phasegate-"))
     .sort((first, second) => getName(first).localeCompare(getName(second)));
-  return createLimitedList(builds, MAX_BUILD_COUNT, ({ build, sessionCount }) => {
+  return createLimitedList(builds, MAX_LIST_LENGTH, ({ build, sessionCount }) => {
     const share = createElement("progress", "");
     share.value = sessionCount / Math.max(1, status.sessionCount);
     const codecs = build.capabilities.map(
@@ -177,7 +201,7 @@ export function createStaleWriters(writers) {
 export function createHistory(entries) {
   const createEntry = (entry) =>
     createRow(
-      createElement("time", "note", formatTime(entry.timeMillis)),
+      createElement("time", "note", DATE_TIME.format(Number(entry.timeMillis))),
       createText("name", [entry.format, entry.description].filter(Boolean).join(": ")),
       createText("note", entry.actor),
     );

@@ -9,6 +9,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
+import io.phasegate.rpc.LocalIdentity;
 import io.phasegate.rpc.RpcHandlers;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,7 +38,8 @@ final class ClientConnection extends Connection {
       Address address,
       RpcHandlers pushHandlers,
       AdmissionControl admissionControl) {
-    super(channel, pushHandlers, admissionControl, channel.eventLoop());
+    super(
+        channel, pushHandlers, admissionControl, channel.eventLoop(), () -> LocalIdentity.UNKNOWN);
     this.address = address;
     getCloseReason().thenAccept(this::failPendingCalls);
   }

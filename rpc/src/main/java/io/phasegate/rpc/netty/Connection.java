@@ -12,6 +12,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.rpc.LocalIdentity;
 import io.phasegate.rpc.Peer;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.Role;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +41,7 @@ class Connection extends ByteToMessageDecoder implements Peer {
   private final AdmissionControl admissionControl;
   private final Executor backgroundExecutor;
   private final ReadThrottle readThrottle;
+  private final PeerIdentityCheck identityCheck;
   private final CompletableFuture<String> closeReason = new CompletableFuture<>();
   private volatile Set<Role> roles;
   private volatile @Nullable String localCloseReason;
@@ -47,7 +50,9 @@ class Connection extends ByteToMessageDecoder implements Peer {
       Channel channel,
       RpcHandlers handlers,
       AdmissionControl admissionControl,
-      Executor backgroundExecutor) {
+      Executor backgroundExecutor,
+      Supplier<LocalIdentity> localIdentity) {
+    this.identityCheck = new PeerIdentityCheck(localIdentity);
     this.channel = channel;
     this.backgroundExecutor = backgroundExecutor;
     this.handlers = handlers;
@@ -94,6 +99,8 @@ class Connection extends ByteToMessageDecoder implements Peer {
         input.skipBytes(Frame.HEADER_BYTES + header.bodyBytes());
         if (header.type() == Frame.REQUEST || header.type() == Frame.ONE_WAY) {
           handleRequest(header, body);
+        } else if (header.type() == Frame.HELLO) {
+          identityCheck.readHello(body);
         } else {
           handleResponse(header, body);
         }
@@ -123,6 +130,7 @@ class Connection extends ByteToMessageDecoder implements Peer {
   private void handleRequest(Frame.Header header, CodedInputStream body) {
     readThrottle.paceRequest();
     try {
+      identityCheck.checkPeer();
       RpcHandlers.Binding<?, ?> binding = handlers.getAuthorizedBinding(header.methodId(), this);
       if (binding.method().priority() == Priority.FOREGROUND) {
         LoadShedder.getForCurrentThread().admitRequest();

@@ -8,11 +8,12 @@ import io.phasegate.protocol.ErrorCode;
 
 /** An outgoing frame. docs/protocol.md describes the layout. */
 final class Frame {
-  static final byte WIRE_VERSION = 3;
+  static final byte WIRE_VERSION = 4;
   static final byte REQUEST = 1;
   static final byte ONE_WAY = 2;
   static final byte RESPONSE = 3;
   static final byte FAILURE = 4;
+  static final byte HELLO = 5;
 
   /** The call ID of a one-way message, and of a failure that ends the connection. */
   static final int NO_CALL_ID = 0;
@@ -56,7 +57,7 @@ final class Frame {
                 + WIRE_VERSION);
       }
       byte type = buffer.getByte(index + 1);
-      if (type < REQUEST || type > FAILURE) {
+      if (type < REQUEST || type > HELLO) {
         throw new PhasegateException(
             ErrorCode.INVALID_ARGUMENT, "malformed frame: frameType=" + type + " is unknown");
       }

@@ -40,6 +40,7 @@ import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.BackgroundThreadFactory;
 import io.phasegate.rpc.IdleScheduling;
 import io.phasegate.rpc.Listener;
+import io.phasegate.rpc.LocalIdentity;
 import io.phasegate.rpc.Loopback;
 import io.phasegate.rpc.ProbeResult;
 import io.phasegate.rpc.Role;
@@ -57,6 +58,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +87,8 @@ public final class NettyTransport implements Transport {
           BACKGROUND_THREAD_COUNT, new BackgroundThreadFactory("phasegate-io-background"));
 
   private final @Nullable TlsCredentials credentials;
+  private volatile @Nullable LongSupplier writeDelayMillis;
+  private volatile LocalIdentity identity;
 
   /** Creates a plaintext transport, which can listen only on loopback addresses. */
   public NettyTransport(int threadCount) {
@@ -93,14 +97,16 @@ public final class NettyTransport implements Transport {
 
   /** Creates a transport whose {@code threadCount} I/O threads start on first use. */
   public NettyTransport(int threadCount, @Nullable TlsCredentials credentials) {
-    this(threadCount, credentials, Duration.ZERO, null);
+    this(threadCount, credentials, Duration.ZERO, null, LocalIdentity.UNKNOWN);
   }
 
   private NettyTransport(
       int threadCount,
       @Nullable TlsCredentials credentials,
       Duration batchInterval,
-      @Nullable StoreConfig cache) {
+      @Nullable StoreConfig cache,
+      LocalIdentity identity) {
+    this.identity = identity;
     this.credentials = credentials;
     this.eventLoops =
         new MultiThreadIoEventLoopGroup(
@@ -124,7 +130,8 @@ public final class NettyTransport implements Transport {
         threadCount,
         tlsDirectory == null ? null : TlsCredentials.load(tlsDirectory, role),
         role == Role.APPLICATION ? cluster.relay().batchInterval() : Duration.ZERO,
-        role == Role.APPLICATION ? cluster.stores().get(StoreKind.CACHE) : null);
+        role == Role.APPLICATION ? cluster.stores().get(StoreKind.CACHE) : null,
+        LocalIdentity.fromConfig(cluster));
   }
 
   /** Creates a transport that accepts connections as a node, and connects as an application. */
@@ -137,7 +144,8 @@ public final class NettyTransport implements Transport {
             : TlsCredentials.load(tlsDirectory, Role.NODE)
                 .withClientCertificate(TlsCredentials.load(tlsDirectory, Role.APPLICATION)),
         cluster.relay().batchInterval(),
-        null);
+        null,
+        LocalIdentity.fromConfig(cluster));
   }
 
   /** Returns whether the current thread serves sockets, and so must not block. */
@@ -170,7 +178,9 @@ public final class NettyTransport implements Transport {
           }
           channel
               .pipeline()
-              .addLast(new Connection(channel, handlers, admissionControl, backgroundExecutors));
+              .addLast(
+                  new Connection(
+                      channel, handlers, admissionControl, backgroundExecutors, this::getIdentity));
         });
   }
 
@@ -214,6 +224,15 @@ public final class NettyTransport implements Transport {
           }
         });
     return result;
+  }
+
+  @Override
+  public void setIdentity(LocalIdentity identity) {
+    this.identity = identity;
+  }
+
+  LocalIdentity getIdentity() {
+    return identity;
   }
 
   void addClientTls(Channel channel) {
@@ -281,7 +300,14 @@ public final class NettyTransport implements Transport {
     };
   }
 
-  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
+  /**
+   * Delays the writes of every later socket by the current {@code delayMillis}, for fault tests.
+   */
+  public void injectWriteDelay(LongSupplier delayMillis) {
+    writeDelayMillis = delayMillis;
+  }
+
+  private ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -296,6 +322,9 @@ public final class NettyTransport implements Transport {
           channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS);
         }
         initializer.accept(channel);
+        if (writeDelayMillis != null) {
+          channel.pipeline().addFirst(new WriteDelayHandler(writeDelayMillis));
+        }
       }
     };
   }

@@ -107,6 +107,8 @@ final class ReconnectingChannel implements RpcChannel {
     ClientConnection created =
         new ClientConnection(channel, address, pushHandlers, new AdmissionControl());
     channel.pipeline().addLast(created);
+    created.writer.writeFrame(
+        new Frame(Frame.HELLO, 0, transport.getIdentity().cluster()), Frame.NO_CALL_ID);
     connection = created;
     channel
         .closeFuture()

@@ -26,22 +26,31 @@ final class RegisterChecker {
           violations.accept(createViolation(Promise.P2, read, field));
         }
       }
+      checkCacheReads(keyHistory, field, cacheLosses, violations);
     }
-    checkCacheReads(keyHistory, cacheLosses, violations);
   }
 
-  /** Checks only the shared field, because one of two concurrent writes wins as a whole. */
   private static void checkCacheReads(
-      History keyHistory, List<Event> cacheLosses, Consumer<Violation> violations) {
-    List<Event> writes = keyHistory.selectEvents(Kind.CACHE_SET, Kind.CACHE_DELETE);
+      History keyHistory, Field field, List<Event> cacheLosses, Consumer<Violation> violations) {
+    List<Event> writes =
+        keyHistory.selectEvents(Kind.CACHE_SET, Kind.CACHE_DELETE).stream()
+            .filter(write -> write.kind() == Kind.CACHE_DELETE || write.build().hasField(field))
+            .toList();
     for (Event read : keyHistory.selectSuccesses(Kind.CACHE_READ)) {
-      if (isCurrent(read, Field.SHARED, writes)) {
+      if (!read.build().hasField(field) || isCurrent(read, field, writes)) {
         continue;
       }
+      boolean mayBeLost =
+          cacheLosses.stream()
+              .anyMatch(loss -> canBeLatest(loss, read, findLatestWrite(read, writes)));
       if (read.outcome().version() != 0) {
-        violations.accept(createViolation(Promise.P5, read, Field.SHARED));
-      } else if (cacheLosses.stream()
-          .noneMatch(loss -> canBeLatest(loss, read, findLatestWrite(read, writes)))) {
+        // After the loss of an entry, a build without the field sets it to its default.
+        if (!mayBeLost
+            || field == Field.SHARED
+            || !read.outcome().value().getField(field).isEmpty()) {
+          violations.accept(createViolation(Promise.P5, read, field));
+        }
+      } else if (field == Field.SHARED && !mayBeLost) {
         violations.accept(
             new Violation(
                 Promise.P2, "the entry is absent, but no replica was lost since its write", read));

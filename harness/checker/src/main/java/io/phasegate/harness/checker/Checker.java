@@ -112,6 +112,7 @@ public final class Checker {
         attempts.stream().map(attempt -> attempt.summarizeChange(admissions)).toList(),
         latencies,
         pairedLatencies,
+        latencyStatistics.summarizeFaultLatencies(),
         LatencyStatistics.listExceededLatencies(latencies, pairedLatencies).isEmpty(),
         LatencyStatistics.findMaxP99Ratio(latencies),
         hitRatioDrop,

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,19 +49,26 @@ final class DatasetModel {
     }
   }
 
-  void addWrite(HistoryEntry entry) {
+  /** {@code processEndMicros} is called only after all writes have been added. */
+  void addWrite(HistoryEntry entry, LongSupplier processEndMicros) {
     for (int group = 0; group < HistoryEntry.MAX_FIELD_GROUPS; group++) {
       if (entry.hasGroup(group)) {
         long initialId = isLoaded(entry.getKey(), group) ? WriteIds.BULK_LOAD : WriteIds.ABSENT;
+        Write write = Write.fromEntry(entry, group);
+        if (entry.getOutcome() != Outcome.OK) {
+          long completedMicros = entry.getCompletedMicros();
+          write.endMicros =
+              entry.getOutcome() == Outcome.PENDING ? processEndMicros : () -> completedMicros;
+        }
         registersByGroup
             .get(group)
             .computeIfAbsent(entry.getKey(), unused -> new Register(initialId))
-            .addWrite(Write.fromEntry(entry, group));
+            .addWrite(write);
       }
     }
   }
 
-  /** Records what a table read or a delivery proves about the writes that it returned. */
+  /** Records what a read or a delivery proves about the writes that it returned. */
   void addObservation(HistoryEntry read) {
     if (read.getOperation() == Operation.CONSUME && isLoaded(read.getKey(), 0)) {
       deliveredBacklog.set(getOrdinal(read));
@@ -73,6 +81,8 @@ final class DatasetModel {
         source.observed = true;
         if (read.getOperation() == Operation.TABLE_READ) {
           source.addLinearizableRead(read);
+        } else if (read.getOperation() == Operation.CACHE_READ) {
+          source.appliedByMicros = Math.min(source.appliedByMicros, read.getCompletedMicros());
         }
       }
     }
@@ -160,7 +170,9 @@ final class DatasetModel {
     Write successor =
         read.getOperation() == Operation.TABLE_READ
             ? register.findAppliedSuccessor(source, read.getInvokedMicros())
-            : register.findAcknowledgedSuccessor(source, read.getInvokedMicros());
+            : read.getOperation() == Operation.CACHE_READ && source.outcome != Outcome.OK
+                ? register.findSuccessorOfObservedWrite(source, read)
+                : register.findAcknowledgedSuccessor(source, read.getInvokedMicros());
     return successor == null ? null : () -> "has " + source + ", replaced by " + successor;
   }
 

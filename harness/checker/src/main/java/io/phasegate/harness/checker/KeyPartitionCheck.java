@@ -6,7 +6,9 @@ import io.phasegate.harness.history.Outcome;
 import io.phasegate.harness.spec.KeySlice;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 
@@ -31,7 +33,7 @@ final class KeyPartitionCheck {
           Operation.CONSUME,
           Operation.EFFECT_READ);
   private static final Set<Operation> OBSERVATIONS =
-      EnumSet.of(Operation.TABLE_READ, Operation.CONSUME);
+      EnumSet.of(Operation.TABLE_READ, Operation.CACHE_READ, Operation.CONSUME);
 
   /** A successful LOAD or DRAIN, which concerns every partition. */
   record DatasetEntry(String dataset, HistoryEntry entry) {}
@@ -46,6 +48,7 @@ final class KeyPartitionCheck {
   private final int partition;
   private final int partitionCount;
   private final Map<String, DatasetModel> models = new HashMap<>();
+  private final IdentityHashMap<ProcessHistory, Long> endMicrosByProcess = new IdentityHashMap<>();
   private final Findings findings = new Findings();
 
   KeyPartitionCheck(
@@ -63,7 +66,10 @@ final class KeyPartitionCheck {
 
   Findings checkKeys(List<DatasetEntry> datasetEntries) {
     datasetEntries.forEach(entry -> getModel(entry.dataset()).addDatasetEntry(entry.entry()));
-    scanEntries(WRITES, (model, process, entry) -> model.addWrite(entry));
+    scanEntries(
+        WRITES,
+        (model, process, entry) ->
+            model.addWrite(entry, () -> endMicrosByProcess.getOrDefault(process, 0L)));
     scanEntries(OBSERVATIONS, (model, process, entry) -> model.addObservation(entry));
     scanEntries(
         READS,
@@ -86,8 +92,10 @@ final class KeyPartitionCheck {
           process.description().datasets().stream()
               .map(dataset -> getModel(dataset.name()))
               .toList();
+      LongSummaryStatistics invocationMicros = new LongSummaryStatistics();
       process.forEachEntry(
           entry -> {
+            invocationMicros.accept(entry.getInvokedMicros());
             // A worker also receives the messages of other slices, whose enqueues are not here.
             if (isInPartition(entry.getKey())
                 && operations.contains(entry.getOperation())
@@ -96,6 +104,7 @@ final class KeyPartitionCheck {
               visitor.visitEntry(processModels.get(entry.getDataset()), process, entry);
             }
           });
+      endMicrosByProcess.put(process, invocationMicros.getMax());
     }
   }
 

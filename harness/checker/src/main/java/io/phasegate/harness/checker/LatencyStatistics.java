@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -25,16 +26,28 @@ final class LatencyStatistics {
   private static final double ALLOWED_P99_INCREASE_MILLIS = 1;
   private static final int SIGNIFICANT_DIGITS = 2;
 
+  /** Separates the phase from the fault in the name of a fault's series. */
+  private static final String FAULT_SEPARATOR = " during ";
+
   private record Series(String operation, String phase) {}
 
   private final Map<Series, Histogram> histograms = new LinkedHashMap<>();
   private final Map<String, Long> durationMicrosByPhase = new HashMap<>();
 
-  void addEntry(HistoryEntry entry, PhaseWindows windows) {
+  void addEntry(HistoryEntry entry, PhaseWindows windows, FaultWindows faultWindows) {
     String phase = windows.findPhase(entry.getInvokedMicros());
     if (phase != null) {
       durationMicrosByPhase.computeIfAbsent(phase, windows::getDurationMicros);
       getHistogram(entry.getOperation().name(), phase).recordValue(entry.getLatencyMicros());
+    }
+    FaultWindows.Window window = faultWindows.findWindow(entry.getInvokedMicros());
+    if (window != null) {
+      String name =
+          Objects.toString(windows.findPhase(window.startMicros()), "")
+              + FAULT_SEPARATOR
+              + window.fault();
+      durationMicrosByPhase.put(name, window.endMicros() - window.startMicros());
+      getHistogram(entry.getOperation().name(), name).recordValue(entry.getLatencyMicros());
     }
   }
 
@@ -74,9 +87,35 @@ final class LatencyStatistics {
         .toList();
   }
 
+  /** Compares each of the {@link FaultWindows} with the baseline stage. */
+  List<Report.FaultLatency> summarizeFaultLatencies() {
+    return histograms.entrySet().stream()
+        .filter(entry -> entry.getKey().phase.contains(FAULT_SEPARATOR))
+        .map(
+            entry ->
+                convertToFaultLatency(
+                    summarizeSeries(entry.getKey(), entry.getValue(), PhaseWindows.BASELINE)))
+        .toList();
+  }
+
+  private static Report.FaultLatency convertToFaultLatency(Report.Latency latency) {
+    String[] phaseAndFault = latency.phase().split(FAULT_SEPARATOR, 2);
+    return new Report.FaultLatency(
+        phaseAndFault[1],
+        latency.operation(),
+        phaseAndFault[0],
+        latency.operationCount(),
+        latency.durationSeconds(),
+        latency.p50Millis(),
+        latency.p99Millis(),
+        latency.baselineP99Millis(),
+        latency.maxMillis());
+  }
+
   private List<Report.Latency> summarizePhases(UnaryOperator<String> getBaselinePhase) {
     return histograms.entrySet().stream()
         .filter(entry -> !entry.getKey().phase.endsWith(PhaseWindows.STOPPED_SUFFIX))
+        .filter(entry -> !entry.getKey().phase.contains(FAULT_SEPARATOR))
         .map(
             entry ->
                 summarizeSeries(

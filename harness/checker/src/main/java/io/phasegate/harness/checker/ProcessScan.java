@@ -23,12 +23,14 @@ final class ProcessScan {
   private final ProcessHistory process;
   private final OperationCheck operationCheck;
   private final PhaseWindows windows;
+  private final FaultWindows faultWindows;
   private final long killedMicros;
 
   private ProcessScan(
       ProcessHistory process, Timeline timeline, FaultLog faults, PhaseWindows windows) {
     this.process = process;
     this.windows = windows;
+    faultWindows = new FaultWindows(timeline);
     operationCheck = new OperationCheck(process, timeline, faults, windows, findings);
     killedMicros =
         faults.getFaults(process.getName(), FaultKind.KILL).stream()
@@ -48,7 +50,7 @@ final class ProcessScan {
   private void addEntry(HistoryEntry entry) {
     operationCheck.checkEntry(entry);
     if (entry.isMeasured() && operationCheck.isHealthy(entry)) {
-      latencies.addEntry(entry, windows);
+      latencies.addEntry(entry, windows, faultWindows);
       hitRatios.addEntry(entry);
     }
     switch (entry.getOperation()) {

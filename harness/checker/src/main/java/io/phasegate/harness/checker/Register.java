@@ -92,6 +92,18 @@ final class Register {
     return byAcknowledgement.findSuccessor(source, micros);
   }
 
+  /**
+   * Returns an acknowledged write that began after a read had returned the abandoned {@code
+   * source}.
+   */
+  @Nullable Write findSuccessorOfObservedWrite(Write source, HistoryEntry read) {
+    Write latest = findLatestAcknowledgedWrite(read);
+    return latest != null
+            && latest.invokedMicros > Math.max(source.appliedByMicros, source.endMicros.getAsLong())
+        ? latest
+        : null;
+  }
+
   /** Returns the write that began last, among those acknowledged before {@code read} began. */
   @Nullable Write findLatestAcknowledgedWrite(HistoryEntry read) {
     if (latestAcknowledged == null) {

@@ -18,6 +18,7 @@ public record Report(
     List<Change> changes,
     List<Latency> latencies,
     List<Latency> pairedLatencies,
+    List<FaultLatency> faultLatencies,
     boolean latencyConditionHeld,
     @Nullable Double maxP99Ratio,
     double cacheHitRatioDrop,
@@ -57,6 +58,24 @@ public record Report(
       @Nullable Double baselineP99Millis,
       double maxMillis) {}
 
+  /** A {@link Latency} from 3 s after a node's slowdown began until it ended. */
+  public record FaultLatency(
+      String fault,
+      String operation,
+      String phase,
+      long operationCount,
+      double durationSeconds,
+      double p50Millis,
+      double p99Millis,
+      @Nullable Double baselineP99Millis,
+      double maxMillis) {
+    private static final double ALLOWED_P99_RATIO = 2;
+
+    boolean exceedsLimit() {
+      return baselineP99Millis != null && p99Millis > ALLOWED_P99_RATIO * baselineP99Millis;
+    }
+  }
+
   /** Returns whether a promise was broken. An application error is a violation of P8. */
   public boolean hasViolations() {
     return violationCounts.values().stream().anyMatch(count -> count > 0);
@@ -74,6 +93,7 @@ public record Report(
                   latency.phase(),
                   latency.baselineP99Millis()));
     }
+
     if (!hitRatioConditionHeld) {
       failures.add(
           "cacheHitRatioDrop="
@@ -82,5 +102,20 @@ public record Report(
               + HitRatioStatistics.ALLOWED_DROP_POINTS);
     }
     return failures;
+  }
+
+  /** Describes each p99 under a slowdown that is above twice its baseline. */
+  public List<String> describeExceededFaultLatencies() {
+    return faultLatencies.stream()
+        .filter(FaultLatency::exceedsLimit)
+        .map(
+            latency ->
+                "operation=%s has p99Millis=%s during fault=%s, above the limit for baselineP99Millis=%s"
+                    .formatted(
+                        latency.operation(),
+                        latency.p99Millis(),
+                        latency.fault(),
+                        latency.baselineP99Millis()))
+        .toList();
   }
 }

@@ -2,6 +2,7 @@ package io.phasegate.harness.checker;
 
 import io.phasegate.harness.history.HistoryEntry;
 import io.phasegate.harness.history.Outcome;
+import java.util.function.LongSupplier;
 
 /** A write to one field group, and the bounds that reads put on when its value was current. */
 final class Write {
@@ -19,6 +20,9 @@ final class Write {
   long currentAfterMicros;
 
   boolean observed;
+
+  /** The time after which the writer sent no further attempt. */
+  LongSupplier endMicros = () -> 0;
 
   private Write(long writeId, Outcome outcome, long invokedMicros, long acknowledgedMicros) {
     this.writeId = writeId;

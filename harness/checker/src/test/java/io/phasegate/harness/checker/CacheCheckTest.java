@@ -45,6 +45,17 @@ class CacheCheckTest extends CheckerTestBase {
   }
 
   @Test
+  void reportsAbandonedSetThatReturnsAfterLaterSet() throws IOException {
+    oldProcess.recordPending(CACHE_WRITE, 100, 10);
+    newProcess.recordSuccess(CACHE_READ, 100, 20, 21);
+    newProcess.recordSuccess(CACHE_WRITE, 200, 30, 40);
+    newProcess.recordSuccess(CACHE_READ, 100, 50, 60);
+
+    // No logged fault excuses the set that got no response.
+    run.assertViolations(Promise.P2, Promise.P8);
+  }
+
+  @Test
   void reportsLostCacheOnlyEntries() throws IOException {
     oldProcess.recordSuccess(CACHE_WRITE, 100, 10, 20);
     newProcess.recordSuccess(CACHE_READ, ABSENT, 50, 60);

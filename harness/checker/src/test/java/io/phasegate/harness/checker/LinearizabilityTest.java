@@ -68,7 +68,9 @@ class LinearizabilityTest {
         new ProcessHistory(RecordedRun.describeProcess("process", 1), List.of());
     List<HistoryEntry> reads =
         history.stream().filter(entry -> entry.getOperation() == TABLE_READ).toList();
-    history.stream().filter(entry -> !reads.contains(entry)).forEach(model::addWrite);
+    history.stream()
+        .filter(entry -> !reads.contains(entry))
+        .forEach(write -> model.addWrite(write, () -> Long.MAX_VALUE));
     reads.forEach(model::addObservation);
     reads.forEach(read -> model.checkRead(process, read));
     return findings.examples().isEmpty();

@@ -200,9 +200,30 @@ public final class FaultInjector {
     for (Instance node : fleet.getInstancesInState(names, Instance.State.RUNNING)) {
       int faultId = faults.recordStart(Event.FaultKind.CLOCK_JUMP, node);
       fleet.sendLine(
-          List.of(node.name), Long.toString(node.clockOffsetMillis.addAndGet(offset.toMillis())));
+          List.of(node.name),
+          HarnessNodeMain.Setting.CLOCK_OFFSET
+              + " "
+              + node.clockOffsetMillis.addAndGet(offset.toMillis()));
       completeFault(faultId);
     }
+  }
+
+  /** Slows a node for {@code duration}. If {@code isExternal}, something else injects the fault. */
+  public void slowNode(String name, Slowdown slowdown, Duration duration, boolean isExternal)
+      throws IOException, InterruptedException {
+    String description = name + " " + slowdown + (isExternal ? " (external)" : "");
+    log.printProgress("Slowing " + description + " for " + duration.toSeconds() + "s");
+    Instance node = fleet.getInstancesInState(List.of(name), Instance.State.RUNNING).get(0);
+    int faultId = faults.recordStart(Event.FaultKind.SLOWDOWN, node);
+    faults.recordInjection(faultId);
+    log.appendEvent(
+        micros -> new Event.NodeSlowed(micros, description, duration.toMillis() * 1000));
+    if (isExternal || !network.isLocal(name)) {
+      Thread.sleep(duration.toMillis());
+    } else {
+      slowdown.slowNode(node, network, duration);
+    }
+    faults.recordEnd(faultId);
   }
 
   /** Tells the coordinator that the processes of the instances are terminated. */

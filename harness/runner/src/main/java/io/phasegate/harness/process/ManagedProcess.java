@@ -139,6 +139,19 @@ public final class ManagedProcess {
     }
   }
 
+  /** Alternates SIGSTOP and SIGCONT, and returns after about {@code totalDuration}. */
+  public void throttleCpu(Duration stopDuration, Duration runDuration, Duration totalDuration)
+      throws IOException, InterruptedException {
+    String script =
+        "for cycle in $(seq %1$s); do kill -STOP %2$s; sleep %3$s; kill -CONT %2$s; sleep %4$s; done"
+            .formatted(
+                totalDuration.dividedBy(stopDuration.plus(runDuration)),
+                process.pid(),
+                stopDuration.toMillis() / 1e3,
+                runDuration.toMillis() / 1e3);
+    SystemCommand.runCommand(List.of("sh", "-ec", script), "");
+  }
+
   private RunFailure createFailure(String problem) {
     String logTail;
     try {

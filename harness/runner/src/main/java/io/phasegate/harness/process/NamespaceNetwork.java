@@ -152,6 +152,21 @@ public final class NamespaceNetwork implements Network {
     SystemCommand.runCommand(List.of("nft", "-f", "-"), script.toString());
   }
 
+  @Override
+  public void setPacketLoss(String instance, int percent) throws IOException, InterruptedException {
+    SystemCommand.runCommand(
+        List.of("nft", "-f", "-"),
+        """
+        add table ip phasegate
+        add chain ip phasegate losses { type filter hook forward priority 0; }
+        flush chain ip phasegate losses
+        """
+            + (percent == 0
+                ? ""
+                : "add rule ip phasegate losses ip saddr %s numgen random mod 100 < %d drop%n"
+                    .formatted(getHost(instance), percent)));
+  }
+
   private String formatAddresses(Set<String> instances) {
     return instances.stream().map(this::getHost).collect(Collectors.joining(", ", "{ ", " }"));
   }

@@ -26,6 +26,14 @@ public interface Network {
   /** Replaces all packet filters atomically. */
   void setFilters(List<PacketFilter> filters) throws IOException, InterruptedException;
 
+  /**
+   * Drops {@code percent} of the packets that {@code instance} sends, in place of any earlier loss.
+   */
+  default void setPacketLoss(String instance, int percent)
+      throws IOException, InterruptedException {
+    throw new RunFailure("packet loss requires `network: namespaces`");
+  }
+
   default Machines getMachines() {
     return Machines.SINGLE;
   }

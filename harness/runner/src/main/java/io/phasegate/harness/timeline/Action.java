@@ -40,6 +40,7 @@ import java.util.stream.Stream;
   @JsonSubTypes.Type(name = "resume", value = FaultActions.Resume.class),
   @JsonSubTypes.Type(name = "saveDisk", value = FaultActions.SaveDisk.class),
   @JsonSubTypes.Type(name = "jumpClock", value = FaultActions.JumpClock.class),
+  @JsonSubTypes.Type(name = "slowDown", value = FaultActions.SlowDown.class),
   @JsonSubTypes.Type(name = "evict", value = FaultActions.Evict.class),
   @JsonSubTypes.Type(name = "partition", value = FaultActions.Partition.class),
   @JsonSubTypes.Type(name = "heal", value = FaultActions.Heal.class),

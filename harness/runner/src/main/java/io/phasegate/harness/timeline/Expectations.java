@@ -31,6 +31,7 @@ public record Expectations(
     return Stream.of(
             streamFailures(fields, minimums, "at least", comparison -> comparison >= 0),
             streamFailures(fields, maximums, "at most", comparison -> comparison <= 0),
+            benchmark ? report.describeExceededFaultLatencies().stream() : Stream.<String>empty(),
             benchmark && report.faultCount() == 0
                 ? report.describeFailedConditions().stream()
                 : Stream.<String>empty())

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.phasegate.harness.deployment.FaultInjector;
 import io.phasegate.harness.deployment.RunLog;
+import io.phasegate.harness.deployment.Slowdown;
 import io.phasegate.harness.process.PacketFilter;
 import io.phasegate.harness.process.RunFailure;
 import io.phasegate.harness.setup.Setup;
@@ -92,6 +93,28 @@ final class FaultActions {
       branch
           .getFaultInjector()
           .jumpClocks(targets.selectInstances(branch), backward ? by.negated() : by);
+    }
+  }
+
+  record SlowDown(Targets targets, Slowdown fault, Duration duration, boolean external)
+      implements Action {
+    @Override
+    public void validate(Setup setup) {
+      requireSetting("targets", targets).validateNodes(setup);
+      requireSetting("duration", duration);
+      if (requireSetting("fault", fault) == Slowdown.LOSS
+          && !external
+          && setup.topology().network() != Topology.NetworkMode.NAMESPACES) {
+        throw new IllegalArgumentException(
+            "fault=loss requires topology.network=namespaces, or external=true");
+      }
+    }
+
+    @Override
+    public void run(Branch branch) throws IOException, InterruptedException {
+      for (String name : targets.selectInstances(branch)) {
+        branch.getFaultInjector().slowNode(name, fault, duration, external);
+      }
     }
   }
 

@@ -31,6 +31,7 @@ public sealed interface Event {
     /** An operator's eviction of a running process. */
     EVICTION,
     CLOCK_JUMP,
+    SLOWDOWN,
     DISK
   }
 
@@ -66,6 +67,9 @@ public sealed interface Event {
 
   /** Logged once the fault is fully in effect. P6 and P7 count from here. */
   record FaultInjected(long timeMicros, int faultId) implements Event {}
+
+  /** Logged when a slowdown begins. {@code fault} names the node and the resource. */
+  record NodeSlowed(long timeMicros, String fault, long durationMicros) implements Event {}
 
   /** Logged before a heal. The partition ends between this event and its {@link FaultEnded}. */
   record HealStarted(long timeMicros, int faultId) implements Event {}

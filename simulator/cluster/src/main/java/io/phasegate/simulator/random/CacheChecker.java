@@ -14,15 +14,21 @@ record CacheChecker(RunContext run, HealthModel health) {
   }
 
   /**
-   * Returns the check of a read of a cache-only entry. Only the ID is checked, because of two
-   * concurrent writes one wins as a whole. Until a fault hits the cache, a miss needs a delete.
+   * Returns the check of a read of a cache-only entry. Until a fault hits the cache, a miss needs a
+   * delete.
    */
   Consumer<ReadResult<Payload>> startEntryRead(String key, WriteHistory history) {
     long startTime = run.generateId();
     return result -> {
       Optional<Payload> value = result.getOrThrow();
       if (value.isPresent()) {
-        history.checkRead(Property.P5, key, Map.of("id", value.get().id()), startTime);
+        Map<String, Long> fields = value.get().toFields();
+        if (health.wasCacheEverImpaired()) {
+          // A set after the loss of an entry leaves the fields of other builds at their defaults.
+          fields.values().removeIf(writeId -> writeId == 0);
+        }
+        history.checkRead(Property.P5, key, fields, startTime);
+        history.recordObservation(value.get().id());
       } else if (!health.wasCacheEverImpaired()) {
         run.incrementCount("cache.checkedMisses");
         history.checkRead(Property.P2, key, WriteHistory.getFields(result), startTime);

@@ -122,6 +122,7 @@ final class KeyValueTraffic {
       @Nullable Payload value,
       CompletableFuture<WriteResult> operation) {
     WriteHistory.Write write = getHistory(Build.LOGIN, key).startWrite(value);
+    write.hasEnded = () -> operation.isDone() || application.participant.process.isKilled();
     checkers
         .trackWrite(application, "entryWrite", operation)
         .thenAccept(result -> write.recordResult(result, /* ordersByRevision= */ false));

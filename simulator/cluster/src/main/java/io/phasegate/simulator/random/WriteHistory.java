@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The writes and deletes of one key, as their callers saw them. Times are generated IDs. */
@@ -18,8 +19,12 @@ final class WriteHistory {
     private final @Nullable Map<String, Long> fields;
     private final long startTime = run.generateId();
     private long acknowledgementTime = Long.MAX_VALUE;
+    private long observationTime = Long.MAX_VALUE;
     private long revision;
     private boolean refused;
+
+    /** Whether its process can send no further attempt. */
+    BooleanSupplier hasEnded = () -> false;
 
     private Write(@Nullable Payload value) {
       fields = value == null ? null : value.toFields();
@@ -45,7 +50,8 @@ final class WriteHistory {
     }
 
     private boolean precedesWrite(Write other) {
-      return acknowledgementTime < other.startTime || (revision != 0 && revision < other.revision);
+      return Math.min(acknowledgementTime, observationTime) < other.startTime
+          || (revision != 0 && revision < other.revision);
     }
   }
 
@@ -60,6 +66,15 @@ final class WriteHistory {
     Write write = new Write(value);
     writes.add(write);
     return write;
+  }
+
+  /** Records that a read returned the write with {@code id}, so that later writes replace it. */
+  void recordObservation(long id) {
+    for (Write write : writes) {
+      if (write.setsValue("id", id) && write.hasEnded.getAsBoolean()) {
+        write.observationTime = Math.min(write.observationTime, run.generateId());
+      }
+    }
   }
 
   /** Checks that each field comes from a write that was not replaced before the read began. */

@@ -3,6 +3,7 @@ package io.phasegate.simulator.backfill;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.phasegate.client.backfill.BackfillWorker;
+import io.phasegate.client.backfill.RowJobSet;
 import io.phasegate.client.operation.ClientMetrics;
 import io.phasegate.client.operation.EpochTracker;
 import io.phasegate.client.operation.OperationRunner;
@@ -159,7 +160,16 @@ final class BackfillFixture implements BackfillHost {
             epochs::adoptState,
             new ClientMetrics(process, new SimpleMeterRegistry()));
     BackfillWorker.start(
-        runner, connectToCoordinator(process), Map.of(StoreKind.TABLE, store), List.of(format), 1);
+        runner,
+        connectToCoordinator(process),
+        Map.of(StoreKind.TABLE, store),
+        List.of(format),
+        new RowJobSet(
+            List.of(),
+            () -> {
+              throw new AssertionError("the worker has no named job");
+            }),
+        1);
     return process;
   }
 

@@ -12,6 +12,7 @@ import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.ServiceBuild;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
@@ -84,6 +85,28 @@ abstract class AccountFixture {
   <T> void setEntry(Cache<T> cache, T value) {
     simulation.awaitResult(cache.setAsync("key", value)).getOrThrow();
     simulation.runFor(Duration.ofMillis(10));
+  }
+
+  /** Returns the build that {@link #startApplication} registers for {@code format}. */
+  static ServiceBuild describeBuild(Format<?> format) {
+    return ServiceBuild.newBuilder()
+        .setService("application")
+        .setBuild(format.toString())
+        .addCapabilities(format.getCapability())
+        .build();
+  }
+
+  /** Lets {@code host} reserve an order on two replicas, after which it reaches only cache-1. */
+  void confineNextWriteToFirstReplica(String host) {
+    simulation.getNetwork().dropTraffic(host, "cache-3");
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              if (call.request() instanceof EntryBatch batch && batch.getShard() == 1) {
+                simulation.getNetwork().dropTraffic(host, "cache-2");
+              }
+            });
   }
 
   void runUpgrade() {

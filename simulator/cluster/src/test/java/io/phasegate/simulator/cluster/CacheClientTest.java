@@ -140,15 +140,17 @@ class CacheClientTest extends AccountFixture {
   }
 
   @Test
-  void reportsStaleWriteButNotLateRepair() {
+  void reportsStaleWriteButNotStaleRead() {
     startApplication("web", OLD_BUILD);
     simulation.runFor(Duration.ofSeconds(1));
-    EntryCommand.Builder write = EntryCommand.newBuilder().setKind(EntryCommand.Kind.DELETE);
+    EntryCommand.Builder write = EntryCommand.newBuilder().setKind(EntryCommand.Kind.RESERVE);
     EntryBatch batch =
         EntryBatch.newBuilder()
             .addCommands(write.setHeader(RequestHeader.newBuilder().setSessionId(1)))
             .addCommands(
-                write.setHeader(RequestHeader.newBuilder().setSessionId(2)).setOrderConfirmed(true))
+                write
+                    .setHeader(RequestHeader.newBuilder().setSessionId(2))
+                    .setKind(EntryCommand.Kind.READ))
             .build();
 
     cluster.getStores().getCache().runBatch(batch);
@@ -307,13 +309,27 @@ class CacheClientTest extends AccountFixture {
   }
 
   @Test
-  void reportsUnknownOutcomeOfDeleteThatOneReplicaApplied() {
+  void refusesDeleteThatReachesNoMajority() {
     Cache<AccountV1> readerCache = startCache("reader", OLD_BUILD);
     setEntry(readerCache, new AccountV1(1, ""));
     simulation.getNetwork().rejectTraffic("writer", "cache-2");
     Cache<AccountV1> writerCache = startCache("writer", OLD_BUILD);
     cluster.getNode("cache-3").getProcess().kill();
     assertThat(getEntry(readerCache)).isPresent();
+
+    WriteResult result = simulation.awaitResult(writerCache.deleteAsync("key"));
+
+    assertThat(getEntry(readerCache)).isPresent();
+    assertRefused(result, ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void reportsUnknownOutcomeOfDeleteThatOneReplicaApplied() {
+    Cache<AccountV1> readerCache = startCache("reader", OLD_BUILD);
+    Cache<AccountV1> writerCache = startCache("writer", OLD_BUILD);
+    setEntry(readerCache, new AccountV1(1, ""));
+    cluster.getNode("cache-3").getProcess().kill();
+    confineNextWriteToFirstReplica("writer");
 
     WriteResult result = simulation.awaitResult(writerCache.deleteAsync("key"));
 

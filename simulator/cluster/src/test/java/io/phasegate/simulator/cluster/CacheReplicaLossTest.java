@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.result.ReadResult;
+import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.runtime.Futures;
 import io.phasegate.protocol.EntryCommand;
 import java.time.Duration;
@@ -60,8 +61,8 @@ class CacheReplicaLossTest extends AccountFixture {
   void doesNotReturnReplacedEntryWhenItsSuccessorIsLostInRestart() {
     Cache<AccountV1> reader = replaceEntryOnTwoReplicas(writer -> setEntry(writer, SECOND));
 
-    restartNode("cache-1");
     cluster.getNode("cache-2").getProcess().kill();
+    restartNode("cache-1");
 
     assertThat(getEntry(reader)).isEmpty();
   }
@@ -82,13 +83,91 @@ class CacheReplicaLossTest extends AccountFixture {
             recoversFromPeers
                 ? List.of("coordinator-1", "coordinator-2", "coordinator-3")
                 : List.of("cache-2"));
-    restartNode("cache-1");
+    cluster.getNode("cache-1").restart();
+    simulation.runFor(Duration.ofSeconds(3));
     simulation.getNetwork().dropTraffic("slow", "cache-2");
 
     setEntry(slowWriter, SECOND);
 
     simulation.getNetwork().dropTraffic("reader", "cache-1");
     assertThat(getEntry(reader)).contains(SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ordersLaterWriteAboveThatOfCrashedWriterWhichOneReplicaHolds(boolean deletes) {
+    Application<AccountV1> crashing = startApplication("crashing", OLD_BUILD);
+    Cache<AccountV1> crashingCache = crashing.client.getCache(OLD_BUILD);
+    Cache<AccountV1> writer = startCache("writer", OLD_BUILD);
+    Cache<AccountV1> reader = startCache("reader", OLD_BUILD);
+    setEntry(crashingCache, new AccountV1(0, ""));
+    crashing.process.shiftWallClock(Duration.ofSeconds(5));
+    confineNextWriteToFirstReplica("crashing");
+    CompletableFuture<WriteResult> unknownWrite = crashingCache.setAsync("key", FIRST);
+    simulation.runFor(Duration.ofMillis(50));
+    crashing.process.kill();
+    simulation.getNetwork().dropTraffic("reader", "cache-3");
+    assertThat(unknownWrite).isNotDone();
+    assertThat(getEntry(reader)).contains(FIRST);
+
+    simulation.getNetwork().dropTraffic("writer", "cache-1");
+    simulation
+        .awaitResult(deletes ? writer.deleteAsync("key") : writer.setAsync("key", SECOND))
+        .getOrThrow();
+
+    assertThat(getEntry(reader)).isEqualTo(deletes ? Optional.empty() : Optional.of(SECOND));
+  }
+
+  @Test
+  void keepsEntriesAndTheirTtlsThroughRollingRestart() {
+    Cache<AccountV1> cache = startCache("web", OLD_BUILD);
+    List<String> keys = IntStream.range(0, 2000).mapToObj(index -> "key-" + index).toList();
+    simulation.awaitResult(
+        Futures.whenAllComplete(
+            keys.stream().map(key -> cache.setAsync(key, new AccountV1(1, key))).toList()));
+    simulation.awaitResult(cache.setAsync("key", FIRST, Duration.ofMinutes(1))).getOrThrow();
+
+    List.of("cache-1", "cache-2", "cache-3", "cache-1").forEach(this::restartNode);
+    cluster.getNode("cache-2").getProcess().kill();
+
+    keys.forEach(
+        key ->
+            assertThat(simulation.awaitResult(cache.getAsync(key)).getOrThrow())
+                .contains(new AccountV1(1, key)));
+    assertThat(getEntry(cache)).contains(FIRST);
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(getEntry(cache)).isEmpty();
+  }
+
+  @Test
+  void staysUnreadyUntilPausedPeerHasReportedItsEntries() {
+    Cache<AccountV1> reader = replaceEntryOnTwoReplicas(writer -> setEntry(writer, SECOND));
+    cluster.getNode("cache-2").getProcess().pause();
+    cluster.getNode("cache-1").restart();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.getNode("cache-1").isReady()).isFalse();
+    assertThat(getEntry(reader)).isEmpty();
+
+    cluster.getNode("cache-2").getProcess().resume();
+    simulation.runUntil(cluster.getNode("cache-1")::isReady, Duration.ofSeconds(5));
+    cluster.getNode("cache-2").getProcess().kill();
+
+    assertThat(getEntry(reader)).contains(SECOND);
+  }
+
+  @Test
+  void waitsOnlyOnceForSilentReplica() {
+    Cache<AccountV1> reader = replaceEntryOnTwoReplicas(writer -> setEntry(writer, SECOND));
+    cluster.getNode("cache-2").getProcess().pause();
+    cluster.getNode("cache-1").restart();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(getEntry(reader)).isEmpty();
+
+    long startNanos = simulation.getNowNanos();
+    assertThat(getEntry(reader)).isEmpty();
+
+    assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(5));
   }
 
   @Test
@@ -106,10 +185,10 @@ class CacheReplicaLossTest extends AccountFixture {
   }
 
   @Test
-  void repairsReplicaThatRefusedWritesAfterTheirAcknowledgement() {
+  void storesWritesOnReplicaThatWasPausedDuringThem() {
     Cache<AccountV1> cache = startCache("web", OLD_BUILD);
     List<String> keys = IntStream.range(0, 200).mapToObj(index -> "key-" + index).toList();
-    // The writer gets no token from the paused replica.
+
     cluster.getNode("cache-3").getProcess().pause();
     simulation.awaitResult(
         Futures.whenAllComplete(keys.stream().map(key -> cache.setAsync(key, FIRST)).toList()));

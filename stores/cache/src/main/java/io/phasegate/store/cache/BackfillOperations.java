@@ -29,6 +29,9 @@ final class BackfillOperations {
   }
 
   VersionCounts countVersions(CountVersionsRequest request) {
+    if (memory.isAwaitingCopies()) {
+      throw new PhasegateException(ErrorCode.UNAVAILABLE, EntryCopier.COPYING_REASON);
+    }
     VersionCounts.Builder counts =
         VersionCounts.newBuilder().setFenceEpoch(fence.getFence().getEpoch());
     memory.visitSegments(segment -> segment.addCounts(request.getFormat(), counts));

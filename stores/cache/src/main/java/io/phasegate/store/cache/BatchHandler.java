@@ -16,7 +16,6 @@ import java.util.function.Predicate;
 /** Runs the commands of a batch, and reports their sessions to the coordinator. Thread-safe. */
 final class BatchHandler {
   private final ReplicaMemory memory;
-  private final StartNumbers startNumbers;
   private final EntryOperations operations;
   private final SessionActivity activity;
   private final Counter staleWrites;
@@ -28,7 +27,6 @@ final class BatchHandler {
       SessionActivity activity,
       Counter staleWrites) {
     this.memory = memory;
-    this.startNumbers = startNumbers;
     this.operations = new EntryOperations(memory, fence, startNumbers);
     this.activity = activity;
     this.staleWrites = staleWrites;
@@ -72,15 +70,11 @@ final class BatchHandler {
         response.addReplies(EntryReply.newBuilder().setFailure(e.getFailure()));
       }
     }
-    return response
-        .setToken(memory.issueToken())
-        .setStartNumber(startNumbers.getHighestNumber())
-        .build();
+    return response.setToken(memory.issueToken()).build();
   }
 
   private void recordStaleCommand(EntryCommand command) {
-    // A healthy session may repair a write after a step. A stale one is refused in its first round.
-    if (command.getKind() != EntryCommand.Kind.READ && !command.getOrderConfirmed()) {
+    if (command.getKind() != EntryCommand.Kind.READ) {
       staleWrites.increment();
       activity.recordStaleWrite(command.getHeader());
     }

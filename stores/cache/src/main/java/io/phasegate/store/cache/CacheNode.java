@@ -3,6 +3,7 @@ package io.phasegate.store.cache;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UInt64Value;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.micrometer.core.instrument.Gauge;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.NodeConfig;
@@ -19,6 +20,7 @@ import io.phasegate.rpc.NodeService;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.store.driver.CacheMethods;
 import io.phasegate.store.driver.StoreMethods;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,16 +34,21 @@ public final class CacheNode implements NodeService {
   private final ReplicaFence fence;
   private final StartNumbers startNumbers = new StartNumbers();
   final ReplicaRecovery recovery;
+  private final EntryCopier copier;
   private final NodeMember member;
   private final EventLoop controlLoop;
   private final ChannelPool peerChannels;
 
-  private CacheNode(NodeContext context, ReplicaFence fence, List<NodeConfig> peers) {
+  private CacheNode(NodeContext context, ReplicaMemory memory, List<NodeConfig> peers) {
     this.context = context;
-    this.fence = fence;
+    this.fence = new ReplicaFence(memory);
     this.controlLoop = context.environment().createEventLoop("cache-control");
     this.peerChannels = new ChannelPool(context.transport());
-    this.recovery = new ReplicaRecovery(controlLoop, peers, peerChannels, fence, startNumbers);
+    this.copier =
+        new EntryCopier(context, controlLoop, peers, peerChannels, memory, fence, startNumbers);
+    this.recovery =
+        new ReplicaRecovery(
+            controlLoop, peers, peerChannels, fence, startNumbers, copier::startCopying);
     this.member = NodeMember.start(context, recovery::adoptStart);
     member.setReadiness(this::findUnreadyReason);
   }
@@ -50,7 +57,10 @@ public final class CacheNode implements NodeService {
   public static CacheNode start(NodeContext context) {
     StoreConfig config = context.cluster().getStore(StoreKind.CACHE);
     long maxBytes = getMaxBytes(config.options());
-    ReplicaMemory memory = new ReplicaMemory(context.environment(), maxBytes);
+    ReplicaMemory memory =
+        new ReplicaMemory(
+            context.environment(),
+            MemoryLayout.create(maxBytes, Runtime.getRuntime().maxMemory(), getMaxDirectBytes()));
     Gauge.builder("phasegate.cache.used.bytes", memory::getUsedBytes)
         .register(context.meterRegistry());
     Gauge.builder("phasegate.cache.max.bytes", () -> maxBytes).register(context.meterRegistry());
@@ -59,7 +69,7 @@ public final class CacheNode implements NodeService {
         config.getReplicas(shard / config.replicaCount()).stream()
             .filter(peer -> !peer.equals(context.node()))
             .toList();
-    CacheNode node = new CacheNode(context, new ReplicaFence(memory), peers);
+    CacheNode node = new CacheNode(context, memory, peers);
     BatchHandler batchHandler =
         new BatchHandler(
             memory,
@@ -78,9 +88,18 @@ public final class CacheNode implements NodeService {
     node.registerStoreMethods(
         new BackfillOperations(memory, node.fence),
         new EntryScanner(memory, node.fence, shard % config.replicaCount()));
-    node.registerRecoveryMethods();
+    node.registerRecoveryMethods(new CopySource(memory, node.fence, node.startNumbers, peers));
     node.recovery.recoverFromPeers();
     return node;
+  }
+
+  private static long getMaxDirectBytes() {
+    long limitBytes =
+        Long.parseLong(
+            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("MaxDirectMemorySize")
+                .getValue());
+    return limitBytes == 0 ? Runtime.getRuntime().maxMemory() : limitBytes;
   }
 
   private static long getMaxBytes(JsonNode options) {
@@ -96,7 +115,9 @@ public final class CacheNode implements NodeService {
     return size.longValue() << 20;
   }
 
-  private void registerRecoveryMethods() {
+  private void registerRecoveryMethods(CopySource copySource) {
+    registerMethod(CacheMethods.LIST_KEYS, copySource::listKeys);
+    registerMethod(CacheMethods.FETCH_ENTRIES, copySource::fetchEntries);
     registerMethod(CacheMethods.GET_FENCE, request -> fence.getFence());
     registerMethod(
         CacheMethods.GET_START_NUMBER,
@@ -142,7 +163,7 @@ public final class CacheNode implements NodeService {
             (peer, request) ->
                 CompletableFuture.supplyAsync(
                     () -> operations.countVersions(request), controlLoop));
-    registerMethod(StoreMethods.SPLIT_RANGE, EntryScanner::splitRange);
+    registerMethod(StoreMethods.SPLIT_RANGE, scanner::splitRange);
     registerMethod(StoreMethods.INSPECT_RECORD, operations::inspectRecord);
     registerMethod(StoreMethods.REPAIR_RECORD, operations::repairRecord);
     registerMethod(StoreMethods.SCAN_RECORDS, scanner::scanRecords);
@@ -159,7 +180,9 @@ public final class CacheNode implements NodeService {
 
   @Override
   public Optional<String> findUnreadyReason() {
-    return fence.isRecovered() ? Optional.empty() : Optional.of(ReplicaFence.UNRECOVERED_REASON);
+    return fence.isRecovered()
+        ? copier.findUnreadyReason()
+        : Optional.of(ReplicaFence.UNRECOVERED_REASON);
   }
 
   @Override

@@ -1,8 +1,9 @@
 package io.phasegate.store.cache;
 
+import io.netty.util.internal.PlatformDependent;
 import java.nio.ByteBuffer;
-import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 
 /**
  * Allocates and reuses the chunks that hold entries. They lie outside the heap: a conversion
@@ -12,9 +13,10 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 final class ChunkPool {
   static final int MAX_CHUNK_BYTES = 1 << 16;
   private static final int MIN_CHUNKS_PER_SEGMENT = 16;
+  private static final int MAX_FREE_CHUNK_COUNT = 64;
 
   final int chunkBytes;
-  private final Deque<ByteBuffer> freeChunks = new ConcurrentLinkedDeque<>();
+  private final Queue<ByteBuffer> freeChunks = new ArrayBlockingQueue<>(MAX_FREE_CHUNK_COUNT);
 
   ChunkPool(long segmentBytes) {
     chunkBytes = (int) Math.min(segmentBytes / MIN_CHUNKS_PER_SEGMENT, MAX_CHUNK_BYTES);
@@ -24,16 +26,16 @@ final class ChunkPool {
    * Returns a chunk with undefined content. One above the usual size fits {@code minBytes} exactly.
    */
   ByteBuffer allocateChunk(int minBytes) {
-    if (minBytes > chunkBytes) {
-      return ByteBuffer.allocate(minBytes);
-    }
-    ByteBuffer chunk = freeChunks.pollLast();
-    return chunk == null ? ByteBuffer.allocateDirect(chunkBytes) : chunk.clear();
+    ByteBuffer chunk = minBytes > chunkBytes ? null : freeChunks.poll();
+    return chunk == null
+        ? ByteBuffer.allocateDirect(Math.max(minBytes, chunkBytes))
+        : chunk.clear();
   }
 
+  @SuppressWarnings("deprecation") // Java 17 has no API that frees a buffer before a collection.
   void releaseChunk(ByteBuffer chunk) {
-    if (chunk.isDirect()) {
-      freeChunks.addLast(chunk);
+    if (chunk.capacity() != chunkBytes || !freeChunks.offer(chunk)) {
+      PlatformDependent.freeDirectBuffer(chunk);
     }
   }
 }

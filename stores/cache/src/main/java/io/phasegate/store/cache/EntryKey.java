@@ -3,6 +3,7 @@ package io.phasegate.store.cache;
 import com.google.protobuf.ByteString;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.CopiedKey;
 import io.phasegate.protocol.ErrorCode;
 
 /** The identity of an entry within a replica, and its hash. */
@@ -13,6 +14,10 @@ record EntryKey(String format, ByteString key, long hash) {
       hash = Long.rotateLeft((hash ^ key.byteAt(index)) * 0x9E3779B97F4A7C15L, 29);
     }
     return new EntryKey(format, key, hash * 0x9E3779B97F4A7C15L);
+  }
+
+  static EntryKey of(CopiedKey key) {
+    return of(key.getFormat(), key.getKey());
   }
 
   /** Throws unless a client could have written this key. */

@@ -5,6 +5,7 @@ import io.phasegate.store.cache.StoredEntry.Flag;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class EntryLog {
   private static final long NO_ADDRESS = -1;
   private static final int INITIAL_INDEX_CAPACITY = 8;
+  private static final int EXPIRY_CHECK_DIVISOR = 16;
   private static final double MAX_LOAD_FACTOR = 0.75;
   private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(ChunkPool.MAX_CHUNK_BYTES);
 
@@ -30,6 +32,9 @@ final class EntryLog {
 
     /** Has the {@link #getVersionBit} of every entry that the chunk has held. */
     long versionBits;
+
+    /** When the chunk is next searched for expired entries. */
+    long expiryCheckNanos = Long.MAX_VALUE;
 
     private int liveBytes;
 
@@ -56,6 +61,7 @@ final class EntryLog {
   }
 
   private final ChunkPool pool;
+
   private final Long2ObjectHashMap<Chunk> chunks = new Long2ObjectHashMap<>();
 
   /** Key hash to chunk number and offset. */
@@ -69,9 +75,8 @@ final class EntryLog {
    * Creates the log of one segment. Segments fill evenly, so with one load factor all their indexes
    * would double at once, on every replica. The factors therefore span a whole doubling.
    */
-  EntryLog(ChunkPool pool, int segmentIndex) {
-    double loadFactor =
-        MAX_LOAD_FACTOR / Math.pow(2, (double) segmentIndex / ReplicaMemory.SEGMENT_COUNT);
+  EntryLog(ChunkPool pool, int segmentIndex, int segmentCount) {
+    double loadFactor = MAX_LOAD_FACTOR / Math.pow(2, (double) segmentIndex / segmentCount);
     this.pool = pool;
     this.addresses = new Long2LongHashMap(INITIAL_INDEX_CAPACITY, (float) loadFactor, NO_ADDRESS);
   }
@@ -138,6 +143,31 @@ final class EntryLog {
   void removeEntry(StoredEntry entry) {
     addresses.remove(entry.getField(Field.KEY_HASH));
     releaseEntry(entry);
+  }
+
+  /**
+   * Passes expired entries to {@code remover}. A chunk is searched again only once a fixed share of
+   * its remaining entries has expired, which bounds the cost for each entry.
+   */
+  void removeExpiredEntries(long nowNanos, Consumer<StoredEntry> remover) {
+    for (Chunk chunk : chunks.values()) {
+      if (chunk.expiryCheckNanos > nowNanos) {
+        continue;
+      }
+      LongStream.Builder expiries = LongStream.builder().add(Long.MAX_VALUE);
+      for (StoredEntry entry = chunk.findLiveEntry(0);
+          entry != null;
+          entry = entry.findNextLiveEntry()) {
+        long expiryNanos = entry.getField(Field.EXPIRY_NANOS);
+        if (expiryNanos <= nowNanos) {
+          remover.accept(entry);
+        } else {
+          expiries.add(expiryNanos);
+        }
+      }
+      long[] sortedExpiries = expiries.build().sorted().toArray();
+      chunk.expiryCheckNanos = sortedExpiries[sortedExpiries.length / EXPIRY_CHECK_DIVISOR];
+    }
   }
 
   /** Frees the oldest chunk. {@code handler} must move or remove each of its live entries. */

@@ -1,7 +1,5 @@
 package io.phasegate.store.cache;
 
-import static java.util.Objects.requireNonNull;
-
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.EntryBatches;
@@ -10,6 +8,8 @@ import io.phasegate.core.store.WriteOrders;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FillToken;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.WriteOrder;
@@ -22,6 +22,15 @@ import org.jspecify.annotations.Nullable;
  * The foreground operations of a replica, with the contracts of {@code CacheStore}. Thread-safe.
  */
 final class EntryOperations {
+  private static final EntryReply APPLIED = EntryReply.newBuilder().setApplied(true).build();
+  private static final EntryReply NOT_COPIED =
+      EntryReply.newBuilder()
+          .setFailure(
+              Failure.newBuilder()
+                  .setCode(ErrorCode.UNAVAILABLE)
+                  .setMessage(EntryCopier.COPYING_REASON))
+          .build();
+
   private final ReplicaMemory memory;
   private final ReplicaFence fence;
   private final StartNumbers startNumbers;
@@ -38,7 +47,7 @@ final class EntryOperations {
     synchronized (segment) {
       FleetState state = fence.getFence(command.getGeneration());
       switch (command.getKind()) {
-        case READ, DELETE -> FenceRules.checkEpoch(state, command.getHeader());
+        case READ, RESERVE, DELETE -> FenceRules.checkEpoch(state, command.getHeader());
         case FILL, SET, CONVERT -> {
           checkWrite(state, command);
           key.checkKey();
@@ -46,12 +55,19 @@ final class EntryOperations {
         default -> {}
       }
       Target target = new Target(segment, key, segment.findEntry(key, nowNanos), nowNanos);
-      FillToken commandToken = EntryBatches.getCommandToken(batch, command);
+      if (target.entry == null
+          && memory.isAwaitingCopies()
+          && (command.getKind() == EntryCommand.Kind.READ
+              || command.getKind() == EntryCommand.Kind.RESERVE)) {
+        // As part of a majority, this replica would turn an entry that its peers hold into a miss.
+        return NOT_COPIED;
+      }
       return switch (command.getKind()) {
         case READ -> readEntry(command, target);
-        case FILL -> fillEntry(commandToken, command, target);
+        case FILL -> fillEntry(EntryBatches.getCommandToken(batch, command), command, target);
         case INVALIDATE -> invalidateEntry(state, command, target);
-        case SET, DELETE -> writeEntry(batch.getToken(), commandToken, command, target);
+        case RESERVE -> reserveOrder(command, target);
+        case SET, DELETE -> writeEntry(command, target) ? APPLIED : EntryReply.getDefaultInstance();
         case CONVERT -> {
           segment.convertEntry(
               key,
@@ -75,34 +91,43 @@ final class EntryOperations {
   }
 
   private EntryReply readEntry(EntryCommand command, Target target) {
+    EntryReply.Builder reply = describeKey(command, target);
     StoredEntry entry = target.entry;
-    WriteOrder order = getKeyOrder(command, target);
-    EntryReply.Builder reply = EntryReply.newBuilder().setOrder(order);
     if (entry == null || !isReadable(command, entry)) {
       return reply
-          .setDeleted(
-              entry == null && target.segment.removedOrders.isDeleted(target.key.hash(), order))
           .setFillInProgress(target.segment.recordMiss(target.key, target.nowNanos))
           .build();
     }
     entry.setFlag(Flag.REFERENCED, true);
     return reply
-        .setRevision(entry.getField(Field.REVISION))
-        .setTableBacked(entry.hasFlag(Flag.TABLE_BACKED))
+        .setDerivations(entry.getField(Field.DERIVATIONS))
         .setEnvelope(entry.copyEnvelopeBytes())
         .build();
   }
 
+  private EntryReply.Builder describeKey(EntryCommand command, Target target) {
+    StoredEntry entry = target.entry;
+    WriteOrder order = getKeyOrder(command, target);
+    EntryReply.Builder reply = EntryReply.newBuilder().setOrder(order);
+    if (entry == null) {
+      reply.setDeleted(target.segment.removedOrders.isDeleted(target.key.hash(), order));
+    } else if (isReadable(command, entry)) {
+      reply
+          .setRevision(entry.getField(Field.REVISION))
+          .setTableBacked(entry.hasFlag(Flag.TABLE_BACKED));
+    }
+    return reply;
+  }
+
   private EntryReply fillEntry(FillToken token, EntryCommand command, Target target) {
     StoredEntry stored = target.entry;
-    if (stored != null && !stored.hasFlag(Flag.TABLE_BACKED)) {
-      // The entry was set before the key had a binding. The next fill succeeds.
-      target.segment.deleteEntry(stored);
-    } else if ((stored == null || stored.getField(Field.REVISION) <= command.getRevision())
+    if ((stored == null
+            || (stored.hasFlag(Flag.TABLE_BACKED)
+                && stored.getField(Field.REVISION) <= command.getRevision()))
         && isTokenValid(token, target)) {
       target
           .storeEntry(command, /* tableBacked= */ true)
-          .setField(Field.EXPIRY_NANOS, Long.MAX_VALUE);
+          .setField(Field.DERIVATIONS, command.getDerivations());
     }
     return EntryReply.getDefaultInstance();
   }
@@ -118,7 +143,9 @@ final class EntryOperations {
         && command.getRevision() != 0) {
       if (target.entry.getField(Field.REVISION) >= command.getRevision()) {
         current = target.entry;
-      } else if (command.hasEnvelope() && isWritePermitted(state, command)) {
+      } else if (command.hasEnvelope()
+          && target.entry.getField(Field.DERIVATIONS) == 0
+          && isWritePermitted(state, command)) {
         current = target.storeEntry(command, /* tableBacked= */ true);
       }
     }
@@ -130,78 +157,78 @@ final class EntryOperations {
     return EntryReply.getDefaultInstance();
   }
 
-  private EntryReply writeEntry(
-      FillToken latestToken, FillToken firstToken, EntryCommand command, Target target) {
-    WriteOrders.checkOrder(command.getOrder());
-    startNumbers.checkAnnounced();
-    startNumbers.raiseHighestNumber(command.getOrder().getStartNumber());
-    StoredEntry stored = target.entry;
-    WriteOrder keyOrder = getKeyOrder(command, target);
-    EntryReply.Builder reply = EntryReply.newBuilder().setOrder(keyOrder);
-    long minTokenCounter =
-        memory.isOwnToken(firstToken) ? firstToken.getCounter() : memory.getNextCounter();
-    switch (decideWrite(command, stored, keyOrder)) {
-      case MERGE_FIRST -> reply.setEnvelope(requireNonNull(stored).copyEnvelopeBytes());
-      case REFUSE -> {}
-      case KEEP_STORED -> {
-        requireNonNull(stored).setOrder(WriteOrders.getHigherOrder(keyOrder, command.getOrder()));
-        stored.raiseField(Field.MIN_TOKEN_COUNTER, minTokenCounter);
-        reply.setApplied(true);
-      }
-      case DELETE -> {
-        target.segment.invalidateEntry(target.key, memory.getNextCounter());
-        target.segment.removedOrders.recordDeletion(target.key.hash(), command.getOrder());
-        reply.setApplied(true);
-      }
-      case STORE -> {
-        if (isTokenValid(latestToken, target)) {
-          StoredEntry entry = target.storeEntry(command, /* tableBacked= */ false);
-          entry.setOrder(command.getOrder());
-          entry.raiseField(Field.MIN_TOKEN_COUNTER, minTokenCounter);
-          entry.setField(
-              Field.EXPIRY_NANOS, computeExpiry(target.nowNanos, command.getTtlMillis()));
-          entry.setFlag(Flag.REFERENCED, stored != null);
-          reply.setApplied(true);
-        }
+  private EntryReply reserveOrder(EntryCommand command, Target target) {
+    adoptOrder(command);
+    Reservations reservations = target.segment.reservations;
+    long keyHash = target.key.hash();
+    long sequence =
+        Math.max(
+            reservations.getHighestSequence(keyHash) + 1,
+            WriteOrders.getSequenceAbove(command.getOrder()));
+    EntryReply.Builder reply =
+        describeKey(command, target)
+            .setReservedOrder(startNumbers.createOrder(sequence))
+            .setApplied(
+                reservations.tryReserve(
+                    keyHash, sequence, command.getWriterVersion(), command.getPriority()));
+    StoredEntry entry = target.entry;
+    if (entry != null && isReadable(command, entry)) {
+      reply.setWriterVersion((int) entry.getField(Field.WRITER_VERSION));
+      if (isMergeRequired(command, entry)) {
+        reply.setEnvelope(entry.copyEnvelopeBytes());
       }
     }
     return reply.build();
   }
 
-  private enum WriteAction {
-    MERGE_FIRST,
-    REFUSE,
-    KEEP_STORED,
-    DELETE,
-    STORE
+  private void adoptOrder(EntryCommand command) {
+    WriteOrders.checkOrder(command.getOrder());
+    startNumbers.checkAnnounced();
+    startNumbers.raiseHighestNumber(command.getOrder().getStartNumber());
+    startNumbers.raiseHighestGeneration(
+        Math.max(command.getGeneration(), command.getOrder().getGeneration()));
   }
 
-  private static WriteAction decideWrite(
-      EntryCommand command, @Nullable StoredEntry stored, WriteOrder keyOrder) {
+  /** Returns whether the write counts as applied. */
+  private boolean writeEntry(EntryCommand command, Target target) {
+    adoptOrder(command);
+    WriteOrder order = command.getOrder();
     long revision = EntryBatches.getWriteRevision(command);
+    StoredEntry stored =
+        target.entry == null || target.entry.hasFlag(Flag.TABLE_BACKED) ? null : target.entry;
     if (stored != null && stored.getField(Field.REVISION) == revision) {
-      return WriteAction.KEEP_STORED;
+      return true;
     }
-    if (stored != null && isMergeRequired(command, stored)) {
-      return WriteAction.MERGE_FIRST;
+    if (WriteOrders.compareOrders(order, startNumbers.createOrder(0)) <= 0
+        || !target.segment.reservations.tryRecordWrite(
+            target.key.hash(), order.getSequence(), command.getWriterVersion())) {
+      return false;
     }
-    int comparison = WriteOrders.compareOrders(command.getOrder(), keyOrder);
-    if (comparison <= 0) {
-      if (!command.getOrderConfirmed() || stored == null || stored.hasFlag(Flag.TABLE_BACKED)) {
-        return WriteAction.REFUSE;
-      }
-      if (comparison < 0 || stored.getField(Field.REVISION) > revision) {
-        return WriteAction.KEEP_STORED;
-      }
+    int comparison = WriteOrders.compareOrders(order, getKeyOrder(command, target));
+    if (stored != null
+        && (comparison < 0 || (comparison == 0 && stored.getField(Field.REVISION) > revision))) {
+      return true;
     }
-    return command.getKind() == EntryCommand.Kind.SET ? WriteAction.STORE : WriteAction.DELETE;
+    if (command.getKind() == EntryCommand.Kind.DELETE) {
+      target.segment.invalidateEntry(target.key, memory.getNextCounter());
+      target.segment.removedOrders.recordDeletion(target.key.hash(), order);
+    } else if (stored == null && comparison <= 0) {
+      return false;
+    } else {
+      StoredEntry entry = target.storeEntry(command, /* tableBacked= */ false);
+      entry.setOrder(order);
+      entry.setField(Field.WRITER_VERSION, command.getWriterVersion());
+      entry.setExpiry(
+          computeExpiry(target.nowNanos, TimeUnit.MILLISECONDS.toNanos(command.getTtlMillis())));
+      entry.setFlag(Flag.REFERENCED, stored != null);
+    }
+    return true;
   }
 
   private static boolean isMergeRequired(EntryCommand command, StoredEntry stored) {
     return command.getMergeBelowVersion() != 0
         && (stored.getVersion() < command.getMergeBelowVersion()
-            || stored.hasFlag(Flag.HAS_RESIDUALS))
-        && isReadable(command, stored);
+            || stored.hasFlag(Flag.HAS_RESIDUALS));
   }
 
   private static boolean isReadable(EntryCommand command, StoredEntry entry) {
@@ -212,9 +239,8 @@ final class EntryOperations {
     if (target.entry != null && !target.entry.hasFlag(Flag.TABLE_BACKED)) {
       return target.entry.getOrder();
     }
-    return WriteOrders.getHigherOrder(
-        target.segment.removedOrders.getUpperBound(target.key.hash()),
-        WriteOrders.createOrder(command.getGeneration(), startNumbers.getOwnNumber(), 0));
+    return target.segment.getAbsentKeyOrder(
+        target.key, command.getGeneration(), startNumbers.getOwnNumber());
   }
 
   private static void checkWrite(FleetState state, EntryCommand command) {
@@ -237,9 +263,9 @@ final class EntryOperations {
         && token.getCounter() >= target.segment.getMinTokenCounter(target.key, target.entry);
   }
 
-  private static long computeExpiry(long nowNanos, long ttlMillis) {
-    return ttlMillis == 0
+  static long computeExpiry(long nowNanos, long ttlNanos) {
+    return ttlNanos == 0
         ? Long.MAX_VALUE
-        : nowNanos + Math.min(TimeUnit.MILLISECONDS.toNanos(ttlMillis), Long.MAX_VALUE - nowNanos);
+        : nowNanos + Math.min(ttlNanos, Long.MAX_VALUE - nowNanos);
   }
 }

@@ -2,9 +2,7 @@ package io.phasegate.store.cache;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.core.Limits;
-import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.FenceRules;
-import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.ScanRequest;
@@ -14,7 +12,6 @@ import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.SplitRangeResponse;
 import io.phasegate.store.cache.StoredEntry.Field;
 import io.phasegate.store.cache.StoredEntry.Flag;
-import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -36,10 +33,12 @@ final class EntryScanner {
     this.replicaIndex = replicaIndex;
   }
 
-  static SplitRangeResponse splitRange(SplitRangeRequest request) {
+  SplitRangeResponse splitRange(SplitRangeRequest request) {
     LocatorRange range = request.getRange();
-    int firstSegment = Position.parseStart(range).segmentIndex();
-    int segmentCount = Position.parseEnd(range).segmentIndex() - firstSegment;
+    int firstSegment = ScanPosition.parseStart(range.getStart()).segmentIndex();
+    int segmentCount =
+        ScanPosition.parseEnd(range.getEnd(), memory.getSegments().size()).segmentIndex()
+            - firstSegment;
     int rangeCount = Math.max(1, Math.min(segmentCount, request.getMaxRangeCount()));
     SplitRangeResponse.Builder response = SplitRangeResponse.newBuilder();
     ByteString start = range.getStart();
@@ -47,7 +46,7 @@ final class EntryScanner {
       ByteString end =
           index == rangeCount
               ? range.getEnd()
-              : new Position(firstSegment + segmentCount * index / rangeCount, 0).toBytes();
+              : new ScanPosition(firstSegment + segmentCount * index / rangeCount, 0).toBytes();
       response.addRanges(LocatorRange.newBuilder().setStart(start).setEnd(end));
       start = end;
     }
@@ -58,8 +57,9 @@ final class EntryScanner {
     FenceRules.checkEpoch(fence.getFence(), request.getHeader());
     Limits.checkSize(
         "maxBytes", Integer.toUnsignedLong(request.getMaxBytes()), Limits.MAX_BATCH_BYTES);
-    Position position = Position.parseStart(request.getRange());
-    Position end = Position.parseEnd(request.getRange());
+    ScanPosition position = ScanPosition.parseStart(request.getRange().getStart());
+    ScanPosition end =
+        ScanPosition.parseEnd(request.getRange().getEnd(), memory.getSegments().size());
     ScanResponse.Builder response = ScanResponse.newBuilder();
     int remainingBytes = Math.max(1, request.getMaxBytes());
     for (int chunkCount = 0; position.isBefore(end); ) {
@@ -74,7 +74,7 @@ final class EntryScanner {
         formatId = segment.findFormatId(request.getFormat());
       }
       if (chunk == null) {
-        position = new Position(position.segmentIndex() + 1, 0);
+        position = new ScanPosition(position.segmentIndex() + 1, 0);
         continue;
       }
       long nowNanos = memory.getElapsedNanos();
@@ -82,7 +82,7 @@ final class EntryScanner {
       for (StoredEntry entry = chunk.findLiveEntry(0);
           entry != null;
           entry = entry.findNextLiveEntry()) {
-        Position entryPosition = new Position(position.segmentIndex(), entry.getAddress());
+        ScanPosition entryPosition = new ScanPosition(position.segmentIndex(), entry.getAddress());
         if (entryPosition.isBefore(position)
             || !entryPosition.isBefore(end)
             || entry.getFormatId() != formatId
@@ -102,7 +102,7 @@ final class EntryScanner {
         }
       }
       chunkCount++;
-      position = new Position(position.segmentIndex(), chunk.getNextChunkAddress());
+      position = new ScanPosition(position.segmentIndex(), chunk.getNextChunkAddress());
     }
     return response.build();
   }
@@ -113,8 +113,8 @@ final class EntryScanner {
    */
   private Segment getSegment(int segmentIndex) {
     int permutedIndex =
-        segmentIndex * (2 * replicaIndex + 1) + replicaIndex * ReplicaMemory.SEGMENT_COUNT / 3;
-    return memory.getSegments().get(permutedIndex % ReplicaMemory.SEGMENT_COUNT);
+        segmentIndex * (2 * replicaIndex + 1) + replicaIndex * memory.getSegments().size() / 3;
+    return memory.getSegments().get(permutedIndex % memory.getSegments().size());
   }
 
   private static boolean isSelected(ScanRequest request, StoredEntry entry) {
@@ -141,43 +141,5 @@ final class EntryScanner {
         .getFence()
         .getFormatsOrDefault(format, FormatState.getDefaultInstance())
         .getLiveVersionsList();
-  }
-
-  private record Position(int segmentIndex, long address) {
-    private static final int BYTES = Short.BYTES + Long.BYTES;
-
-    static Position parseStart(LocatorRange range) {
-      return range.getStart().isEmpty() ? new Position(0, 0) : parse(range.getStart());
-    }
-
-    static Position parseEnd(LocatorRange range) {
-      return range.getEnd().isEmpty()
-          ? new Position(ReplicaMemory.SEGMENT_COUNT, 0)
-          : parse(range.getEnd());
-    }
-
-    private static Position parse(ByteString bound) {
-      int segmentIndex = bound.size() < Short.BYTES ? -1 : bound.asReadOnlyByteBuffer().getShort();
-      if (segmentIndex < 0 || segmentIndex >= ReplicaMemory.SEGMENT_COUNT) {
-        throw new PhasegateException(
-            ErrorCode.INVALID_ARGUMENT,
-            "range has a bound with the invalid segmentIndex=" + segmentIndex);
-      }
-      // A checkpoint of release 0.1.0 has a key in place of the address.
-      return new Position(
-          segmentIndex,
-          bound.size() == BYTES ? bound.asReadOnlyByteBuffer().slice().getLong(Short.BYTES) : 0);
-    }
-
-    boolean isBefore(Position other) {
-      return segmentIndex != other.segmentIndex
-          ? segmentIndex < other.segmentIndex
-          : Long.compareUnsigned(address, other.address) < 0;
-    }
-
-    ByteString toBytes() {
-      return ByteString.copyFrom(
-          ByteBuffer.allocate(BYTES).putShort((short) segmentIndex).putLong(address).flip());
-    }
   }
 }

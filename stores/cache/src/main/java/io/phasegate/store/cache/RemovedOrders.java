@@ -2,6 +2,8 @@ package io.phasegate.store.cache;
 
 import io.phasegate.core.store.WriteOrders;
 import io.phasegate.protocol.WriteOrder;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Upper bounds of the orders of the cache-only entries that a segment has removed, in fixed memory.
@@ -9,15 +11,22 @@ import io.phasegate.protocol.WriteOrder;
  * Not thread-safe.
  */
 final class RemovedOrders {
+  private static final int MAX_TRACKED_KEYS_PER_SLOT = 2;
   private static final int ORDER_LENGTH = 3;
   private static final int TOMBSTONE_OFFSET = 1;
   private static final int SHARED_OFFSET = TOMBSTONE_OFFSET + ORDER_LENGTH;
   private static final int SLOT_LENGTH = SHARED_OFFSET + ORDER_LENGTH;
+  static final int SLOT_BYTES = SLOT_LENGTH * Long.BYTES;
 
   private final int slotCount;
 
   /** For each slot: the tombstone's key hash, its order, and the shared bound. */
   private long[] slots = {};
+
+  /**
+   * The hash of every removed key, until the replica has copied its entries or they are too many.
+   */
+  private @Nullable LongHashSet removedKeyHashes = new LongHashSet();
 
   RemovedOrders(int slotCount) {
     this.slotCount = slotCount;
@@ -42,11 +51,31 @@ final class RemovedOrders {
         && readOrder(index + TOMBSTONE_OFFSET).equals(order);
   }
 
+  boolean mayHaveRemoved(long keyHash) {
+    return removedKeyHashes != null
+        ? removedKeyHashes.contains(keyHash)
+        : getUpperBound(keyHash).getSequence() != 0;
+  }
+
+  void stopTrackingKeys() {
+    removedKeyHashes = null;
+  }
+
+  private void trackKey(long keyHash) {
+    if (removedKeyHashes != null
+        && removedKeyHashes.add(keyHash)
+        && removedKeyHashes.size() > slotCount * MAX_TRACKED_KEYS_PER_SLOT) {
+      stopTrackingKeys();
+    }
+  }
+
   void recordEviction(long keyHash, WriteOrder order) {
+    trackKey(keyHash);
     raiseOrder(allocateSlot(keyHash) + SHARED_OFFSET, order);
   }
 
   void recordDeletion(long keyHash, WriteOrder order) {
+    trackKey(keyHash);
     int index = allocateSlot(keyHash);
     if (slots[index] == keyHash) {
       raiseOrder(index + TOMBSTONE_OFFSET, order);
@@ -65,7 +94,11 @@ final class RemovedOrders {
   }
 
   private int getSlotIndex(long keyHash) {
-    return (int) ((keyHash >>> Short.SIZE) % slotCount) * SLOT_LENGTH;
+    return getSlot(keyHash, slotCount) * SLOT_LENGTH;
+  }
+
+  static int getSlot(long keyHash, int slotCount) {
+    return (int) ((keyHash >>> Short.SIZE) % slotCount);
   }
 
   private WriteOrder readOrder(int index) {
@@ -79,6 +112,6 @@ final class RemovedOrders {
   private void writeOrder(int index, WriteOrder order) {
     slots[index] = order.getGeneration();
     slots[index + 1] = order.getStartNumber();
-    slots[index + 2] = order.getTimestampMicros();
+    slots[index + 2] = order.getSequence();
   }
 }

@@ -10,22 +10,24 @@ import java.util.stream.IntStream;
 
 /** The segments and the token counter of one incarnation of a replica. Thread-safe. */
 final class ReplicaMemory {
-  static final int SEGMENT_COUNT = 1 << Segment.INDEX_BITS;
 
   private final Environment environment;
   private final long startNanos;
   private final long incarnation;
   private final AtomicLong tokenCounter = new AtomicLong();
+  private final MemoryLayout layout;
   private final List<Segment> segments;
+  private volatile boolean awaitingCopies = true;
 
-  ReplicaMemory(Environment environment, long maxBytes) {
+  ReplicaMemory(Environment environment, MemoryLayout layout) {
+    this.layout = layout;
     this.environment = environment;
     this.startNanos = environment.getMonotonicNanos();
     this.incarnation = environment.nextRandomLong() | 1;
-    ChunkPool chunkPool = new ChunkPool(maxBytes / SEGMENT_COUNT);
+    ChunkPool chunkPool = new ChunkPool(layout.segmentBytes());
     this.segments =
-        IntStream.range(0, SEGMENT_COUNT)
-            .mapToObj(index -> new Segment(index, maxBytes / SEGMENT_COUNT, chunkPool))
+        IntStream.range(0, layout.segmentCount())
+            .mapToObj(index -> new Segment(index, layout, chunkPool, this::getElapsedNanos))
             .toList();
   }
 
@@ -34,7 +36,16 @@ final class ReplicaMemory {
   }
 
   Segment getSegment(EntryKey key) {
-    return segments.get(Segment.getSegmentIndex(key));
+    return segments.get(layout.getSegmentIndex(key.hash()));
+  }
+
+  /** Returns whether the entries that the replica lacks are about to arrive from its peers. */
+  boolean isAwaitingCopies() {
+    return awaitingCopies;
+  }
+
+  void setAwaitingCopies(boolean awaitingCopies) {
+    this.awaitingCopies = awaitingCopies;
   }
 
   long getElapsedNanos() {

@@ -34,13 +34,16 @@ final class ReplicaRecovery {
   private final ChannelPool channels;
   private final ReplicaFence fence;
   private final StartNumbers startNumbers;
+  private final Runnable recoveryListener;
 
   ReplicaRecovery(
       EventLoop eventLoop,
       List<NodeConfig> peers,
       ChannelPool channels,
       ReplicaFence fence,
-      StartNumbers startNumbers) {
+      StartNumbers startNumbers,
+      Runnable recoveryListener) {
+    this.recoveryListener = recoveryListener;
     this.eventLoop = eventLoop;
     this.peers = peers;
     this.channels = channels;
@@ -60,6 +63,7 @@ final class ReplicaRecovery {
       startNumbers.markAnnounced();
     }
     peers.forEach(this::announceUntilReceived);
+    recoveryListener.run();
   }
 
   /**

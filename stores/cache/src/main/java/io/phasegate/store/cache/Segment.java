@@ -1,8 +1,10 @@
 package io.phasegate.store.cache;
 
+import io.phasegate.core.store.WriteOrders;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.VersionCounts;
+import io.phasegate.protocol.WriteOrder;
 import io.phasegate.store.cache.StoredEntry.Field;
 import io.phasegate.store.cache.StoredEntry.Flag;
 import java.util.ArrayList;
@@ -10,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,38 +20,51 @@ import org.jspecify.annotations.Nullable;
  * synchronizes on the segment.
  */
 final class Segment {
-  static final int INDEX_BITS = 9;
-  private static final int SLOT_BITS = 6;
+  /** The highest bits of a key's hash select one of the token slots of all segments. */
+  private static final int SLOT_BITS = 15;
+
   private static final int MAX_COMPACTED_CHUNK_COUNT = 2;
-  private static final int BYTES_PER_REMOVAL_SLOT = 4096;
   private static final long FILL_HINT_NANOS = 5_000_000;
 
   final RemovedOrders removedOrders;
-  private final long maxBytes;
+  final Reservations reservations;
+  private final MemoryLayout layout;
+  private final LongSupplier elapsedNanos;
   private final EntryLog log;
   private final Map<String, Integer> formatIds = new HashMap<>();
+  private final List<String> formatsById = new ArrayList<>();
   private final List<EntryCounts> countsByFormatId = new ArrayList<>();
 
   /** The minimum token counter of the keys that have no entry, by hash slot. */
-  private final long[] minTokenCounters = new long[1 << SLOT_BITS];
+  private final long[] minTokenCounters;
 
   /** Until when a fill is expected for the key that last missed in each slot. */
-  private final long[] fillDeadlineNanos = new long[1 << SLOT_BITS];
+  private final long[] fillDeadlineNanos;
 
   private long allocatedBytesAfterCompaction;
 
-  Segment(int segmentIndex, long maxBytes, ChunkPool chunkPool) {
-    this.maxBytes = maxBytes;
-    this.removedOrders = new RemovedOrders((int) (1 + maxBytes / BYTES_PER_REMOVAL_SLOT));
-    this.log = new EntryLog(chunkPool, segmentIndex);
+  Segment(int segmentIndex, MemoryLayout layout, ChunkPool chunkPool, LongSupplier elapsedNanos) {
+    this.layout = layout;
+    this.elapsedNanos = elapsedNanos;
+    this.removedOrders = new RemovedOrders(layout.getOrderSlotCount());
+    this.reservations = new Reservations(layout.getOrderSlotCount());
+    this.minTokenCounters = new long[(1 << SLOT_BITS) / layout.segmentCount()];
+    this.fillDeadlineNanos = new long[minTokenCounters.length];
+    this.log = new EntryLog(chunkPool, segmentIndex, layout.segmentCount());
   }
 
-  static int getSegmentIndex(EntryKey key) {
-    return (int) (key.hash() >>> (Long.SIZE - INDEX_BITS));
+  private int getSlot(long keyHash) {
+    return (int) (keyHash >>> (Long.SIZE - SLOT_BITS)) & (minTokenCounters.length - 1);
   }
 
-  private static int getSlot(long keyHash) {
-    return (int) ((keyHash << INDEX_BITS) >>> (Long.SIZE - SLOT_BITS));
+  /**
+   * Returns an upper bound of the writes that any incarnation has applied to a key without an
+   * entry.
+   */
+  WriteOrder getAbsentKeyOrder(EntryKey key, long generation, long startNumber) {
+    return WriteOrders.getHigherOrder(
+        removedOrders.getUpperBound(key.hash()),
+        WriteOrders.createOrder(generation, startNumber, 0));
   }
 
   /**
@@ -78,6 +94,16 @@ final class Segment {
             address, countsByFormatId.get(formatId).getSelectedVersionBits(formatId, request));
   }
 
+  /** Returns a copy of the first chunk from {@code address}. */
+  EntryLog.@Nullable Chunk copyChunk(long address) {
+    return log.copyChunk(address, /* versionBits= */ -1);
+  }
+
+  /** Returns the formats by their ID. */
+  List<String> listFormats() {
+    return List.copyOf(formatsById);
+  }
+
   long getMinTokenCounter(EntryKey key, @Nullable StoredEntry entry) {
     return entry == null
         ? minTokenCounters[getSlot(key.hash())]
@@ -92,6 +118,7 @@ final class Segment {
     if (existing == null) {
       entry = log.appendEntry(key.hash(), size);
       entry.setKey(registerFormat(key.format()), key);
+      entry.setExpiry(Long.MAX_VALUE);
       entry.setField(Field.MIN_TOKEN_COUNTER, getMinTokenCounter(key, null));
     } else {
       if (changesCounts) {
@@ -191,14 +218,27 @@ final class Segment {
     return log.getAllocatedBytes();
   }
 
-  /** Frees old chunks after a new one was allocated. A full segment evicts by second chance. */
+  /**
+   * Frees old chunks after a new one was allocated. A full segment removes its expired entries, and
+   * then evicts by second chance.
+   */
   private void compactLog(long protectedKeyHash) {
+    long nowNanos = elapsedNanos.getAsLong();
+    log.removeExpiredEntries(
+        nowNanos,
+        entry -> {
+          if (entry.getField(Field.KEY_HASH) != protectedKeyHash) {
+            deleteEntry(entry);
+          }
+        });
     for (int chunkCount = 0;
         isOverLimit() || (chunkCount < MAX_COMPACTED_CHUNK_COUNT && log.isFragmented());
         chunkCount++) {
       boolean evicting =
           isOverLimit()
-              && (log.getLiveBytes() > maxBytes * 3 / 4 || chunkCount > log.getChunkCount());
+              && (log.getLiveBytes() > layout.segmentBytes() * 3 / 4
+                  || log.getEntryCount() > layout.maxSegmentEntryCount()
+                  || chunkCount > log.getChunkCount());
       log.freeOldestChunk(
           entry -> {
             if (evicting
@@ -215,7 +255,9 @@ final class Segment {
   }
 
   private boolean isOverLimit() {
-    return log.getEntryCount() > 1 && log.getAllocatedBytes() > maxBytes;
+    return log.getEntryCount() > 1
+        && (log.getAllocatedBytes() > layout.segmentBytes()
+            || log.getEntryCount() > layout.maxSegmentEntryCount());
   }
 
   private void raiseSlotCounter(long keyHash, long counter) {
@@ -236,6 +278,7 @@ final class Segment {
     return formatIds.computeIfAbsent(
         format,
         unused -> {
+          formatsById.add(format);
           countsByFormatId.add(new EntryCounts());
           return countsByFormatId.size() - 1;
         });

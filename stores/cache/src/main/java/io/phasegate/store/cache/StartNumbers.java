@@ -1,7 +1,9 @@
 package io.phasegate.store.cache;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.WriteOrders;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.WriteOrder;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -10,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class StartNumbers {
   private final AtomicLong highestNumber = new AtomicLong();
+  private final AtomicLong highestGeneration = new AtomicLong();
   private volatile long ownNumber;
   private volatile boolean announced;
 
@@ -29,6 +32,17 @@ final class StartNumbers {
   void raiseHighestNumber(long startNumber) {
     if (startNumber > highestNumber.get()) {
       highestNumber.accumulateAndGet(startNumber, Math::max);
+    }
+  }
+
+  /** Returns the order of {@code sequence} with the highest known generation and start number. */
+  WriteOrder createOrder(long sequence) {
+    return WriteOrders.createOrder(highestGeneration.get(), highestNumber.get(), sequence);
+  }
+
+  void raiseHighestGeneration(long generation) {
+    if (generation > highestGeneration.get()) {
+      highestGeneration.accumulateAndGet(generation, Math::max);
     }
   }
 

@@ -24,7 +24,9 @@ final class StoredEntry {
     REVISION,
     ORDER_GENERATION,
     ORDER_START_NUMBER,
-    ORDER_TIMESTAMP_MICROS,
+    ORDER_SEQUENCE,
+    WRITER_VERSION,
+    DERIVATIONS,
     MIN_TOKEN_COUNTER,
     /** Nanoseconds since the start of the replica. */
     EXPIRY_NANOS
@@ -96,17 +98,22 @@ final class StoredEntry {
     setField(field, Math.max(value, getField(field)));
   }
 
+  void setExpiry(long expiryNanos) {
+    setField(Field.EXPIRY_NANOS, expiryNanos);
+    chunk.expiryCheckNanos = Math.min(chunk.expiryCheckNanos, expiryNanos);
+  }
+
   WriteOrder getOrder() {
     return WriteOrders.createOrder(
         getField(Field.ORDER_GENERATION),
         getField(Field.ORDER_START_NUMBER),
-        getField(Field.ORDER_TIMESTAMP_MICROS));
+        getField(Field.ORDER_SEQUENCE));
   }
 
   void setOrder(WriteOrder order) {
     setField(Field.ORDER_GENERATION, order.getGeneration());
     setField(Field.ORDER_START_NUMBER, order.getStartNumber());
-    setField(Field.ORDER_TIMESTAMP_MICROS, order.getTimestampMicros());
+    setField(Field.ORDER_SEQUENCE, order.getSequence());
   }
 
   boolean hasFlag(Flag flag) {
@@ -185,6 +192,7 @@ final class StoredEntry {
         .buffer
         .put(target.offset, buffer, offset, getSize())
         .putInt(target.offset + CAPACITY_OFFSET, capacity);
+    target.setExpiry(getField(Field.EXPIRY_NANOS));
   }
 
   private ByteString copyBytes(int start, int length) {

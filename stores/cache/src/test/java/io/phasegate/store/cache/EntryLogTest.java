@@ -17,8 +17,8 @@ class EntryLogTest {
   void spreadsIndexGrowthOfEquallyFilledSegments() {
     ChunkPool pool = new ChunkPool(8_000_000);
     List<EntryLog> logs =
-        IntStream.iterate(0, index -> index < ReplicaMemory.SEGMENT_COUNT, index -> index + 8)
-            .mapToObj(index -> new EntryLog(pool, index))
+        IntStream.iterate(0, index -> index < MemoryLayout.MAX_SEGMENT_COUNT, index -> index + 8)
+            .mapToObj(index -> new EntryLog(pool, index, MemoryLayout.MAX_SEGMENT_COUNT))
             .toList();
     IntStream.range(0, 20).forEach(step -> measureAllocatedBytes(logs, step));
 

@@ -50,13 +50,8 @@ public abstract class CacheConformance extends FencedStoreConformance {
             .setKey(ByteString.copyFromUtf8(key))
             .setRevision(1)
             .setEnvelope(envelope);
-    return sendBatch(FillToken.getDefaultInstance(), command)
-        .thenCompose(
-            response ->
-                sendBatch(
-                    response.getToken(),
-                    command.setOrder(addMicros(EntryBatches.getOnlyReply(response).getOrder(), 1))))
-        .thenApply(EntryBatches::getOnlyReply);
+    return sendCommand(command.clone().setKind(Kind.RESERVE).setPriority(1))
+        .thenCompose(reply -> sendCommand(command.setOrder(reply.getReservedOrder())));
   }
 
   @Test
@@ -145,9 +140,10 @@ public abstract class CacheConformance extends FencedStoreConformance {
     raiseFence(2, 1, 1);
     FillToken token = requestToken();
     fillEntry(token, 7);
+    EntryCommand.Builder write = createSet(8);
     restartReplica();
     fillEntry(token, 7);
-    assertThat(runWrite(token, createSet(8)).getApplied()).isFalse();
+    assertThat(applyWrite(write)).isFalse();
     assertThat(readRevision()).isZero();
     assertFailure(sendRead(1, 1), ErrorCode.STALE_EPOCH);
   }
@@ -166,8 +162,7 @@ public abstract class CacheConformance extends FencedStoreConformance {
   void runsOtherCommandsOfBatchWithStaleCommand() {
     raiseFence(2, 1, 1);
     EntryBatchResponse response =
-        awaitResult(
-            sendBatch(requestToken(), createSet(7).setHeader(createHeader(1)), createSet(8)));
+        awaitResult(sendBatch(createSet(7).setHeader(createHeader(1)), createSet(8)));
     assertThat(response.getReplies(0).getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
     assertThat(response.getReplies(1).getApplied()).isTrue();
     assertThat(readRevision()).isEqualTo(8);
@@ -175,29 +170,56 @@ public abstract class CacheConformance extends FencedStoreConformance {
 
   @Test
   @Tag("C4")
-  void refusesDelayedWriteAfterDeleteInvalidationOrLaterWrite() {
+  void ignoresDelayedWriteAfterDeleteOrLaterWrite() {
     raiseFence(2, 1, 1);
-    assertRevokesDelayedSet(() -> assertThat(applyWrite(createSet(8))).isTrue());
+    EntryCommand.Builder delayed = createSet(9);
+    assertThat(applyWrite(createSet(8))).isTrue();
+    assertThat(applyWrite(delayed)).isTrue();
     assertThat(readRevision()).isEqualTo(8);
-    assertRevokesDelayedSet(() -> assertThat(applyWrite(createDelete())).isTrue());
-    assertThat(readRevision()).isZero();
-    assertRevokesDelayedSet(this::invalidateEntry);
+
+    delayed = createSet(10);
+    assertThat(applyWrite(createDelete())).isTrue();
+    assertThat(applyWrite(delayed)).isFalse();
     assertThat(readRevision()).isZero();
   }
 
   @Test
-  void supersedesWriteOnlyByConcurrentWrite() {
+  void reservesOrderAboveEveryReservedOrWrittenOne() {
     raiseFence(2, 1, 1);
-    EntryCommand.Builder loser = createSet(7);
-    EntryCommand.Builder winner = createSet(8).setOrder(addMicros(loser.getOrder(), 1));
-    assertThat(applyWrite(winner)).isTrue();
-    assertThat(applyWrite(winner)).isTrue();
-    assertThat(applyWrite(loser)).isFalse();
-    assertThat(applyWrite(createSet(9).setOrder(winner.getOrder()))).isFalse();
-    assertThat(applyWrite(createDelete().setOrder(loser.getOrder()))).isFalse();
-    assertThat(applyWrite(loser.setOrderConfirmed(true))).isTrue();
-    assertThat(readRevision()).isEqualTo(8);
-    assertThat(readEntry().getOrder()).isEqualTo(winner.getOrder());
+    WriteOrder unused = createSet(7).getOrder();
+    assertThat(WriteOrders.compareOrders(createSet(8).getOrder(), unused)).isPositive();
+
+    WriteOrder written = unused.toBuilder().setSequence(1_800_000_000_000_000L).build();
+    assertThat(applyWrite(createSet(9).setOrder(written))).isTrue();
+    assertThat(createSet(10).getOrder().getSequence()).isEqualTo(written.getSequence() + 1);
+  }
+
+  @Test
+  void refusesWriteBelowReservationOfOtherWriterVersion() {
+    raiseFence(2, 1, 1, 2);
+    EntryCommand.Builder applied = createSet(7);
+    assertThat(reserveOrder(2, 1).getApplied()).isFalse();
+    assertThat(applyWrite(applied)).isTrue();
+
+    EntryCommand.Builder preempted = createSet(8);
+    EntryReply reservation = reserveOrder(2, 2);
+    assertThat(reservation.getApplied()).isTrue();
+    assertThat(reservation.getRevision()).isEqualTo(7);
+    assertThat(reservation.getWriterVersion()).isEqualTo(1);
+    assertThat(applyWrite(preempted)).isFalse();
+    assertThat(reserveOrder(1, 3).getApplied()).isTrue();
+    assertThat(applyWrite(preempted)).isFalse();
+    assertThat(applyWrite(applied)).isTrue();
+  }
+
+  @Test
+  void keepsHigherRevisionOfWritesWithOneOrder() {
+    raiseFence(2, 1, 1);
+    EntryCommand.Builder write = createSet(8);
+    for (long revision : List.of(8L, 9L, 7L)) {
+      assertThat(applyWrite(write.setRevision(revision))).isTrue();
+    }
+    assertThat(readRevision()).isEqualTo(9);
   }
 
   @Test
@@ -212,7 +234,7 @@ public abstract class CacheConformance extends FencedStoreConformance {
     assertKeyOrderIsAtLeast(delete.getOrder());
     restartReplica();
     assertKeyOrderIsAtLeast(delete.getOrder());
-    assertThat(applyWrite(write.setOrderConfirmed(true))).isFalse();
+    assertThat(applyWrite(write)).isFalse();
   }
 
   @Test
@@ -220,19 +242,18 @@ public abstract class CacheConformance extends FencedStoreConformance {
     raiseFence(2, 1, 1, 2);
     Envelope withResidual = createEnvelope(1, "1", 2);
     awaitResult(writeRecord(2, KEY, withResidual));
-    EntryReply reply = runWrite(requestToken(), createSet(8).setMergeBelowVersion(1));
-    assertThat(reply.getApplied()).isFalse();
-    assertThat(reply.getEnvelope()).isEqualTo(withResidual.toByteString());
+    assertThat(requestEntryToMerge(1, 1)).isEqualTo(withResidual.toByteString());
     assertThat(applyWrite(createSet(8))).isTrue();
-    assertThat(applyWrite(createSet(9).setMergeBelowVersion(2))).isFalse();
-    assertThat(applyWrite(createSet(9).setMergeBelowVersion(1))).isTrue();
+    assertThat(requestEntryToMerge(2, 1)).isEqualTo(createEnvelope(1, "8").toByteString());
+    assertThat(requestEntryToMerge(1, 1)).isEmpty();
   }
 
   @Test
   void replacesEntryThatWriterCannotDecodeWithoutMerge() {
     raiseFence(2, 1, 1, 2);
     awaitResult(writeRecord(2, KEY, createEnvelope(1, "1", 2)));
-    assertThat(applyWrite(createSet(8).setMergeBelowVersion(2).setReadableVersions(0, 2))).isTrue();
+    assertThat(requestEntryToMerge(2, 2)).isEmpty();
+    assertThat(applyWrite(createSet(8).setReadableVersions(0, 2))).isTrue();
   }
 
   @Test
@@ -253,11 +274,12 @@ public abstract class CacheConformance extends FencedStoreConformance {
         .setHeader(createHeader(2))
         .setFormat(FORMAT)
         .setKey(ByteString.copyFromUtf8(KEY))
+        .setWriterVersion(1)
         .addReadableVersions(1);
   }
 
   protected final CompletableFuture<EntryReply> sendCommand(EntryCommand.Builder command) {
-    return sendBatch(FillToken.getDefaultInstance(), command).thenApply(EntryBatches::getOnlyReply);
+    return sendBatch(command).thenApply(EntryBatches::getOnlyReply);
   }
 
   /** Reads the key of this suite from shard 0. */
@@ -268,16 +290,14 @@ public abstract class CacheConformance extends FencedStoreConformance {
             .setReadableVersions(0, readableVersion));
   }
 
-  private CompletableFuture<EntryBatchResponse> sendBatch(
-      FillToken token, EntryCommand.Builder... commands) {
-    EntryBatch.Builder batch = EntryBatch.newBuilder().setToken(token);
+  private CompletableFuture<EntryBatchResponse> sendBatch(EntryCommand.Builder... commands) {
+    EntryBatch.Builder batch = EntryBatch.newBuilder();
     List.of(commands).forEach(batch::addCommands);
     return getStore().runBatch(batch.build());
   }
 
   private FillToken requestToken() {
-    return awaitResult(sendBatch(FillToken.getDefaultInstance(), createCommand(Kind.READ)))
-        .getToken();
+    return awaitResult(sendBatch(createCommand(Kind.READ))).getToken();
   }
 
   private EntryReply readEntry() {
@@ -296,39 +316,37 @@ public abstract class CacheConformance extends FencedStoreConformance {
     awaitResult(sendCommand(createCommand(Kind.INVALIDATE).clearHeader()));
   }
 
-  private EntryReply runWrite(FillToken token, EntryCommand.Builder command) {
-    return EntryBatches.getOnlyReply(awaitResult(sendBatch(token, command)));
-  }
-
   private boolean applyWrite(EntryCommand.Builder command) {
-    return runWrite(requestToken(), command).getApplied();
+    return awaitResult(sendCommand(command)).getApplied();
   }
 
-  /**
-   * Asserts that a set with a token from before {@code laterWrite} fails, even with a higher order.
-   */
-  private void assertRevokesDelayedSet(Runnable laterWrite) {
-    FillToken token = requestToken();
-    laterWrite.run();
-    assertThat(runWrite(token, createSet(7)).getApplied()).isFalse();
-    assertThat(runWrite(token, createSet(7).setOrderConfirmed(true)).getApplied()).isFalse();
+  private EntryReply reserveOrder(int writerVersion, int priority) {
+    return awaitResult(
+        sendCommand(
+            createCommand(Kind.RESERVE).setWriterVersion(writerVersion).setPriority(priority)));
+  }
+
+  private ByteString requestEntryToMerge(int mergeBelowVersion, int readableVersion) {
+    return awaitResult(
+            sendCommand(
+                createCommand(Kind.RESERVE)
+                    .setMergeBelowVersion(mergeBelowVersion)
+                    .setReadableVersions(0, readableVersion)))
+        .getEnvelope();
   }
 
   private void assertKeyOrderIsAtLeast(WriteOrder expected) {
     assertThat(WriteOrders.compareOrders(readEntry().getOrder(), expected)).isNotNegative();
   }
 
-  private static WriteOrder addMicros(WriteOrder order, long micros) {
-    return order.toBuilder().setTimestampMicros(order.getTimestampMicros() + micros).build();
-  }
-
-  /** Returns a set whose order is just above the key's. */
   private EntryCommand.Builder createSet(long revision) {
-    return createEntryCommand(Kind.SET, revision).setOrder(addMicros(readEntry().getOrder(), 1));
+    return createEntryCommand(Kind.SET, revision).setOrder(reserveOrder(1, 1).getReservedOrder());
   }
 
   private EntryCommand.Builder createDelete() {
-    return createSet(0).setKind(Kind.DELETE).clearEnvelope();
+    return createCommand(Kind.DELETE)
+        .setWriterVersion(0)
+        .setOrder(reserveOrder(0, 2).getReservedOrder());
   }
 
   private static EntryCommand.Builder createEntryCommand(Kind kind, long revision) {

@@ -1,9 +1,12 @@
 package io.phasegate.store.driver;
 
 import com.google.protobuf.UInt64Value;
+import io.phasegate.protocol.CopiedEntries;
+import io.phasegate.protocol.CopiedKeyPage;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryBatchResponse;
+import io.phasegate.protocol.EntryCopyRequest;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.Role;
@@ -60,6 +63,26 @@ public final class CacheMethods {
           UInt64Value.parser(),
           Empty.parser(),
           Priority.CONTROL,
+          Set.of(Role.NODE));
+
+  /** Lists the keys of cache-only entries for a started peer. */
+  public static final RpcMethod<EntryCopyRequest, CopiedKeyPage> LIST_KEYS =
+      new RpcMethod<>(
+          570,
+          "cache.listKeys",
+          EntryCopyRequest.parser(),
+          CopiedKeyPage.parser(),
+          Priority.BACKGROUND,
+          Set.of(Role.NODE));
+
+  /** Returns the state of keys to a started peer. */
+  public static final RpcMethod<EntryCopyRequest, CopiedEntries> FETCH_ENTRIES =
+      new RpcMethod<>(
+          571,
+          "cache.fetchEntries",
+          EntryCopyRequest.parser(),
+          CopiedEntries.parser(),
+          Priority.BACKGROUND,
           Set.of(Role.NODE));
 
   private CacheMethods() {}

@@ -58,7 +58,8 @@ public final class StoreConnector {
 
   private static StoreProvider findProvider(String type) {
     List<String> knownTypes = new ArrayList<>(List.of(StoreConfig.BUILT_IN));
-    for (StoreProvider provider : ServiceLoader.load(StoreProvider.class)) {
+    for (StoreProvider provider :
+        ServiceLoader.load(StoreProvider.class, StoreConnector.class.getClassLoader())) {
       if (provider.getType().equals(type)) {
         return provider;
       }

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -75,6 +76,21 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
               : applyCommand(
                   Messages.parseMessage(ShardCommand.parser(), command), index, commands.size()));
     }
+  }
+
+  @Override
+  public void checkHealth() {
+    storage.checkHealth();
+  }
+
+  @Override
+  public Optional<Runnable> prepareReopen() {
+    return Optional.of(
+        () -> {
+          storage.reopen();
+          storage.flush();
+          state = new ShardState(storage);
+        });
   }
 
   @Override

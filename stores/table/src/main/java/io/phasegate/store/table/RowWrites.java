@@ -62,7 +62,14 @@ final class RowWrites {
     boolean keepsResiduals = false;
     for (int index = 0; index < currentRows.size(); index++) {
       applyWrite(transaction, request.getWrites(index), currentRows.get(index));
-      keepsResiduals |= keepsAnyResidual(request.getWrites(index), currentRows.get(index));
+      RowWrite write = request.getWrites(index);
+      if (keepsAnyResidual(write, currentRows.get(index))) {
+        keepsResiduals = true;
+        if (write.hasPut() && request.getInvalidationsCount() > 0) {
+          response.putMergedPuts(
+              index, addKeptResiduals(write, currentRows.get(index).orElseThrow().getEnvelope()));
+        }
+      }
     }
     PendingInvalidations.add(transaction, request.getInvalidationsList());
     if (request.hasMarker()) {

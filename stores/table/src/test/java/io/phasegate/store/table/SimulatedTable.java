@@ -14,6 +14,7 @@ import io.phasegate.simulator.Simulation;
 import io.phasegate.store.conformance.SimulatedStoreCluster;
 import io.phasegate.store.driver.TableDriver;
 import io.phasegate.store.replicated.storage.MemoryStorage;
+import io.phasegate.store.replicated.storage.StorageEngine;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -43,11 +44,15 @@ final class SimulatedTable implements AutoCloseable {
   }
 
   static SimulatedTable startInMemory(long seed) {
+    return startOnEngine(seed, MemoryStorage::new);
+  }
+
+  static SimulatedTable startOnEngine(long seed, StorageEngine engine) {
     return new SimulatedTable(
         seed,
         Path.of("/data"),
         SimulatedDisk::new,
-        (context, disk) -> TableNode.start(context, disk, MemoryStorage::new));
+        (context, disk) -> TableNode.start(context, disk, engine));
   }
 
   static SimulatedTable startOnRocksDb(Path directory) {

@@ -23,6 +23,12 @@ import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RowWrite;
 import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.simulator.SimulatedNetwork;
+import io.phasegate.simulator.SimulatedProcess;
+import io.phasegate.store.replicated.storage.KeyValueStorage;
+import io.phasegate.store.replicated.storage.MemoryStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -30,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +65,59 @@ class TableFaultTest extends SimulatedTableFixture {
     table.getReplicas("a").forEach(table.cluster::startNode);
     assertFailure(table.driver.commit(delayed), ErrorCode.STALE_EPOCH);
     assertThat(countRecords()).isEmpty();
+  }
+
+  @Test
+  void recoversWithoutRestartOnceStorageAcceptsWritesAgain() {
+    AtomicBoolean diskFull = new AtomicBoolean();
+    table =
+        SimulatedTable.startOnEngine(
+            1, (disk, directory) -> failWritesWhile(diskFull, new MemoryStorage(disk, directory)));
+    raiseFence(1, 1, 1);
+    long revision = awaitResult(commit(1, createPut("a", OLD_ROW))).getRevision();
+
+    diskFull.set(true);
+    commit(1, createPut("{a}large", createEnvelope(1, "1".repeat(100_000))));
+    table.simulation.runFor(Duration.ofSeconds(1));
+    CompletableFuture<CommitResponse> delete =
+        commit(1, createDelete("a").setExpectedRevision(revision));
+    table.simulation.runFor(Duration.ofSeconds(7));
+    assertThat(delete).isNotDone();
+    diskFull.set(false);
+
+    assertThat(awaitResult(delete).getOutcome()).isEqualTo(Outcome.COMMITTED);
+    table.cluster.waitUntilReady();
+  }
+
+  @Test
+  void starvedLeaderDelaysNoWriteAfterThreeSeconds() {
+    table = SimulatedTable.startInMemory(1);
+    raiseFence(1, 1, 1);
+    SimulatedProcess leader = table.cluster.getProcess(table.getReplicas("a").get(0));
+
+    for (int cycle = 0; cycle < 200; cycle++) {
+      leader.pause();
+      CompletableFuture<CommitResponse> write = commit(1, createPut("a", OLD_ROW));
+      table.simulation.runFor(Duration.ofMillis(80));
+      if (cycle >= 30) {
+        assertThat(write).as("cycle=" + cycle).isCompleted();
+      }
+      leader.resume();
+      table.simulation.runFor(Duration.ofMillis(20));
+    }
+  }
+
+  private static KeyValueStorage failWritesWhile(AtomicBoolean diskFull, KeyValueStorage storage) {
+    return (KeyValueStorage)
+        Proxy.newProxyInstance(
+            KeyValueStorage.class.getClassLoader(),
+            new Class<?>[] {KeyValueStorage.class},
+            (proxy, method, arguments) -> {
+              if (diskFull.get() && List.of("write", "flush").contains(method.getName())) {
+                throw new UncheckedIOException(new IOException("No space left on device"));
+              }
+              return method.invoke(storage, arguments);
+            });
   }
 
   @Test

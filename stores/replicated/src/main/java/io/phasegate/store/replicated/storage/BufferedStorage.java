@@ -106,6 +106,18 @@ public final class BufferedStorage implements KeyValueStorage {
   }
 
   @Override
+  public void checkHealth() {
+    storage.checkHealth();
+  }
+
+  @Override
+  public synchronized void reopen() {
+    clearPending();
+    cache.clear();
+    storage.reopen();
+  }
+
+  @Override
   public void close() {
     storage.close();
   }

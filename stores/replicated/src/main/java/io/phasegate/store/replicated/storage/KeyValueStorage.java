@@ -45,6 +45,12 @@ public interface KeyValueStorage extends AutoCloseable {
   /** Durably replaces all data with the snapshot in {@code directory}, whose files it may move. */
   void restoreSnapshot(Path directory);
 
+  /** Throws the first failure since the storage was opened, if there was one. */
+  default void checkHealth() {}
+
+  /** Clears a failure. Unflushed writes may be lost, and a corrupt storage becomes empty. */
+  default void reopen() {}
+
   /** Closes the storage and its open cursors. Writes that were not flushed may be lost. */
   @Override
   void close();

@@ -56,6 +56,7 @@ final class RocksStorage implements KeyValueStorage {
 
   private @Nullable RocksDB database;
   private volatile @Nullable RocksDBException corruption;
+  private volatile @Nullable UncheckedIOException firstFailure;
 
   /** Opens a database with the default column family and that of the bulk keys, in this order. */
   RocksStorage(
@@ -159,9 +160,24 @@ final class RocksStorage implements KeyValueStorage {
     disk.renameFile(snapshotDirectory, directory);
     disk.deleteRecursively(getSiblingDirectory("replaced"));
     disk.deleteRecursively(getSiblingDirectory("corrupt"));
+    reopen();
+  }
+
+  @Override
+  public void checkHealth() {
+    UncheckedIOException failure = firstFailure;
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  @Override
+  public void reopen() {
+    closeDatabase();
     long stamp = handleLock.writeLock();
     try {
       corruption = null;
+      firstFailure = null;
       database = openDatabase();
     } finally {
       handleLock.unlockWrite(stamp);
@@ -226,7 +242,7 @@ final class RocksStorage implements KeyValueStorage {
       if (database == null) {
         throw new UncheckedIOException(new IOException("directory=" + directory + " is closed"));
       }
-      // Failing the next write stops the replica, so that an intact one becomes the leader.
+
       RocksDBException knownCorruption = corruption;
       if (knownCorruption != null) {
         throw knownCorruption;
@@ -252,8 +268,13 @@ final class RocksStorage implements KeyValueStorage {
       corruption = failure;
       writeCorruptionMarker(failure);
     }
-    return new UncheckedIOException(
-        new IOException("RocksDB failed in directory=" + directory + ": " + failure, failure));
+    UncheckedIOException converted =
+        new UncheckedIOException(
+            new IOException("RocksDB failed in directory=" + directory + ": " + failure, failure));
+    if (firstFailure == null) {
+      firstFailure = converted;
+    }
+    return converted;
   }
 
   private void writeCorruptionMarker(RocksDBException failure) {

@@ -7,10 +7,15 @@ import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.rpc.SystemEnvironment;
 import java.time.Duration;
 
-/** The system's environment, with a wall clock that can jump. */
-final class OffsetClockEnvironment implements Environment {
+/** The system's environment, with a wall clock that can jump and a Raft log that can be slow. */
+final class FaultyEnvironment implements Environment {
   private final Environment system = new SystemEnvironment();
   private volatile long offsetMillis;
+  private volatile Duration logDelay = Duration.ZERO;
+
+  void setLogDelay(Duration logDelay) {
+    this.logDelay = logDelay;
+  }
 
   void setOffsetMillis(long offsetMillis) {
     this.offsetMillis = offsetMillis;
@@ -43,7 +48,8 @@ final class OffsetClockEnvironment implements Environment {
 
   @Override
   public EventLoop createEventLoop(String name) {
-    return system.createEventLoop(name);
+    EventLoop loop = system.createEventLoop(name);
+    return name.equals("raft-log") ? new DelayedLoop(loop) : loop;
   }
 
   @Override
@@ -64,5 +70,33 @@ final class OffsetClockEnvironment implements Environment {
   @Override
   public int getProcessorCount() {
     return system.getProcessorCount();
+  }
+
+  @Override
+  public double sampleRetransmissionRatio() {
+    return system.sampleRetransmissionRatio();
+  }
+
+  private final class DelayedLoop implements EventLoop {
+    private final EventLoop loop;
+
+    DelayedLoop(EventLoop loop) {
+      this.loop = loop;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      loop.schedule(logDelay, task);
+    }
+
+    @Override
+    public Cancellable schedule(Duration delay, Runnable task) {
+      return loop.schedule(delay, task);
+    }
+
+    @Override
+    public void close() {
+      loop.close();
+    }
   }
 }

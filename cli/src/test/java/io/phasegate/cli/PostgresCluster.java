@@ -1,0 +1,88 @@
+package io.phasegate.cli;
+
+import io.phasegate.client.Phasegate;
+import io.phasegate.harness.servers.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A coordinator in this JVM, with its table and queue on PostgreSQL and a built-in cache. */
+final class PostgresCluster implements AutoCloseable {
+  final PostgresServer server;
+  final TestCluster nodes;
+  private final Path directory;
+
+  PostgresCluster(Path directory) throws IOException, InterruptedException {
+    ServerAssumptions.assumeServersInstalled();
+    this.directory = directory;
+    server = PostgresServer.start(directory, ProcessBuilder::start, List.of("search_path=public"));
+    String settings =
+        """
+        coordinator: {nodes: %1$s}
+        cache: {replicas: 1, nodes: %2$s}
+        table: {type: postgres, options: {url: '%3$s'}}
+        queue: {type: postgres, options: {url: '%3$s'}}
+        """
+            .formatted(
+                TestCluster.formatNodes("coordinator", 1),
+                TestCluster.formatNodes("cache", 1),
+                server.getUri());
+    nodes =
+        new TestCluster(Files.writeString(directory.resolve("cluster.yaml"), settings))
+            .startAllNodes();
+  }
+
+  /** Runs baseline and enforce for a format whose table has its name and the key column id. */
+  void adoptTable(String format, String columnSettings) throws IOException {
+    nodes.runSuccessfully(
+        "baseline "
+            + writeFile(
+                "format: %1$s\ntable: %1$s\nkeyColumns: [id]\nbaselineVersion: 1\n%2$s"
+                    .formatted(format, columnSettings)));
+    nodes.runSuccessfully("enforce " + format);
+  }
+
+  Path writeFile(String text) throws IOException {
+    return Files.writeString(Files.createTempFile(directory, "input", ".yaml"), text);
+  }
+
+  Phasegate.Builder createBuilder(String buildName) {
+    return Phasegate.builder()
+        .clusterFile(nodes.clusterFile)
+        .service("shop")
+        .buildName(buildName)
+        .backfill(true);
+  }
+
+  /** Runs {@code sql} without the library, and returns the first column of its first result. */
+  List<String> executeSql(String sql) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(server.getUri())) {
+      return executeSql(connection, sql);
+    }
+  }
+
+  static List<String> executeSql(Connection connection, String sql) throws SQLException {
+    List<String> values = new ArrayList<>();
+    try (Statement statement = connection.createStatement()) {
+      if (statement.execute(sql)) {
+        for (ResultSet rows = statement.getResultSet(); rows.next(); ) {
+          values.add(rows.getString(1));
+        }
+      }
+    }
+    return values;
+  }
+
+  @Override
+  public void close() {
+    nodes.close();
+    server.close();
+  }
+}

@@ -1,0 +1,30 @@
+package io.phasegate.coordinator.state;
+
+import io.phasegate.coordinator.log.Operation;
+import io.phasegate.core.config.ClusterIdentities;
+import io.phasegate.core.config.ClusterLayouts;
+import io.phasegate.protocol.ClusterIdentity;
+import java.util.List;
+
+/** Keeps the cluster's ID and layout in the fleet state, which carries them to every store. */
+record ClusterBinding(Steps steps, AuditLog auditLog) {
+  /**
+   * Commits the ID of {@code proposed} if the cluster has none, and its layout if that hides no
+   * durable data. A node starts with another layout only after {@code cluster reconfigure}.
+   */
+  void bindCluster(ClusterIdentity proposed, long timeMillis) {
+    ClusterIdentity current = steps.getCommittedState().getCluster();
+    ClusterIdentity next =
+        current.getId() == 0 ? proposed : proposed.toBuilder().setId(current.getId()).build();
+    if (next.equals(current)
+        || ClusterLayouts.findForbiddenChange(current.getLayoutMap(), next.getLayoutMap())
+            .isPresent()) {
+      return;
+    }
+    steps.commitState(
+        steps.getCommittedState().toBuilder().setCluster(next),
+        List.of(Operation.newBuilder().setKind(Operation.Kind.REGISTER).build()));
+    ClusterIdentities.findMismatch(current, next)
+        .ifPresent(change -> auditLog.appendEntry(timeMillis, "", "the layout now has " + change));
+  }
+}

@@ -1,0 +1,152 @@
+package io.phasegate.core.format;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The fields of a Protobuf message that its type does not declare. */
+final class UnknownFields {
+  /** The implicit field of every message: a map from field number to a set with that field only. */
+  static final StructShape.Field FIELD =
+      new StructShape.Field(
+          "#unknown",
+          new CollectionShape.MapShape(
+              new MapCodec(),
+              new Shape.Scalar(new SetCodec(), "unknown", true),
+              String.class::cast,
+              entries -> entries),
+          message -> splitFields(((Message) message).getUnknownFields()),
+          "");
+
+  private UnknownFields() {}
+
+  /**
+   * Removes from a converter's {@code result} the unknown fields that were not unknown in its
+   * {@code argument}. A converter that parses the argument's bytes leaves the other version's
+   * fields there, where a put would erase them and where they would override an edit of a oneof.
+   */
+  static Message removeIntroducedFields(Message result, Message argument) {
+    if (!hasAnyField(result)) {
+      return result;
+    }
+    Set<Map.Entry<Integer, UnknownFieldSet.Field>> inherited = new HashSet<>();
+    retainFields(
+        argument,
+        field -> {
+          inherited.add(field);
+          return true;
+        });
+    return retainFields(result, inherited::contains);
+  }
+
+  static Message removeAllFields(Message message) {
+    return retainFields(message, field -> false);
+  }
+
+  /** Returns whether {@code message} or a message within it has an unknown field. */
+  static boolean hasAnyField(Message message) {
+    if (!isEmpty(message.getUnknownFields())) {
+      return true;
+    }
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      for (Object child : listChildren(message, field)) {
+        if (hasAnyField((Message) child)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Takes a value of {@link #FIELD}. */
+  static UnknownFieldSet joinFields(@Nullable Object fieldsByNumber) {
+    UnknownFieldSet.Builder fields = UnknownFieldSet.newBuilder();
+    if (fieldsByNumber != null) {
+      ((Map<?, ?>) fieldsByNumber)
+          .values()
+          .forEach(field -> fields.mergeFrom((UnknownFieldSet) field));
+    }
+    return fields.build();
+  }
+
+  private static boolean isEmpty(UnknownFieldSet fields) {
+    return fields.equals(UnknownFieldSet.getDefaultInstance());
+  }
+
+  private static Map<String, Object> splitFields(UnknownFieldSet fields) {
+    if (isEmpty(fields)) {
+      return Map.of();
+    }
+    Map<String, Object> fieldsByNumber = new LinkedHashMap<>();
+    fields
+        .asMap()
+        .forEach(
+            (number, field) ->
+                fieldsByNumber.put(
+                    number.toString(),
+                    UnknownFieldSet.newBuilder().addField(number, field).build()));
+    return fieldsByNumber;
+  }
+
+  private static List<?> listChildren(Message message, FieldDescriptor field) {
+    if (field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
+      return List.of();
+    }
+    if (field.isRepeated()) {
+      return (List<?>) message.getField(field);
+    }
+    return message.hasField(field) ? List.of(message.getField(field)) : List.of();
+  }
+
+  private static Message retainFields(
+      Message message, Predicate<Map.Entry<Integer, UnknownFieldSet.Field>> isRetained) {
+    UnknownFieldSet.Builder retained = UnknownFieldSet.newBuilder();
+    message.getUnknownFields().asMap().entrySet().stream()
+        .filter(isRetained)
+        .forEach(field -> retained.addField(field.getKey(), field.getValue()));
+    Message.Builder builder = message.toBuilder().setUnknownFields(retained.build());
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      List<Message> children =
+          listChildren(message, field).stream()
+              .map(child -> retainFields((Message) child, isRetained))
+              .toList();
+      if (!children.isEmpty()) {
+        builder.setField(field, field.isRepeated() ? children : children.get(0));
+      }
+    }
+    return builder.buildPartial();
+  }
+
+  private static final class SetCodec implements Codec<Object> {
+    @Override
+    public ByteString encode(Object value) {
+      return ((UnknownFieldSet) value).toByteString();
+    }
+
+    @Override
+    public Object decode(ByteString payload) throws IOException {
+      return UnknownFieldSet.parseFrom(payload);
+    }
+  }
+
+  private static final class MapCodec implements Codec<Object> {
+    @Override
+    public ByteString encode(Object value) {
+      return joinFields(value).toByteString();
+    }
+
+    @Override
+    public Object decode(ByteString payload) throws IOException {
+      return splitFields(UnknownFieldSet.parseFrom(payload));
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.phasegate.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.phasegate.client.cache.Cache;
+import io.phasegate.client.cache.ReadThroughCache;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.Limits;
+import io.phasegate.core.format.Format;
+import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.CacheKey;
+import io.phasegate.protocol.ReplaceCacheReplica;
+import io.phasegate.protocol.StoreKind;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CacheBindingTest extends AccountFixture {
+  private static final AccountV1 ROW = new AccountV1(1, "");
+
+  @Test
+  void hitsEqualMissesOfEachDerivingBuild() {
+    Application<AccountV1> old = startCachingApplication("old", OLD_BUILD);
+    ReadThroughCache<AccountV1> oldCache =
+        old.client.getReadThroughCache(
+            OLD_BUILD, OLD_BUILD, "row:", row -> new AccountV1(row.balance(), "fax"));
+    ReadThroughCache<AccountV2> newCache =
+        startCachingApplication("dual", DUAL_BUILD)
+            .client
+            .getReadThroughCache(
+                DUAL_BUILD, DUAL_BUILD, "row:", row -> new AccountV2(row.balance(), "email"));
+
+    for (int balance = 1; balance <= 2; balance++) {
+      old.put("key", new AccountV1(balance, "")).getOrThrow();
+      for (boolean expectsHit : List.of(false, true)) {
+        assertLookup(oldCache, new AccountV1(balance, "fax"), expectsHit);
+        assertLookup(newCache, new AccountV2(balance, "email"), expectsHit);
+      }
+    }
+  }
+
+  @Test
+  void replaysInvalidationOfCrashedWriterWithoutCoordinator() {
+    ReadThroughCache<AccountV1> cache =
+        startCachingApplication("reader", OLD_BUILD).client.getReadThroughCache(OLD_BUILD, "row:");
+    Application<AccountV1> writer = startApplication("writer", OLD_BUILD);
+    writer.put("key", ROW).getOrThrow();
+    assertLookup(cache, ROW, /* expectsHit= */ false);
+    for (int number = 1; number <= 3; number++) {
+      cluster.getNode("coordinator-" + number).getProcess().kill();
+      simulation.getNetwork().dropTraffic("writer", "cache-" + number);
+    }
+    writer.table.putAsync("key", new AccountV1(2, ""));
+    simulation.runFor(Duration.ofMillis(200));
+    writer.process.kill();
+
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertLookup(cache, new AccountV1(2, ""), /* expectsHit= */ false);
+  }
+
+  @Test
+  void updatesCachedRowThatKeepsResidual() {
+    Application<AccountV2> dual = startCachingApplication("dual", DUAL_BUILD);
+    ReadThroughCache<AccountV2> cache = dual.client.getReadThroughCache(DUAL_BUILD, "row:");
+    dual.put("key", new AccountV2(0, "email")).getOrThrow();
+    assertLookup(cache, new AccountV2(0, "email"), /* expectsHit= */ false);
+
+    startApplication("old", OLD_BUILD).put("key", ROW).getOrThrow();
+
+    assertLookup(cache, new AccountV2(1, "email"), /* expectsHit= */ true);
+  }
+
+  @Test
+  void bindingOfOtherBuildBreaksNoWrite() {
+    Application<AccountV1> old = startApplication("old", OLD_BUILD);
+    startCachingApplication("canary", OLD_BUILD).stop();
+    Cache<AccountV1> cache = old.client.getCache(OLD_BUILD);
+
+    simulation.awaitResult(cache.setAsync("row:7", ROW)).getOrThrow();
+
+    assertThat(simulation.awaitResult(cache.getAsync("row:7")).getOrThrow()).contains(ROW);
+    assertThat(old.put("k".repeat(Limits.MAX_KEY_BYTES), ROW))
+        .isInstanceOf(WriteResult.Acknowledged.class);
+  }
+
+  @Test
+  void readsTableAfterBindingIsRemoved() {
+    Application<AccountV1> application = startCachingApplication("web", OLD_BUILD);
+    application.put("key", ROW).getOrThrow();
+    assertLookup(
+        application.client.getReadThroughCache(OLD_BUILD, "row:"), ROW, /* expectsHit= */ false);
+
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setRemoveCacheBinding(CacheKey.newBuilder().setFormat(FORMAT).setKey("row:")));
+    simulation.runFor(Duration.ofSeconds(3));
+    application.put("key", new AccountV1(2, "")).getOrThrow();
+
+    assertLookup(
+        startCachingApplication("late", OLD_BUILD).client.getReadThroughCache(OLD_BUILD, "row:"),
+        new AccountV1(2, ""),
+        /* expectsHit= */ false);
+    assertThat(cluster.getStatus().getCommittedState().getCacheBindingsList()).isEmpty();
+  }
+
+  @Test
+  void refusesReplacementByAddressOfOtherReplica() {
+    String address =
+        cluster.getConfig().getStore(StoreKind.CACHE).nodes().get(0).address().toString();
+
+    assertThatThrownBy(
+            () ->
+                cluster.executeCommand(
+                    AdminCommand.newBuilder()
+                        .setReplaceCacheReplica(
+                            ReplaceCacheReplica.newBuilder()
+                                .setNodeId("cache-2")
+                                .setAddress(address))))
+        .hasMessageContaining("belongs to nodeId=cache-1");
+  }
+
+  private <T> Application<T> startCachingApplication(String host, Format<T> format) {
+    Application<T> application =
+        new Application<>(
+            cluster.startApplication(
+                host,
+                builder ->
+                    builder
+                        .buildName(format.toString())
+                        .format(format)
+                        .cacheBinding(format, format, "row:")),
+            format);
+    simulation.runFor(Duration.ofSeconds(1));
+    return application;
+  }
+
+  private <T> void assertLookup(ReadThroughCache<T> cache, T expected, boolean expectsHit) {
+    ReadThroughCache.Lookup<T> lookup = simulation.awaitResult(cache.lookUpAsync("key"));
+    assertThat(lookup.result().getOrThrow()).contains(expected);
+    assertThat(lookup.cacheHit()).isEqualTo(expectsHit);
+    simulation.runFor(Duration.ofMillis(10));
+  }
+}

@@ -1,0 +1,228 @@
+package io.phasegate.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
+import io.phasegate.membership.backfill.BackfillMethods;
+import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.ApplyBuild;
+import io.phasegate.protocol.HaltCause;
+import io.phasegate.protocol.ListQuarantineRequest;
+import io.phasegate.protocol.PassStatus;
+import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.QuarantineRequest;
+import io.phasegate.protocol.QuarantinedRecord;
+import io.phasegate.protocol.RecordPass;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RecordPassTest extends AccountFixture {
+  private static final int ROW_COUNT = 300;
+  private static final Format<AccountV2> STRICT_BUILD =
+      OLD_BUILD.addVersion(
+          2,
+          JsonCodec.of(AccountV2.class),
+          old -> new AccountV2(Math.toIntExact(old.balance()), ""),
+          account -> new AccountV1(account.balance(), ""));
+
+  private final Application<AccountV1> old = startApplication("old", OLD_BUILD);
+
+  @Test
+  void unconvertibleRowIsListedAndRepairableFromFirstCanary() {
+    writeRows();
+    old.put("broken", new AccountV1(Long.MAX_VALUE, "")).getOrThrow();
+    Application<AccountV2> canary = startApplication("canary", STRICT_BUILD);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(listQuarantine(FORMAT)).hasSize(1);
+    assertThat(isDeployable(STRICT_BUILD)).isFalse();
+    assertThat(isDeployable(OLD_BUILD)).isTrue();
+
+    assertThatThrownBy(() -> repairBalance(Long.MIN_VALUE)).hasMessageContaining("overflow");
+    repairBalance(7);
+
+    assertThat(canary.get("broken")).contains(new AccountV2(7, ""));
+    assertThat(isDeployable(STRICT_BUILD)).isTrue();
+  }
+
+  @Test
+  void failedReadFindsLaterRowAndKeepsAppliedChangeRevertible() {
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setApply(
+                ApplyBuild.newBuilder()
+                    .setBuild(describeBuild(STRICT_BUILD))
+                    .setRevertWindowMillis(10_000)));
+    Application<AccountV2> canary = startApplication("canary", STRICT_BUILD);
+    simulation.runFor(Duration.ofSeconds(5));
+    old.put("broken", new AccountV1(Long.MAX_VALUE, "")).getOrThrow();
+    old.stop();
+
+    assertThatThrownBy(() -> canary.get("broken")).hasMessageContaining("CONVERSION_FAILED");
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.getChangeStatus(FORMAT).getChange().getPhase()).isEqualTo(Phase.PENDING);
+
+    repairBalance(7);
+    cluster.runUntilPhase(FORMAT, Phase.STABLE);
+  }
+
+  @Test
+  void haltEndsWhenFailuresStop() {
+    old.put("broken", new AccountV1(Long.MAX_VALUE, "")).getOrThrow();
+    old.stop();
+    Application<AccountV2> current = startApplication("current", STRICT_BUILD);
+    cluster.startChange(FORMAT, 2);
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATING);
+    for (int index = 0; index < 150; index++) {
+      assertThatThrownBy(() -> current.get("broken")).hasMessageContaining("CONVERSION_FAILED");
+      simulation.runFor(Duration.ofMillis(200));
+    }
+    assertThat(cluster.getChangeStatus(FORMAT).getChange().getHaltCause())
+        .isEqualTo(HaltCause.FAILURE_RATE);
+
+    repairBalance(7);
+
+    cluster.contractChange(FORMAT);
+    cluster.runUntilPhase(FORMAT, Phase.STABLE);
+  }
+
+  @Test
+  void jobChangesEachRowOnceDespiteFaultsAndConcurrentWrites() {
+    writeRows();
+    SimulatedApplication first =
+        startJobWorker("first", (key, row) -> new AccountV1(row.balance() + 1_000, key));
+    startJob(50);
+    for (int index = 0; index < ROW_COUNT; index++) {
+      simulation
+          .awaitResult(
+              old.table.updateAsync(
+                  "key-" + index,
+                  row -> new AccountV1(row.orElseThrow().balance() + 1, row.orElseThrow().fax())))
+          .getOrThrow();
+      simulation.runFor(Duration.ofMillis(5));
+    }
+    assertThat(getJobStatus().getProgress().getConvertedRecordCount())
+        .isBetween(1L, ROW_COUNT - 1L);
+    first.process().pause();
+    SimulatedNode leader = cluster.getNode(cluster.getStatus().getLeaderNodeId());
+    leader.getProcess().kill();
+    leader.restart();
+    startJobWorker("second", (key, row) -> new AccountV1(row.balance() + 1_000, key));
+    simulation.runFor(Duration.ofSeconds(30));
+    first.process().resume();
+    startJob(0);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(getJobStatus().getFinished()).isTrue();
+    IntStream.range(0, ROW_COUNT)
+        .forEach(
+            index ->
+                assertThat(old.get("key-" + index)).contains(new AccountV1(1_001, "key-" + index)));
+  }
+
+  @Test
+  void jobKeepsWriteThatCommitsWhileItsFunctionRuns() {
+    old.put("key", new AccountV1(0, "")).getOrThrow();
+    startJobWorker(
+        "worker",
+        (key, row) -> {
+          if (row.balance() == 0) {
+            old.put(key, new AccountV1(5, "")).getOrThrow();
+          }
+          return new AccountV1(row.balance() + 1_000, key);
+        });
+    startJob(0);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(old.get("key")).contains(new AccountV1(1_005, "key"));
+  }
+
+  @Test
+  void jobQuarantinesFailedRowAndRetriesOnlyThatRow() {
+    writeRows();
+    old.put("key-7", new AccountV1(0, "invalid")).getOrThrow();
+    startJobWorker("worker", (key, row) -> new AccountV1(Long.parseLong("1" + row.fax()), "done"));
+    startJob(0);
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(listQuarantine(FORMAT + "/credit"))
+        .singleElement()
+        .satisfies(record -> assertThat(record.getReason()).contains("key=key-7"));
+    assertThat(getJobStatus().getFinished()).isFalse();
+
+    old.put("key-7", new AccountV1(0, "")).getOrThrow();
+    simulation.awaitResult(
+        cluster
+            .getAdmin()
+            .manageQuarantine(
+                QuarantineRequest.newBuilder()
+                    .setAction(QuarantineRequest.Action.RETRY)
+                    .setFormat(FORMAT + "/credit")
+                    .build()));
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(getJobStatus().getFinished()).isTrue();
+    assertThat(old.get("key-7")).contains(new AccountV1(1, "done"));
+  }
+
+  private SimulatedApplication startJobWorker(
+      String host, BiFunction<String, AccountV1, AccountV1> function) {
+    return cluster.startApplication(
+        host, builder -> builder.backfillJob(OLD_BUILD, "credit", function));
+  }
+
+  private void startJob(long rowsPerSecond) {
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setConfigureJob(
+                RecordPass.newBuilder()
+                    .setKind(RecordPass.Kind.JOB)
+                    .setFormat(FORMAT)
+                    .setName("credit")
+                    .setMaxRecordsPerSecond(rowsPerSecond)));
+  }
+
+  private PassStatus getJobStatus() {
+    return cluster.getStatus().getPasses(0);
+  }
+
+  private void writeRows() {
+    IntStream.range(0, ROW_COUNT)
+        .forEach(index -> old.put("key-" + index, new AccountV1(0, "")).getOrThrow());
+  }
+
+  private void repairBalance(long balance) {
+    simulation.awaitResult(
+        cluster
+            .getAdmin()
+            .manageQuarantine(
+                QuarantineRequest.newBuilder()
+                    .setAction(QuarantineRequest.Action.REPAIR)
+                    .setFormat(FORMAT)
+                    .setId(listQuarantine(FORMAT).get(0).getId())
+                    .setPayload(
+                        ByteString.copyFromUtf8("{\"balance\":" + balance + ",\"fax\":\"\"}"))
+                    .build()));
+  }
+
+  private List<QuarantinedRecord> listQuarantine(String key) {
+    return simulation
+        .awaitResult(
+            cluster
+                .getAdmin()
+                .call(
+                    BackfillMethods.LIST_QUARANTINE,
+                    ListQuarantineRequest.newBuilder().setFormat(key).build()))
+        .getRecordsList();
+  }
+
+  private boolean isDeployable(Format<?> format) {
+    return simulation
+        .awaitResult(cluster.getAdmin().checkDeployment(describeBuild(format)))
+        .getDeployable();
+  }
+}
