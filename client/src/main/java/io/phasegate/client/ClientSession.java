@@ -1,5 +1,6 @@
 package io.phasegate.client;
 
+import io.phasegate.membership.ExternalLinks;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.phasegate.client.backfill.BackfillWorker;
 import io.phasegate.client.backfill.RowJobSet;
@@ -55,7 +56,7 @@ final class ClientSession {
             resources.transport,
             cluster.coordinator(),
             registration,
-            resources.transport.getPeerChecker(),
+            resources.transport.getPeerChecker().withLinks(ExternalLinks.getShared(cluster, resources.stores)),
             new ApplicationMember(
                 new SessionIdentity(cluster, resources.transport),
                 epochs,

@@ -1,5 +1,7 @@
 package io.phasegate.coordinator;
 
+import io.phasegate.membership.ExternalServer;
+import java.util.List;
 import io.phasegate.coordinator.backfill.BackfillEndpoint;
 import io.phasegate.coordinator.liveness.NodeRoster;
 import io.phasegate.coordinator.log.LogCommand;
@@ -28,8 +30,10 @@ import java.util.function.Function;
 final class CoordinatorEndpoint {
   private final Replica replica;
   private final NodeRoster roster;
+private final List<ExternalServer> servers;
 
-  CoordinatorEndpoint(Replica replica, NodeRoster roster) {
+  CoordinatorEndpoint(Replica replica, NodeRoster roster, List<ExternalServer> servers) {
+this.servers = servers;
     this.replica = replica;
     this.roster = roster;
   }
@@ -93,7 +97,11 @@ final class CoordinatorEndpoint {
     return replica
         .appendCommand(
             LogCommand.newBuilder().setRegister(request.toBuilder().clearSessionSecret()))
-        .thenCompose(
+        .whenComplete((result, error) -> {
+  if (error != null && !PhasegateException.from(error).isRetryable()) {
+    replica.callLeader(leader -> { leader.recordRefusal(request); return Empty.getDefaultInstance(); });
+  }
+}).thenCompose(
             result -> replica.callLeader(leader -> leader.handleRegistration(peer, request)));
   }
 
@@ -110,6 +118,7 @@ final class CoordinatorEndpoint {
     logCommand.setKeepsRecordedBuild(command.hasRecordBuild());
     if (command.hasEvict()) {
       logCommand.addAllEvictedNodeIds(roster.selectNodeIds(command.getEvict()));
+servers.stream().map(ExternalServer::id).filter(command.getEvict().getInstance()::equals).forEach(logCommand::addEvictedNodeIds);
     } else if (command.hasReplaceCacheReplica()) {
       roster.checkCacheNode(command.getReplaceCacheReplica().getNodeId());
       return queryState(

@@ -1,5 +1,6 @@
 package io.phasegate.coordinator;
 
+import io.phasegate.membership.ExternalServer;
 import io.phasegate.consensus.RaftHost;
 import io.phasegate.consensus.RaftOptions;
 import io.phasegate.consensus.SystemDisk;
@@ -49,7 +50,7 @@ public final class CoordinatorNode implements NodeService {
               termListener.accept(term);
               return new Leader(context, term, stores, hook);
             });
-    new CoordinatorEndpoint(replica, new NodeRoster(context.cluster()))
+    new CoordinatorEndpoint(replica, new NodeRoster(context.cluster()), ExternalServer.listServers(context.cluster(), stores))
         .registerMethods(context.handlers());
     context
         .handlers()

@@ -1,5 +1,10 @@
 package io.phasegate.coordinator;
 
+import io.phasegate.coordinator.barrier.ContractDelayTimer;
+import io.phasegate.membership.ExternalServer;
+import io.phasegate.coordinator.barrier.LinkMonitor;
+import io.phasegate.coordinator.liveness.NonMemberMonitor;
+import java.util.stream.Stream;
 import io.phasegate.coordinator.backfill.BackfillService;
 import io.phasegate.coordinator.barrier.Barrier;
 import io.phasegate.coordinator.barrier.Directives;
@@ -46,7 +51,10 @@ final class Leader implements MembershipListener, AutoCloseable {
   private final Prober prober;
   private final ConnectionTable connections;
   private final Directives directives;
-  private final Barrier barrier;
+  private final NonMemberMonitor nonMembers;
+private final LinkMonitor links;
+private final ContractDelayTimer contractDelayTimer;
+private final Barrier barrier;
   private final ZeroCountCollector zeroCounts;
   private final BackfillControl backfillControl;
   private final BackfillService backfill;
@@ -66,19 +74,21 @@ final class Leader implements MembershipListener, AutoCloseable {
     nodeId = context.node().id();
     prober =
         new Prober(
-            term, context.transport(), context.node().address().host(), timing.getProbeTimeout());
+            term, context.transport(),  timing.getProbeTimeout());
     FailureDetector detector = new FailureDetector(term, config, prober, hook);
     connections = new ConnectionTable(term, timing, detector);
     directives = new Directives(state, timing, connections, detector);
-    barrier =
+    nonMembers = new NonMemberMonitor(term, timing, detector);
+links = new LinkMonitor(term, config, prober, ExternalServer.listServers(context.cluster(), stores), nonMembers::recordHeardSession);
+contractDelayTimer = new ContractDelayTimer(term);
+barrier =
         new Barrier(
             term,
             timing,
             stores.getAll(),
             connections,
-            directives,
-            () ->
-                detector.isAdvanceBlocked()
+            directives, links, () ->
+                detector.isAdvanceBlocked() || nonMembers.isAdvanceBlocked()
                     || !roster.listUnknownNodes(state.getMembers()).isEmpty());
     zeroCounts = new ZeroCountCollector(term, stores.getAll());
     backfillControl = new BackfillControl(term, zeroCounts);
@@ -94,7 +104,7 @@ final class Leader implements MembershipListener, AutoCloseable {
     queues = new QueueMonitor(term, stores);
     health = new HealthMonitor(term, roster, detector, stores.getAll());
     schemaMonitor = SchemaMonitor.start(term, stores);
-    statusReporter = new StatusReporter(term, roster, detector, barrier, backfill);
+    statusReporter = new StatusReporter(term, roster, detector, barrier, links, backfill);
     state.getMembers().setListener(this);
     term.setEvaluator(this::evaluateState);
     evaluateState();
@@ -119,14 +129,18 @@ final class Leader implements MembershipListener, AutoCloseable {
     return directives.createRegistrationResponse(connection);
   }
 
-  Directive handleHeartbeat(Peer peer, Heartbeat heartbeat) {
+  void recordRefusal(RegisterRequest request) { nonMembers.recordRefusal(request.getIdentity().getSessionId()); }
+
+Directive handleHeartbeat(Peer peer, Heartbeat heartbeat) {
     return directives.createHeartbeatResponse(recordHeartbeat(peer, heartbeat), heartbeat);
   }
 
   Connection recordHeartbeat(Peer peer, Heartbeat heartbeat) {
     Connection connection = connections.recordContact(heartbeat.getSessionId(), peer);
     if (connections.recordProgress(connection, heartbeat)) {
-      barrier.recordHeartbeat(connection.getMember(), heartbeat);
+      nonMembers.recordHeartbeat(connection.getMember(), heartbeat);
+links.recordHeartbeat(heartbeat);
+barrier.recordHeartbeat(connection.getMember(), heartbeat);
       backfill.recordLatencies(heartbeat.getLatenciesList());
       health.recordHeartbeat(connection.getMember(), heartbeat);
       heartbeat.getStaleWritersList().forEach(staleWriters::recordRefusals);
@@ -154,7 +168,7 @@ final class Leader implements MembershipListener, AutoCloseable {
   MemberList listMembers() {
     return MemberList.newBuilder()
         .addAllMembers(
-            connections.getConnections().stream().map(statusReporter::describeMember).toList())
+            Stream.concat(connections.getConnections().stream(), nonMembers.getSuspects().stream()).map(statusReporter::describeMember).toList())
         .build();
   }
 
@@ -169,17 +183,20 @@ final class Leader implements MembershipListener, AutoCloseable {
   @Override
   public void onMemberRegistered(Member member) {
     connections.addMember(member);
+links.addMember(member);
   }
 
   @Override
   public void onMemberImported(Member member) {
     connections.addUnconnectedMember(member);
+links.addMember(member);
     barrier.awaitMember(member.getSessionId());
   }
 
   @Override
   public void onMemberRemoved(Member member) {
-    connections.removeMember(member);
+    nonMembers.recordRemoval(connections.removeMember(member));
+links.removeMember(member);
     barrier.removeMember(member);
   }
 
@@ -191,7 +208,8 @@ final class Leader implements MembershipListener, AutoCloseable {
   }
 
   private void evaluateState() {
-    barrier.advanceStep();
+    nonMembers.updateSuspects();
+barrier.advanceStep();
     zeroCounts.submitProofs();
     backfill.updateTargets(state.getSteps().getCompletedState(), backfillControl.getPolicies());
   }
@@ -201,6 +219,7 @@ final class Leader implements MembershipListener, AutoCloseable {
     evaluateState();
     backfill.updatePasses(backfillControl.listPasses());
     barrier.sweepShards();
+contractDelayTimer.recordProgressIfDue();
   }
 
   private void closeFailureWindow() {

@@ -1,5 +1,6 @@
 package io.phasegate.coordinator;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.phasegate.coordinator.TestRequests.createBuild;
 import static io.phasegate.coordinator.TestRequests.createHostEviction;
 import static io.phasegate.coordinator.TestRequests.createPromote;
@@ -229,4 +230,23 @@ class BarrierTest extends FleetFixture {
 
     waitForPhase(Phase.STABLE);
   }
+
+@ParameterizedTest
+@ValueSource(ints = {-2, 2})
+void contractDelayIgnoresClockJumpAndSurvivesLeaderChange(int jumpDays) {
+  startApplications(1, NEW_BUILD);
+  AdminCommand.Builder start = createStart(FORMAT, 2);
+  start.getStartBuilder().setContractDelayMillis(60_000);
+  executeCommand(start);
+  waitForPhase(Phase.MIGRATED);
+  COORDINATOR_HOSTS.forEach(host -> nodeProcesses.get(host).shiftWallClock(Duration.ofDays(jumpDays)));
+  simulation.runFor(Duration.ofSeconds(35));
+  assertThat(getChangeStatus().getChange().getPhase()).isEqualTo(Phase.MIGRATED);
+
+  String leader = getStatus().getLeaderNodeId();
+  nodeProcesses.get(leader).kill();
+  startCoordinator(leader);
+
+  assertThat(waitForPhase(Phase.STABLE)).isBetween(Duration.ofSeconds(25), Duration.ofSeconds(40));
+}
 }

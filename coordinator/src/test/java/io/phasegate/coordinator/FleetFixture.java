@@ -62,9 +62,7 @@ abstract class FleetFixture {
           new CoordinatorConfig(
               COORDINATOR_HOSTS.stream().map(FleetFixture::createNodeConfig).toList(),
               SESSION_TIMEOUT),
-          Map.of(
-              StoreKind.CACHE,
-              new StoreConfig(
+          Map.of( StoreKind.CACHE, new StoreConfig(
                   StoreConfig.BUILT_IN,
                   1,
                   1,

@@ -1,5 +1,7 @@
 package io.phasegate.membership;
 
+import io.phasegate.protocol.LinkCheck;
+import io.phasegate.protocol.LinkEvidence;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.ConfirmRound;
@@ -20,10 +22,10 @@ final class BarrierParticipant {
   private final Runnable progressListener;
   private final Heartbeat.Builder progress = Heartbeat.newBuilder();
   private FleetState state = FleetState.getDefaultInstance();
-  private long receivedRoundId;
+  private long receivedCheckId;
   private long directedEpoch;
 
-  /** {@code progressListener} runs each time the confirmed round or the adopted epoch rises. */
+  /** {@code progressListener} runs each time the member has progress to report. */
   BarrierParticipant(
       Environment environment,
       RegisterRequest registration,
@@ -75,32 +77,35 @@ final class BarrierParticipant {
     }
   }
 
-  /** Confirms {@code round} after a peer check, unless it is old or the build lacks a codec. */
-  void confirmRound(ConfirmRound round) {
-    if (round.getId() > receivedRoundId
-        && findIncompatibility(round.getProposedState()).isEmpty()) {
-      receivedRoundId = round.getId();
-      peerChecker
-          .findUnreachableNodes(environment, round, state.getCacheReplicaMap())
-          .thenAcceptAsync(nodeIds -> recordConfirmation(round, nodeIds), executor);
+  /**
+   * Confirms {@code round} unless it is old or the build lacks a codec, and runs {@code check}
+   * unless it is old. One report covers both.
+   */
+  void confirmRound(ConfirmRound round, LinkCheck check) {
+    boolean confirms = round.getId() > progress.getConfirmedRound() && findIncompatibility(round.getProposedState()).isEmpty();
+    if (confirms) {
+      progress.setConfirmedRound(round.getId());
     }
-  }
-
-  void warmUpPeerCheck() {
-    peerChecker.warmUp(environment, state.getCacheReplicaMap());
-  }
-
-  private void recordConfirmation(ConfirmRound round, List<String> unreachableNodeIds) {
-    if (round.getId() > progress.getConfirmedRound()) {
-      progress
-          .setConfirmedRound(round.getId())
-          .clearUnreachableNodeIds()
-          .addAllUnreachableNodeIds(unreachableNodeIds);
+    if (check.getId() > receivedCheckId) {
+      receivedCheckId = check.getId();
+      peerChecker.checkLinks(environment, check, state.getCacheReplicaMap()).thenAcceptAsync(this::recordEvidence, executor);
+    } else if (confirms) {
       progressListener.run();
     }
   }
 
-  /**
+void warmUpPeerCheck() {
+    peerChecker.warmUp(environment, state.getCacheReplicaMap());
+  }
+
+  private void recordEvidence(LinkEvidence evidence) {
+    if (evidence.getCheckId() > progress.getLinkEvidence().getCheckId()) {
+      progress.setLinkEvidence(evidence);
+      progressListener.run();
+    }
+  }
+
+/**
    * Returns the member's progress under the next sequence number. It omits an epoch that came only
    * from a store's refusal, because that would hide a one-way partition from the leader.
    */

@@ -1,5 +1,6 @@
 package io.phasegate.membership;
 
+import io.phasegate.protocol.MemberKind;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.CoordinatorConfig;
@@ -47,6 +48,7 @@ public final class MemberSession {
   private final RegisterRequest registration;
   private final CoordinatorLink link;
   private final BarrierParticipant barrier;
+private final Announcer announcer;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
   private volatile boolean admittedByShard;
@@ -79,9 +81,10 @@ public final class MemberSession {
             new Address(identity.getHost(), identity.getProbePort()), identity.getSessionId());
     this.registration =
         registration.toBuilder()
-            .setIdentity(identity.toBuilder().setProbePort(probePort.getAddress().port()))
+            .setIdentity(identity.toBuilder().setProbePort(probePort.getAddress().port()).setNetworkId(probePort.getNetworkId()))
             .build();
-    RpcHandlers pushHandlers = new RpcHandlers();
+    this.announcer = new Announcer(environment, peerChecker, this.registration.getIdentity(), sessionTimeout);
+RpcHandlers pushHandlers = new RpcHandlers();
     this.link = new CoordinatorLink(environment, transport, coordinator, pushHandlers);
     this.barrier =
         new BarrierParticipant(
@@ -97,7 +100,17 @@ public final class MemberSession {
   /** Starts to register. The listener receives the result. */
   public void start() {
     executor.execute(this::callCoordinator);
+executor.execute(this::announceRepeatedly);
+}
+
+private void announceRepeatedly() {
+  if (closing) { return; }
+  scheduleTask(Announcer.INTERVAL, this::announceRepeatedly);
+  // An application that was never admitted cannot use the stores.
+  if (registration.getKind() == MemberKind.NODE || barrier.getKnownEpoch() > 0) {
+    announcer.announceIfDisconnected();
   }
+}
 
   public MemberIdentity getIdentity() {
     return registration.getIdentity();
@@ -174,6 +187,7 @@ public final class MemberSession {
       return;
     }
     callInProgress = true;
+announcer.recordCallStart();
     boolean registering = !registered;
     (registering ? sendRegistration() : sendHeartbeat())
         .whenComplete(
@@ -204,12 +218,15 @@ public final class MemberSession {
   private CompletableFuture<Directive> sendHeartbeat() {
     barrier.warmUpPeerCheck();
     Heartbeat.Builder heartbeat = barrier.createReport().toBuilder();
-    listener.addStatistics(heartbeat);
+    listener.addHeardProcesses(heartbeat);
+listener.addStatistics(heartbeat);
     return link.call(SessionMethods.HEARTBEAT, heartbeat.build());
   }
 
   private void sendReport() {
-    link.send(SessionMethods.REPORT, barrier.createReport());
+    Heartbeat.Builder report = barrier.createReport().toBuilder();
+listener.addHeardProcesses(report);
+link.send(SessionMethods.REPORT, report.build());
   }
 
   private void handleResponse(Directive response) {
@@ -230,6 +247,7 @@ public final class MemberSession {
   private void handleFailure(PhasegateException failure, boolean registering) {
     if (failure.isRetryable() || failure.getCode() == ErrorCode.INTERNAL) {
       link.recordFailure(failure);
+announcer.recordFailure();
       coordinatorUnavailable = link.isLeaderUnavailable();
       scheduleCall(link.drawReconnectDelay());
       return;
@@ -245,13 +263,14 @@ public final class MemberSession {
 
   private void recordLeaderAnswer() {
     link.recordLeaderAnswer();
+announcer.recordAnswer();
     coordinatorUnavailable = false;
   }
 
   private void applyDirective(Directive directive) {
     barrier.recordDirectedEpoch(directive.getCommittedState().getEpoch());
     receiveState(directive.getCommittedState());
-    barrier.confirmRound(directive.getRound());
+    barrier.confirmRound(directive.getRound(), directive.getLinkCheck());
     listener.handleDirective(directive);
   }
 

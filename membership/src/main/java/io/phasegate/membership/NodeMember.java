@@ -61,10 +61,11 @@ public final class NodeMember implements AutoCloseable {
                         .setInstance(node.id()))
                 .setKind(MemberKind.NODE)
                 .build(),
-            new PeerChecker(peers, () -> address -> Optional.of(channels.getChannel(address))),
+            new PeerChecker(new DirectLinks(context.transport(), peers, address -> Optional.of(channels.getChannel(address)))),
             new NodeListener(fenceListener));
     context.handlers().registerOneWay(SessionMethods.CHECK_PEER, (peer, request) -> {});
-    session.start();
+    context.handlers().registerOneWay(SessionMethods.ANNOUNCE, (peer, identity) -> activity.recordAnnouncement(identity));
+session.start();
   }
 
   /**
@@ -152,7 +153,7 @@ public final class NodeMember implements AutoCloseable {
 
     @Override
     public void handleResponse(Directive response) {
-      activity.watchSessions(response.getWatchedSessionIdsList());
+      if (response.hasWatchList()) { activity.watchSessions(response.getWatchList()); }
       if (!registrationAnswered) {
         registrationAnswered = true;
         startNumber = response.getStartNumber();
@@ -160,7 +161,9 @@ public final class NodeMember implements AutoCloseable {
       }
     }
 
-    @Override
+    @Override public void addHeardProcesses(Heartbeat.Builder heartbeat) { activity.drainHeardProcesses(heartbeat); }
+
+@Override
     public void addStatistics(Heartbeat.Builder heartbeat) {
       activity.drainTo(heartbeat);
       heartbeat.setUnreadyReason(unreadyReason.get().orElse(""));

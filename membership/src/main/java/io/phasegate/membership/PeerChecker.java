@@ -1,81 +1,137 @@
 package io.phasegate.membership;
 
-import io.phasegate.core.config.Address;
-import io.phasegate.core.config.NodeConfig;
-import io.phasegate.core.runtime.Environment;
+import java.util.ArrayList;
 import io.phasegate.protocol.CacheReplicaMap;
-import io.phasegate.protocol.ConfirmRound;
-import io.phasegate.rpc.RpcChannel;
+import io.phasegate.core.runtime.Cancellable;
+import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import io.phasegate.core.runtime.Environment;
+import java.util.HashMap;
+import io.phasegate.protocol.LinkCheck;
+import io.phasegate.protocol.LinkEvidence;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-
+import io.phasegate.protocol.MemberIdentity;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
 /**
- * Checks a process's links to built-in nodes for a confirm round. Sessions that share connections
- * share an instance, and so send one check per link and round. Thread-safe.
+ * Collects the evidence that a process's links work. Sessions that share connections share an
+ * instance, and so send one call per link and check. Thread-safe.
  */
 public final class PeerChecker {
-  private static final ConfirmRound WARM_UP_ROUND =
-      ConfirmRound.newBuilder().setPeerTimeoutMillis(100).build();
+  private static final LinkCheck WARM_UP_CHECK =
+      LinkCheck.newBuilder().setId(1).setTimeoutMillis(100).setMaxAgeMillis(1000).build();
 
-  /** Finds the channel to an address, unless one round need not check that link. */
-  @FunctionalInterface
-  interface ChannelFinder {
-    Optional<RpcChannel> findChannel(Address address);
+  /** A check that has neither passed on every link nor timed out. */
+  private record PendingCheck(long id, Set<String> awaitedNodeIds, CompletableFuture<Void> ended) {}
+
+  private final Links links;
+  private final @Nullable PeerChecker parent;
+  private final Map<String, Long> passedCheckIds = new HashMap<>();
+  private final List<PendingCheck> pendingChecks = new ArrayList<>();
+  private long lastCheckId;
+  private CompletableFuture<LinkEvidence> lastResult =
+      CompletableFuture.completedFuture(LinkEvidence.getDefaultInstance());
+
+  public PeerChecker(Links links) {
+    this(links, null);
   }
 
-  private final List<NodeConfig> nodes;
-  private final Supplier<ChannelFinder> finderFactory;
-  private volatile boolean hasCheckedLink;
-  private long checkedRoundId;
-  private CompletableFuture<List<String>> result = CompletableFuture.completedFuture(List.of());
+  private PeerChecker(Links links, @Nullable PeerChecker parent) {
+    this.links = links;
+    this.parent = parent;
+  }
 
-  /** Creates a checker that calls {@code finderFactory} once per round. */
-  PeerChecker(List<NodeConfig> nodes, Supplier<ChannelFinder> finderFactory) {
-    this.nodes = nodes;
-    this.finderFactory = finderFactory;
+  /** Returns a checker of this one's links and {@code additionalLinks}. */
+  public PeerChecker withLinks(Links additionalLinks) {
+    return new PeerChecker(additionalLinks, this);
+  }
+
+  /** Checks links until one has passed, so that the first step does not wait for class loading. */
+  void warmUp(Environment environment, CacheReplicaMap replicaMap) {
+    if (parent != null) {
+      parent.warmUp(environment, replicaMap);
+    } else if (!hasPassedLink()) {
+      links.checkLinks(environment, WARM_UP_CHECK, replicaMap, this::recordPass);
+    }
+  }
+
+  void announceProcess(MemberIdentity identity) {
+    links.announceProcess(identity);
+    if (parent != null) {
+      parent.announceProcess(identity);
+    }
   }
 
   /**
-   * Checks links unless one was checked, so that the first round does not wait for class loading.
+   * Completes when every link has passed {@code check}, or at its timeout, and never fails. A check
+   * that is not the newest gets the result of the newest.
    */
-  void warmUp(Environment environment, CacheReplicaMap replicaMap) {
-    if (!hasCheckedLink) {
-      checkLinks(environment, WARM_UP_ROUND, replicaMap);
-    }
+  public CompletableFuture<LinkEvidence> checkLinks(Environment environment, LinkCheck check, CacheReplicaMap replicaMap) {
+    CompletableFuture<LinkEvidence> result = checkOwnLinks(environment, check, replicaMap);
+    return parent == null ? result
+        : result.thenCombine(parent.checkLinks(environment, check, replicaMap), PeerChecker::mergeEvidence);
   }
 
-  /** Returns the IDs of the nodes that answer no check sent after {@code round} began. */
-  public synchronized CompletableFuture<List<String>> findUnreachableNodes(
-      Environment environment, ConfirmRound round, CacheReplicaMap replicaMap) {
-    if (round.getId() > checkedRoundId) {
-      checkedRoundId = round.getId();
-      result = checkLinks(environment, round, replicaMap);
+  /** Combines the evidence on two disjoint sets of links. */
+  public static LinkEvidence mergeEvidence(LinkEvidence first, LinkEvidence second) {
+    return first.toBuilder()
+        .setCheckId(Math.min(first.getCheckId(), second.getCheckId()))
+        .putAllLaggingLinks(second.getLaggingLinksMap())
+        .build();
+  }
+
+  private CompletableFuture<LinkEvidence> checkOwnLinks(Environment environment, LinkCheck check, CacheReplicaMap replicaMap) {
+    CompletableFuture<LinkEvidence> result = new CompletableFuture<>();
+    synchronized (this) {
+      if (check.getId() <= lastCheckId) {
+        return lastResult;
+      }
+      lastCheckId = check.getId();
+      lastResult = result;
     }
+    PendingCheck pending = new PendingCheck(check.getId(),
+        new LinkedHashSet<>(links.checkLinks(environment, check, replicaMap, this::recordPass)),
+        new CompletableFuture<>());
+    if (addPendingCheck(pending)) {
+      Cancellable timer = environment.schedule(Duration.ofMillis(check.getTimeoutMillis()), () -> pending.ended().complete(null));
+      pending.ended().thenRun(timer::cancel);
+    } else {
+      pending.ended().complete(null);
+    }
+    pending.ended().thenRun(() -> result.complete(endCheck(pending)));
     return result;
   }
 
-  private CompletableFuture<List<String>> checkLinks(
-      Environment environment, ConfirmRound round, CacheReplicaMap replicaMap) {
-    ChannelFinder finder = finderFactory.get();
-    Map<String, RpcChannel> channelsByNodeId = new LinkedHashMap<>();
-    for (NodeConfig node : nodes) {
-      if (round.getExcludedNodeIdsList().contains(node.id())) {
-        continue;
+  /** Returns false if every link has passed already. */
+  private synchronized boolean addPendingCheck(PendingCheck check) {
+    check.awaitedNodeIds().removeIf(nodeId -> passedCheckIds.getOrDefault(nodeId, 0L) >= check.id());
+    pendingChecks.add(check);
+    return !check.awaitedNodeIds().isEmpty();
+  }
+
+  private synchronized LinkEvidence endCheck(PendingCheck check) {
+    pendingChecks.removeIf(other -> other.id() == check.id());
+    LinkEvidence.Builder evidence = LinkEvidence.newBuilder().setCheckId(check.id());
+    check.awaitedNodeIds().forEach(nodeId -> evidence.putLaggingLinks(nodeId, passedCheckIds.getOrDefault(nodeId, 0L)));
+    return evidence.build();
+  }
+
+  private synchronized boolean hasPassedLink() {
+    return !passedCheckIds.isEmpty();
+  }
+
+  private void recordPass(String nodeId, long checkId) {
+    List<PendingCheck> passedChecks = new ArrayList<>();
+    synchronized (this) {
+      passedCheckIds.merge(nodeId, checkId, Math::max);
+      for (PendingCheck check : pendingChecks) {
+        if (check.id() <= checkId && check.awaitedNodeIds().remove(nodeId) && check.awaitedNodeIds().isEmpty()) {
+          passedChecks.add(check);
+        }
       }
-      String replacement = replicaMap.getReplacedAddressesMap().get(node.id());
-      finder
-          .findChannel(replacement == null ? node.address() : Address.parse(replacement))
-          .ifPresent(channel -> channelsByNodeId.put(node.id(), channel));
     }
-    if (!channelsByNodeId.isEmpty()) {
-      hasCheckedLink = true;
-    }
-    return LinkCheck.findUnreachableNodes(
-        environment, channelsByNodeId, Duration.ofMillis(round.getPeerTimeoutMillis()));
+    passedChecks.forEach(check -> check.ended().complete(null));
   }
 }

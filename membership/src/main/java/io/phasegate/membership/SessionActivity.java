@@ -1,5 +1,10 @@
 package io.phasegate.membership;
 
+import io.phasegate.core.Limits;
+import java.util.LinkedHashSet;
+import io.phasegate.protocol.MemberIdentity;
+import java.util.Set;
+import io.phasegate.protocol.WatchList;
 import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.StaleWriter;
@@ -11,10 +16,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** What a store node observes of application sessions between two heartbeats. Thread-safe. */
 public final class SessionActivity {
   private static final int MAX_STALE_WRITER_COUNT = 64;
+private static final int MAX_ANNOUNCEMENT_COUNT = 64;
+private static final int MAX_IDENTITY_BYTES = 4096;
 
   // Replaced, never modified, so that the request path takes no lock.
   private volatile Map<Long, AtomicBoolean> heardFlags = Map.of();
   private final Map<Long, StaleWriter.Builder> staleWriters = new LinkedHashMap<>();
+private final Set<MemberIdentity> announcedProcesses = new LinkedHashSet<>();
+private long watchListId;
 
   /**
    * Records a request of {@code sessionId}, accepted or not. If the session is silent to the
@@ -41,20 +50,33 @@ public final class SessionActivity {
     }
   }
 
-  void watchSessions(List<Long> sessionIds) {
-    Map<Long, AtomicBoolean> flags = new LinkedHashMap<>();
-    sessionIds.forEach(id -> flags.put(id, heardFlags.getOrDefault(id, new AtomicBoolean())));
-    heardFlags = flags;
+  synchronized void recordAnnouncement(MemberIdentity identity) {
+    Limits.checkSize("identityBytes", identity.getSerializedSize(), MAX_IDENTITY_BYTES);
+    if (announcedProcesses.size() < MAX_ANNOUNCEMENT_COUNT) {
+      announcedProcesses.add(identity);
+    }
   }
 
-  synchronized void drainTo(Heartbeat.Builder heartbeat) {
-    heardFlags.forEach(
+  synchronized void watchSessions(WatchList watchList) {
+    Map<Long, AtomicBoolean> flags = new LinkedHashMap<>();
+    watchList.getSessionIdsList().forEach(id -> flags.put(id, heardFlags.getOrDefault(id, new AtomicBoolean())));
+    heardFlags = flags;
+    watchListId = watchList.getId();
+  }
+
+  synchronized void drainHeardProcesses(Heartbeat.Builder heartbeat) {
+    heartbeat.setWatchListId(watchListId).addAllAnnouncedProcesses(announcedProcesses);
+    announcedProcesses.clear();
+heardFlags.forEach(
         (sessionId, heard) -> {
           if (heard.getAndSet(false)) {
             heartbeat.addHeardSessionIds(sessionId);
           }
         });
-    staleWriters.values().forEach(heartbeat::addStaleWriters);
+    }
+
+synchronized void drainTo(Heartbeat.Builder heartbeat) {
+staleWriters.values().forEach(heartbeat::addStaleWriters);
     staleWriters.clear();
   }
 }

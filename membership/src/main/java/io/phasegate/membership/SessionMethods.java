@@ -1,5 +1,6 @@
 package io.phasegate.membership;
 
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.DelegatedProbe;
 import io.phasegate.protocol.DeregisterRequest;
 import io.phasegate.protocol.Directive;
@@ -83,7 +84,11 @@ public final class SessionMethods {
           Priority.CONTROL,
           MEMBER_ROLES);
 
-  /** Served by every node, for the peer check of a confirm round. */
+  /** One-way, to a node, from a process that the leader does not answer. */
+  public static final RpcMethod<MemberIdentity, Empty> ANNOUNCE =
+      new RpcMethod<>(260, "session.announce", MemberIdentity.parser(), Empty.parser(), Priority.CONTROL, MEMBER_ROLES);
+
+  /** Served by every node and relay, for link checks. */
   public static final RpcMethod<Empty, Empty> CHECK_PEER =
       new RpcMethod<>(
           207, "session.checkPeer", Empty.parser(), Empty.parser(), Priority.CONTROL, MEMBER_ROLES);

@@ -21,16 +21,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * A transport that records which store nodes a process has called. An application opens its stores
  * on one, so that a partition of any link that it uses blocks the next step.
- *
- * <p>Checking every link would grow with the square of the cluster. A round therefore checks the
- * most recently used links, and each other link whose latest call has no successful response. That
- * includes every link that has carried a call since it was cut.
  */
 public final class TrackingTransport extends ForwardingTransport {
-  private static final int MAX_RECENT_LINK_COUNT = 32;
-
-  private final boolean tracksCalls;
-  private final AtomicLong callCount = new AtomicLong();
   private final Map<Address, TrackedChannel> usedChannels = new ConcurrentHashMap<>();
   private final PeerChecker peerChecker;
 
@@ -38,34 +30,19 @@ public final class TrackingTransport extends ForwardingTransport {
     super(delegate);
     List<NodeConfig> nodes =
         cluster.stores().values().stream().flatMap(store -> store.nodes().stream()).toList();
-    this.tracksCalls = nodes.size() > MAX_RECENT_LINK_COUNT;
-    this.peerChecker = new PeerChecker(nodes, this::createChannelFinder);
+    Links directLinks = new DirectLinks(delegate, nodes, address -> Optional.ofNullable(usedChannels.get(address)));
+    this.peerChecker = delegate instanceof RoutedLinks routedLinks
+        ? new PeerChecker(routedLinks).withLinks(directLinks) : new PeerChecker(directLinks);
   }
 
-  private PeerChecker.ChannelFinder createChannelFinder() {
-    long[] callNumbers =
-        usedChannels.values().stream().mapToLong(link -> link.lastCallNumber.get()).toArray();
-    Arrays.sort(callNumbers);
-    long minRecentCallNumber =
-        callNumbers.length > MAX_RECENT_LINK_COUNT
-            ? callNumbers[callNumbers.length - MAX_RECENT_LINK_COUNT]
-            : 0;
-    return address ->
-        Optional.ofNullable(usedChannels.get(address))
-            .filter(
-                link ->
-                    link.answeredCallNumber.get() < link.lastCallNumber.get()
-                        || link.lastCallNumber.get() >= minRecentCallNumber)
-            .map(link -> link.channel);
-  }
-
-  public PeerChecker getPeerChecker() {
+public PeerChecker getPeerChecker() {
     return peerChecker;
   }
 
   @Override
   public RpcChannel openChannel(Address address, RpcHandlers pushHandlers) {
-    return new TrackedChannel(address, delegate.openChannel(address, pushHandlers));
+    RpcChannel channel = delegate.openChannel(address, pushHandlers);
+return delegate instanceof RoutedLinks routedLinks && routedLinks.isRouted(address) ? channel : new TrackedChannel(address, channel);
   }
 
   @Override
@@ -76,8 +53,6 @@ public final class TrackingTransport extends ForwardingTransport {
   private final class TrackedChannel implements RpcChannel {
     private final Address address;
     private final RpcChannel channel;
-    private final AtomicLong lastCallNumber = new AtomicLong();
-    private final AtomicLong answeredCallNumber = new AtomicLong();
     private volatile boolean used;
 
     TrackedChannel(Address address, RpcChannel channel) {
@@ -88,34 +63,24 @@ public final class TrackingTransport extends ForwardingTransport {
     @Override
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
         RpcMethod<Q, R> method, Q request, Duration timeout) {
-      long callNumber = recordUse();
-      CompletableFuture<R> response = channel.call(method, request, timeout);
-      if (tracksCalls) {
-        response.thenRun(() -> answeredCallNumber.accumulateAndGet(callNumber, Math::max));
-      }
-      return response;
-    }
+      recordUse();
+return channel.call(method, request, timeout);
+}
 
-    @Override
+@Override
     public <Q extends MessageLite> void send(RpcMethod<Q, ?> method, Q message) {
       recordUse();
       channel.send(method, message);
     }
 
-    private long recordUse() {
+    private void recordUse() {
       if (!used) {
         usedChannels.put(address, this);
         used = true;
       }
-      if (!tracksCalls) {
-        return 0;
       }
-      long callNumber = callCount.incrementAndGet();
-      lastCallNumber.accumulateAndGet(callNumber, Math::max);
-      return callNumber;
-    }
 
-    @Override
+@Override
     public void execute(Runnable task) {
       channel.execute(task);
     }

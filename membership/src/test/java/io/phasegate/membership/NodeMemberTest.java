@@ -1,5 +1,7 @@
 package io.phasegate.membership;
 
+import io.phasegate.protocol.LinkCheck;
+import io.phasegate.protocol.WatchList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -89,10 +91,10 @@ class NodeMemberTest {
 
     pushDirective(
         Directive.newBuilder()
-            .setRound(ConfirmRound.newBuilder().setId(9).setPeerTimeoutMillis(5)));
+            .setRound(ConfirmRound.newBuilder().setId(9)).setLinkCheck(LinkCheck.newBuilder().setId(7).setTimeoutMillis(5).setMaxAgeMillis(900)));
 
     assertThat(reports).extracting(Heartbeat::getConfirmedRound).containsExactly(9L);
-    assertThat(reports.get(0).getUnreachableNodeIdsList()).containsExactly("cache-3");
+    assertThat(reports.get(0).getLinkEvidence().getLaggingLinksMap()).containsOnlyKeys("cache-3");
   }
 
   @Test
@@ -122,7 +124,7 @@ class NodeMemberTest {
 
   @Test
   void reportsWatchedSessionsAndBoundedStaleWritersOnce() {
-    response.addWatchedSessionIds(11).addWatchedSessionIds(500);
+    response.setWatchList(WatchList.newBuilder().setId(1).addSessionIds(11).addSessionIds(500));
     simulation.runFor(TIMEOUT);
 
     for (long sessionId = 1; sessionId <= 100; sessionId++) {

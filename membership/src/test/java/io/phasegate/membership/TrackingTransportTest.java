@@ -1,5 +1,6 @@
 package io.phasegate.membership;
 
+import io.phasegate.protocol.LinkCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -35,9 +36,10 @@ class TrackingTransportTest {
   private final TrackingTransport transport =
       new TrackingTransport(createCluster(), process.createTransport());
   private int receivedCount;
+private long lastCheckId = 1;
 
   @Test
-  void checksRecentLinksAndEveryLinkWithAnUnansweredCall() {
+  void checksEveryLinkThatWasUsed() {
     RpcHandlers handlers = new RpcHandlers();
     handlers.registerOneWay(SessionMethods.CHECK_PEER, (peer, request) -> receivedCount++);
     nodes.forEach(
@@ -52,41 +54,39 @@ class TrackingTransportTest {
     }
     simulation.runFor(Duration.ofSeconds(2));
     simulation.getNetwork().dropTraffic("web", "cache-99");
+simulation.getNetwork().dropTraffic("web", "cache-2");
     receivedCount = 0;
 
     List<String> unreachableNodeIds = findUnreachableNodes();
 
-    assertThat(unreachableNodeIds).containsExactly("cache-1", "cache-99");
-    assertThat(receivedCount).isEqualTo(31);
+    assertThat(unreachableNodeIds).containsExactly("cache-1", "cache-2", "cache-99");
+    assertThat(receivedCount).isEqualTo(96);
   }
 
   @Test
-  void repeatsOnlyTheCheckThatWasRefused() {
+  void refusedCheckFailsOnlyItsLinkUntilNextCheck() {
     startNode(0, () -> {});
-    startNode(
-        1,
-        () -> {
-          if (receivedCount <= 5) {
-            throw new PhasegateException(ErrorCode.OVERLOADED, "receivedCount=" + receivedCount);
-          }
-        });
+    startNode(1, () -> {
+      if (receivedCount <= 4) { throw new PhasegateException(ErrorCode.OVERLOADED, "receivedCount=" + receivedCount); }
+    });
 
+    assertThat(findUnreachableNodes()).containsExactly("cache-2");
     assertThat(findUnreachableNodes()).isEmpty();
-
-    // One earlier call and one check for each node, and two retries.
+    // One earlier call and two checks for each node.
     assertThat(receivedCount).isEqualTo(6);
   }
 
   @Test
-  void repeatsCheckThatWasLost() {
+  void earlierAnswerDoesNotPassLaterCheck() {
     startNode(0, () -> {});
-    simulation.getNetwork().dropTraffic("web", "cache-1");
-    process.schedule(Duration.ofMillis(100), simulation.getNetwork()::healPartitions);
-
+    assertThat(findUnreachableNodes()).isEmpty();
+    simulation.getNetwork().dropTraffic("cache-1", "web");
+    assertThat(findUnreachableNodes()).containsExactly("cache-1");
+    simulation.getNetwork().healPartitions();
     assertThat(findUnreachableNodes()).isEmpty();
   }
 
-  /** Starts a node that runs {@code checkHandler} for each call, and calls it once. */
+/** Starts a node that runs {@code checkHandler} for each call, and calls it once. */
   private void startNode(int index, Runnable checkHandler) {
     NodeConfig node = nodes.get(index);
     RpcHandlers handlers = new RpcHandlers();
@@ -104,16 +104,11 @@ class TrackingTransportTest {
   }
 
   private List<String> findUnreachableNodes() {
-    return simulation.awaitResult(
-        transport
-            .getPeerChecker()
-            .findUnreachableNodes(
-                process,
-                ConfirmRound.newBuilder().setId(1).setPeerTimeoutMillis(1000).build(),
-                CacheReplicaMap.getDefaultInstance()));
-  }
+LinkCheck check = LinkCheck.newBuilder().setId(++lastCheckId).setTimeoutMillis(200).setMaxAgeMillis(900).build();
+return List.copyOf(simulation.awaitResult(transport.getPeerChecker().checkLinks(process, check, CacheReplicaMap.getDefaultInstance())).getLaggingLinksMap().keySet());
+}
 
-  private ClusterConfig createCluster() {
+private ClusterConfig createCluster() {
     return new ClusterConfig(
         "test",
         Path.of("/data"),

@@ -1,5 +1,7 @@
 package io.phasegate.relay;
 
+import java.util.ArrayList;
+import java.util.function.Supplier;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.runtime.Environment;
@@ -40,7 +42,9 @@ final class RelayGroup implements AutoCloseable {
   private final Map<Integer, RpcChannel> channelsByIndex = new TreeMap<>();
   private final AtomicBoolean checking = new AtomicBoolean();
 
-  private volatile RpcChannel currentChannel;
+  private final List<Supplier<RpcChannel>> routes = new ArrayList<>();
+
+private volatile RpcChannel currentChannel;
 
   /** Whether the current relay has delivered no response since the latest call. */
   private volatile boolean silent;
@@ -48,14 +52,25 @@ final class RelayGroup implements AutoCloseable {
   private int currentIndex = PREFERRED_INDEX;
   private boolean closed;
 
-  /** Uses the first of {@code relays}, and the others in order if it fails. */
-  RelayGroup(Environment environment, Transport transport, List<NodeConfig> relays) {
-    this.environment = environment;
+  /**
+   * Uses the first of {@code relays}, and the others in order if it fails.
+   *
+   * @param alternates the relays for a node that the current relay cannot reach
+   */
+  RelayGroup(Environment environment, Transport transport, List<NodeConfig> relays, List<Supplier<RpcChannel>> alternates) {
+this.environment = environment;
     this.transport = transport;
     this.relays = relays;
     currentChannel = getChannel(currentIndex);
-    environment.schedule(LinkKeepalive.INTERVAL, this::checkPreferredRelay);
+    routes.add(() -> currentChannel);
+routes.addAll(alternates);
+environment.schedule(LinkKeepalive.INTERVAL, this::checkPreferredRelay);
   }
+
+/** Returns the channel to the current relay, then those to the alternates. */
+List<Supplier<RpcChannel>> getRoutes() { return routes; }
+
+synchronized boolean isClosed() { return closed; }
 
   <R extends MessageLite> CompletableFuture<R> call(
       RpcMethod<ForwardRequest, R> method, ForwardRequest request, Duration timeout) {

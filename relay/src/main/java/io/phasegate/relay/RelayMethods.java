@@ -1,5 +1,7 @@
 package io.phasegate.relay;
 
+import io.phasegate.protocol.LinkEvidence;
+import io.phasegate.protocol.RelayCheckRequest;
 import com.google.protobuf.MessageLite;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ForwardRequest;
@@ -20,7 +22,10 @@ public final class RelayMethods {
   public static final RpcMethod<ForwardRequest, Empty> FORWARD_BACKGROUND =
       createMethod(602, "relay.forwardBackground", Priority.BACKGROUND);
 
-  private RelayMethods() {}
+  public static final RpcMethod<RelayCheckRequest, LinkEvidence> CHECK_LINKS =
+ new RpcMethod<>(660, "relay.checkLinks", RelayCheckRequest.parser(), LinkEvidence.parser(), Priority.CONTROL, Set.of(Role.APPLICATION));
+
+private RelayMethods() {}
 
   private static RpcMethod<ForwardRequest, Empty> createMethod(
       int id, String name, Priority priority) {

@@ -82,7 +82,9 @@ public final class RelayNode implements NodeService {
       context.handlers().register(method, (peer, request) -> node.forwardCall(method, request));
     }
     context.handlers().registerOneWay(SessionMethods.CHECK_PEER, (peer, request) -> {});
-    return node;
+    RelayLinkService links = new RelayLinkService(context, node.channels);
+context.handlers().register(RelayMethods.CHECK_LINKS, (peer, request) -> links.checkLinks(request));
+return node;
   }
 
   private CompletableFuture<Empty> forwardCall(RpcMethod<?, ?> forward, ForwardRequest request) {

@@ -1,5 +1,15 @@
 package io.phasegate.relay;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.rpc.ChannelPool;
+import io.phasegate.protocol.LinkCheck;
+import java.util.LinkedHashMap;
+import io.phasegate.protocol.MemberIdentity;
+import java.util.function.ObjLongConsumer;
+import io.phasegate.membership.RoutedLinks;
+import io.phasegate.membership.SessionMethods;
+import java.util.function.Supplier;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
@@ -31,14 +41,20 @@ import java.util.stream.Stream;
  * <p>The backfill's batches also go directly. A worker uses only as many links as it has leases,
  * and its bytes would saturate the relays (journal/relay-tier.md).
  */
-public final class RelayTransport extends ForwardingTransport {
+public final class RelayTransport extends ForwardingTransport implements RoutedLinks {
   private static final Duration ONE_WAY_TIMEOUT = Duration.ofSeconds(1);
 
   /** A failed relay raises the load of each fallback by at most the reciprocal of this. */
   private static final int MIN_FALLBACK_COUNT = 8;
 
+/** Bounds the peers that a machine gains while a node is down. */
+private static final int ALTERNATE_COUNT = 3;
+
   private final List<RelayGroup> groups = new ArrayList<>();
-  private final Map<Address, RelayGroup> groupsByAddress = new HashMap<>();
+  private final List<GroupLinks> groupLinks = new ArrayList<>();
+private final Map<Address, NodeRoute> routesByAddress = new LinkedHashMap<>();
+private final ChannelPool alternateChannels;
+private final AtomicInteger announcementCount = new AtomicInteger();
 
   /**
    * Decorates {@code delegate}, which the caller closes.
@@ -49,26 +65,50 @@ public final class RelayTransport extends ForwardingTransport {
   public RelayTransport(
       ClusterConfig cluster, Environment environment, Transport delegate, long affinity) {
     super(delegate);
-    RelayConfig relay = cluster.relay();
+    alternateChannels = new ChannelPool(delegate);
+RelayConfig relay = cluster.relay();
     for (int index = 0; index < Math.min(relay.groupCount(), relay.nodes().size()); index++) {
-      RelayGroup group =
-          new RelayGroup(
-              environment,
-              delegate,
-              selectRelays(relay, index, affinity, new Random(environment.nextRandomLong())));
+      List<Supplier<RpcChannel>> alternates = new ArrayList<>();
+      for (NodeConfig alternate : selectAlternates(relay, index, affinity)) {
+        alternates.add(() -> alternateChannels.getChannel(alternate.address()));
+      }
+      RelayGroup group = new RelayGroup(environment, delegate,
+              selectRelays(relay, index, affinity, new Random(environment.nextRandomLong())), alternates);
       groups.add(group);
-      cluster.listRelayedAddresses(index).forEach(address -> groupsByAddress.put(address, group));
+      List<NodeConfig> nodes = cluster.listRelayedNodes(index);
+      groupLinks.add(new GroupLinks(index, nodes, group.getRoutes()));
+      nodes.forEach(node -> routesByAddress.put(node.address(), new NodeRoute(environment, group, node.address())));
     }
   }
 
   /**
+   * Returns the preferred relay of the next group, which adds no peer to this machine and is in
+   * another zone if relays are listed zone by zone in turn, and the next two relays of {@code group}.
+   */
+  private static List<NodeConfig> selectAlternates(RelayConfig relay, int group, long affinity) {
+    int groupCount = Math.min(relay.groupCount(), relay.nodes().size());
+    return Stream.of(
+            selectRelay(relay, group, affinity),
+            selectRelay(relay, group, affinity + 1),
+            selectRelay(relay, (group + 1) % groupCount, affinity),
+            selectRelay(relay, group, affinity + 2),
+            selectRelay(relay, (group + 2) % groupCount, affinity))
+        .distinct().skip(1).limit(ALTERNATE_COUNT).toList();
+  }
+
+  private static NodeConfig selectRelay(RelayConfig relay, int group, long affinity) {
+    List<NodeConfig> members = relay.selectGroup(relay.nodes(), group);
+    return members.get(Math.floorMod(affinity, members.size()));
+  }
+
+/**
    * Returns the preferred relay of {@code group}, then its fallbacks in random order. These are the
    * rest of the group and, if that has too few, the relays that follow in the cluster file.
    */
   private static List<NodeConfig> selectRelays(
       RelayConfig relay, int group, long affinity, Random random) {
     List<NodeConfig> members = relay.selectGroup(relay.nodes(), group);
-    NodeConfig preferred = members.get(Math.floorMod(affinity, members.size()));
+    NodeConfig preferred = selectRelay(relay, group, affinity);
     List<NodeConfig> following = new ArrayList<>(relay.nodes());
     Collections.rotate(following, -following.indexOf(preferred));
     List<NodeConfig> relays =
@@ -83,29 +123,47 @@ public final class RelayTransport extends ForwardingTransport {
 
   @Override
   public RpcChannel openChannel(Address address, RpcHandlers pushHandlers) {
-    RelayGroup group = groupsByAddress.get(address);
+    NodeRoute route = routesByAddress.get(address);
     RpcChannel directChannel = delegate.openChannel(address, pushHandlers);
-    return group == null
-        ? directChannel
-        : new RelayedChannel(group, address.toString(), directChannel);
+    return route == null ? directChannel : new RelayedChannel(route, directChannel);
   }
 
-  /** Closes the connections to the relays. */
+  @Override
+  public boolean isRouted(Address address) {
+    return routesByAddress.containsKey(address);
+  }
+
+  @Override
+  public List<String> checkLinks(Environment environment, LinkCheck check, CacheReplicaMap replicaMap, ObjLongConsumer<String> passListener) {
+    List<String> nodeIds = new ArrayList<>();
+    groupLinks.forEach(links -> nodeIds.addAll(links.checkLinks(environment, check, replicaMap, passListener)));
+    return nodeIds;
+  }
+
+  @Override
+  public void announceProcess(MemberIdentity identity) {
+    List<NodeRoute> routes = List.copyOf(routesByAddress.values());
+    if (!routes.isEmpty()) {
+      routes.get(Math.floorMod(identity.getSessionId() + announcementCount.getAndIncrement(), routes.size()))
+          .call(SessionMethods.ANNOUNCE, identity, ONE_WAY_TIMEOUT);
+    }
+  }
+
+/** Closes the connections to the relays. */
   @Override
   public void close() {
     groups.forEach(RelayGroup::close);
+alternateChannels.close();
   }
 
   private static final class RelayedChannel implements RpcChannel {
-    private final RelayGroup group;
-    private final String address;
+    private final NodeRoute route;
     private final RpcChannel directChannel;
     private volatile boolean closed;
 
-    RelayedChannel(RelayGroup group, String address, RpcChannel directChannel) {
+    RelayedChannel(NodeRoute route, RpcChannel directChannel) {
       this.directChannel = directChannel;
-      this.group = group;
-      this.address = address;
+      this.route = route;
     }
 
     @Override
@@ -117,16 +175,8 @@ public final class RelayTransport extends ForwardingTransport {
           || method.id() == StoreMethods.CONVERT_RECORDS.id()) {
         return directChannel.call(method, request, timeout);
       }
-      return group.call(
-          RelayMethods.wrapMethod(method),
-          ForwardRequest.newBuilder()
-              .setAddress(address)
-              .setMethodId(method.id())
-              .setTimeoutMillis((int) Math.min(Integer.MAX_VALUE, timeout.toMillis()))
-              .setRequest(request.toByteString())
-              .build(),
-          timeout);
-    }
+      return route.call(method, request, timeout);
+}
 
     @Override
     public <Q extends MessageLite> void send(RpcMethod<Q, ?> method, Q message) {
@@ -135,12 +185,12 @@ public final class RelayTransport extends ForwardingTransport {
 
     @Override
     public void execute(Runnable task) {
-      group.execute(task);
+      route.getGroup().execute(task);
     }
 
     @Override
     public void addDisconnectListener(Runnable listener) {
-      group.addDisconnectListener(listener);
+      route.getGroup().addDisconnectListener(listener);
     }
 
     @Override

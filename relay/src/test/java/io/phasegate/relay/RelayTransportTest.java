@@ -1,5 +1,7 @@
 package io.phasegate.relay;
 
+import io.phasegate.protocol.LinkCheck;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -295,24 +297,42 @@ class RelayTransportTest {
   }
 
   @Test
-  void peerCheckFindsPartitionOfEitherHop() {
-    nodes.subList(0, 3).forEach(this::assertEchoed);
+  void linkCheckPassesThroughAlternateRelayAndFindsNodeThatNoRelayReaches() {
     simulation.getNetwork().dropTraffic("relay-0", "cache-0");
-    assertThat(findUnreachableNodes(1)).containsExactly("cache-0");
+    relays.forEach(relay -> simulation.getNetwork().dropTraffic(relay.id(), "cache-29"));
 
-    // A check is repeated through any relay that the process still reaches.
-    simulation
-        .getNetwork()
-        .partitionHosts(List.of("web"), relays.stream().map(NodeConfig::id).toList());
-    assertThat(findUnreachableNodes(2)).containsExactly("cache-0", "cache-1", "cache-2");
+    assertThat(findUnreachableNodes(2)).containsExactlyInAnyOrder("cache-0", "cache-29");
+    assertThat(findUnreachableNodes(3)).containsExactly("cache-29");
   }
 
-  private List<String> findUnreachableNodes(long roundId) {
-    ConfirmRound round =
-        ConfirmRound.newBuilder().setId(roundId).setPeerTimeoutMillis(5000).build();
-    return simulation.awaitResult(
-        transport
-            .getPeerChecker()
-            .findUnreachableNodes(application, round, CacheReplicaMap.getDefaultInstance()));
+  @Test
+  void linkCheckFindsPartitionFromEveryRelay() {
+    assertThat(findUnreachableNodes(2)).isEmpty();
+    simulation.getNetwork().partitionHosts(List.of("web"), relays.stream().map(NodeConfig::id).toList());
+
+    assertThat(findUnreachableNodes(3)).hasSameSizeAs(nodes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesRelayThatCannotReachNodeAndReturnsAfterRepair(boolean resets) {
+    assertEchoed(nodes.get(0));
+    if (resets) { simulation.getNetwork().rejectTraffic("relay-0", "cache-0"); } else { simulation.getNetwork().dropTraffic("relay-0", "cache-0"); }
+    CompletableFuture<FleetState> interruptedCall = callNode(nodes.get(0), REQUEST);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(interruptedCall).isDone();
+    assertThat(awaitFailure(interruptedCall).isRetryable()).isTrue();
+    assertEchoed(nodes.get(0));
+
+    simulation.getNetwork().healPartitions();
+    simulation.runFor(Duration.ofSeconds(11));
+    relays.stream().skip(1).forEach(relay -> processes.get(relay.id()).kill());
+    assertEchoed(nodes.get(0));
+  }
+
+  private Set<String> findUnreachableNodes(long checkId) {
+    LinkCheck check = LinkCheck.newBuilder().setId(checkId).setTimeoutMillis(200).setMaxAgeMillis(900).build();
+    return simulation.awaitResult(transport.getPeerChecker().checkLinks(application, check, CacheReplicaMap.getDefaultInstance())).getLaggingLinksMap().keySet();
   }
 }

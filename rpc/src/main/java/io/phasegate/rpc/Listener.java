@@ -7,6 +7,9 @@ public interface Listener extends AutoCloseable {
   /** Returns the bound address, with the assigned port if port 0 was requested. */
   Address getAddress();
 
+  /** Identifies the network stack that has the socket; empty if the system has no such ID. */
+  default String getNetworkId() { return ""; }
+
   /** Closes the socket and its accepted connections. */
   @Override
   void close();

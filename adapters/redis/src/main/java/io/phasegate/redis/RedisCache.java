@@ -1,5 +1,6 @@
 package io.phasegate.redis;
 
+import java.util.ArrayList;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
@@ -163,6 +164,25 @@ final class RedisCache implements CacheStore {
   }
 
   @Override
+public CompletableFuture<Empty> checkLink(int shard) {
+  return replicas.get(shard).runUnfenced(new FunctionCall("check_link")).thenApply(reply -> EMPTY);
+}
+
+@Override
+public CompletableFuture<Empty> announceSession(int shard, long sessionId) {
+  return replicas.get(shard).runUnfenced(new FunctionCall("announce_session").addIdentifier(sessionId)).thenApply(reply -> EMPTY);
+}
+
+@Override
+public CompletableFuture<List<Long>> drainAnnouncedSessions(int shard) {
+  return replicas.get(shard).runUnfenced(new FunctionCall("drain_sessions")).thenApply(reply -> {
+    List<Long> sessionIds = new ArrayList<>();
+    while (reply.hasRemaining()) { sessionIds.add(reply.readIdentifier()); }
+    return sessionIds;
+  });
+}
+
+@Override
   public CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
     return replicas
         .get(request.getShard())

@@ -289,6 +289,9 @@ local function raise_fence(run_id, epoch, fence, incarnation, start_number)
   return {'FENCE', redis.call('HGET', CONTROL, 'fence')}
 end
 
+-- The sessions that run but cannot reach the coordinator.
+local ANNOUNCED_SESSIONS = 'phasegate:v1:announced'
+
 local OPERATIONS = {
   read_entry = read_entry, fill_entry = fill_entry, reserve_order = reserve_order,
   write_entry = write_entry, delete_entry = write_entry, invalidate_entry = invalidate_entry,
@@ -301,6 +304,14 @@ local OPERATIONS = {
 local function run_operation(name, run_id, epoch, ...)
   if name == 'raise_fence' then
     return raise_fence(run_id, epoch, ...)
+  elseif name == 'check_link' then
+    return {}
+  elseif name == 'announce_session' then
+    return {redis.call('HSET', ANNOUNCED_SESSIONS, (...), '')}
+  elseif name == 'drain_sessions' then
+    local session_ids = redis.call('HKEYS', ANNOUNCED_SESSIONS)
+    redis.call('DEL', ANNOUNCED_SESSIONS)
+    return session_ids
   end
   local control = get_control(run_id)
   if not control then

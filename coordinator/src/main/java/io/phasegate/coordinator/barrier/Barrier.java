@@ -41,9 +41,6 @@ public final class Barrier {
    */
   private static final Duration URGENT_ADOPTION_TIMEOUT = Duration.ofMillis(100);
 
-  /** A round whose last answer is older than this was held up by a verdict, and is repeated. */
-  private static final Duration MAX_ANSWER_AGE = Duration.ofMillis(250);
-
   private final LeaderTerm term;
   private final Steps steps;
   private final SessionTiming timing;
@@ -52,14 +49,14 @@ public final class Barrier {
   private final BooleanSupplier advanceBlocked;
   private final FenceSender fenceSender;
   private final ShardConfirmer shardConfirmer;
-  private final int shardCount;
+  private final LinkMonitor links;
   private @Nullable Round round;
   private @Nullable Adoption adoption;
 
   /** The adoption of an incomplete forward step, which a step on top of it does not shorten. */
   private @Nullable Adoption forwardAdoption;
 
-  private Map<String, List<Long>> failedLinks = Map.of();
+  
   private Duration lastRoundDuration = Duration.ZERO;
   private long lastRoundId;
   private long lastAppendNanos;
@@ -75,7 +72,7 @@ public final class Barrier {
       SessionTiming timing,
       Map<StoreKind, FencedStore> stores,
       ConnectionTable connections,
-      Directives directives,
+      Directives directives, LinkMonitor links,
       BooleanSupplier advanceBlocked) {
     this.term = term;
     this.steps = term.getState().getSteps();
@@ -84,8 +81,8 @@ public final class Barrier {
     this.directives = directives;
     this.advanceBlocked = advanceBlocked;
     this.fenceSender = new FenceSender(term, stores);
-    this.shardCount = stores.values().stream().mapToInt(FencedStore::getShardCount).sum();
-    this.shardConfirmer = new ShardConfirmer(term, stores);
+    this.links = links;
+this.shardConfirmer = new ShardConfirmer(term, stores);
     this.lastAppendNanos = term.getNowNanos();
     this.lastRoundId = term.getState().getTermCount() << Integer.SIZE;
   }
@@ -94,7 +91,10 @@ public final class Barrier {
   public void advanceStep() {
     fenceSender.sendLatestFence();
     updateRound();
-    directives.pushChanges(round);
+    if (round != null || hasIncompleteOperation(Operations::isForward)) {
+  links.continueChecks(advanceBlocked.getAsBoolean());
+} else { links.stopChecks(); }
+directives.pushChanges(round, links.getCheck());
     updateAdoption();
     if (!appending) {
       decideCommand().ifPresent(this::appendCommand);
@@ -127,7 +127,7 @@ public final class Barrier {
 
   public void removeMember(Member member) {
     if (member.isNode()) {
-      // The next round need not wait for peer checks of this node to time out.
+      // The next round starts with a link check that omits this node.
       discardRound();
     } else if (round != null) {
       round.removeMember(member.getSessionId());
@@ -144,11 +144,11 @@ public final class Barrier {
       return new BarrierProgress(
           round.getAwaitedSessionIds(),
           Set.of(),
-          failedLinks,
+          
           round.getShards().describeMissingShards());
     }
     return new BarrierProgress(
-        Set.of(), getAdoptingSessionIds(), Map.of(), fenceSender.describeMissingShards());
+        Set.of(), getAdoptingSessionIds(), fenceSender.describeMissingShards());
   }
 
   private Set<Long> getAdoptingSessionIds() {
@@ -161,38 +161,25 @@ public final class Barrier {
   private void updateRound() {
     Proposal proposal = steps.findProposal().orElse(null);
     if (proposal == null || (round != null && proposal.getId() != round.getProposalId())) {
-      failedLinks = Map.of();
+      
       discardRound();
     }
     if (round != null && round.isAnswered()) {
-      failedLinks = round.findFailedLinks();
+      
       lastRoundDuration = round.getDuration();
     }
 
-    if (round != null
-        && isRoundNeeded(round)
-        && round.isExpired(timing.sessionTimeout(), MAX_ANSWER_AGE)) {
-      discardRound();
-    }
     if (round == null && proposal != null) {
       ConfirmRound message =
           ConfirmRound.newBuilder()
               .setId(++lastRoundId)
               .setProposedState(proposal.getState())
-              .addAllExcludedNodeIds(term.getState().getMembers().findExcludedNodeIds())
-              .setPeerTimeoutMillis((int) timing.getPeerCheckTimeout(shardCount).toMillis())
               .build();
-      round = new Round(term, proposal.getId(), message, shardConfirmer.createBroadcast());
+      round = new Round(term, proposal.getId(), message, shardConfirmer.createBroadcast(), links.issueCheck());
     }
     if (round != null && steps.isCommittedEpochFenced()) {
       round.includeNodes();
     }
-  }
-
-  /** While the step beneath it is incomplete, a round is repeated only with that step's fence. */
-  private boolean isRoundNeeded(Round currentRound) {
-    return !steps.hasIncompleteStep()
-        || (steps.isCommittedEpochFenced() && !currentRound.areNodesIncluded());
   }
 
   private void discardRound() {
@@ -238,7 +225,7 @@ public final class Barrier {
   }
 
   private Optional<LogCommand.Builder> decideCommand() {
-    boolean mayAdvance = !advanceBlocked.getAsBoolean() && isForwardStepAdopted();
+    boolean mayAdvance = !advanceBlocked.getAsBoolean() && isForwardStepAdopted() && hasLinkEvidence();
     boolean mayFence =
         mayAdvance || hasIncompleteOperation(operation -> !Operations.isForward(operation));
     LogCommand.Builder command = LogCommand.newBuilder();
@@ -254,7 +241,7 @@ public final class Barrier {
       ready = mayFence && fenceSender.isFenceStored();
     } else if (round != null) {
       command.setCommitProposalId(round.getProposalId());
-      ready = mayAdvance && round.isAnswered() && failedLinks.isEmpty();
+      ready = mayAdvance && round.isAnswered() ;
     } else {
       // Only the end of a contract delay makes a step ready without a command.
       command.setPropose(Empty.getDefaultInstance());
@@ -263,7 +250,14 @@ public final class Barrier {
     return ready ? Optional.of(command) : Optional.empty();
   }
 
-  /**
+  private boolean hasLinkEvidence() {
+  if (steps.hasIncompleteStep()) {
+    return !hasIncompleteOperation(Operations::isForward) || links.isConnected(/* requiredCheckId= */ 0);
+  }
+  return round == null || links.isConnected(round.getFirstCheckId());
+}
+
+/**
    * A hung operation delays a step only until the deadline. A session that has not even received
    * the epoch is partitioned, although its heartbeats may still arrive.
    */

@@ -8,11 +8,11 @@ import java.util.Set;
 /**
  * What the current step waits for.
  *
- * @param failedLinks node ID to the members that could not reach it in the latest full round
+ 
  * @param missingShards a description of the shards that have not confirmed or stored the fence
  */
 public record BarrierProgress(
     Set<Long> unconfirmedSessionIds,
     Set<Long> unadoptedSessionIds,
-    Map<String, List<Long>> failedLinks,
+    
     Optional<String> missingShards) {}

@@ -1,5 +1,6 @@
 package io.phasegate.coordinator.barrier;
 
+import io.phasegate.protocol.LinkCheck;
 import io.phasegate.coordinator.liveness.Connection;
 import io.phasegate.coordinator.liveness.ConnectionTable;
 import io.phasegate.coordinator.liveness.FailureDetector;
@@ -24,6 +25,7 @@ public final class Directives {
   private final FailureDetector detector;
   private final SessionTiming timing;
   private @Nullable Round round;
+private @Nullable LinkCheck linkCheck;
   private Directive lastApplicationPush = Directive.getDefaultInstance();
   private Directive lastNodePush = Directive.getDefaultInstance();
 
@@ -40,13 +42,15 @@ public final class Directives {
   }
 
   public Directive createRegistrationResponse(Connection connection) {
-    return createDirective(connection.getMember().isNode(), /* includesState= */ true).build();
+    boolean isNode = connection.getMember().isNode();
+Directive.Builder directive = createDirective(isNode, /* includesState= */ true);
+if (isNode) { directive.setWatchList(detector.getWatchList()); }
+return directive.build();
   }
 
   /**
    * Pushes a round that nothing awaits. A JVM's first push loads classes and so discards the
-   * compiled code of all its connections, which must not happen under load
-   * (journal/switch-delay.md).
+   * compiled code of all its connections, which must not happen under load.
    */
   public void pushWarmUpRound(Connection connection) {
     connection.push(
@@ -55,7 +59,7 @@ public final class Directives {
             .setRound(
                 ConfirmRound.newBuilder()
                     .setId(WARM_UP_ROUND_ID)
-                    .setPeerTimeoutMillis((int) timing.getTickInterval().toMillis()))
+                    )
             .build());
   }
 
@@ -64,7 +68,7 @@ public final class Directives {
     Directive.Builder directive =
         createDirective(connection.getMember().isNode(), isBehind(connection));
     if (connection.getMember().isNode()) {
-      directive.addAllWatchedSessionIds(detector.getWatchedSessionIds());
+      if (heartbeat.getWatchListId() != detector.getWatchList().getId()) { directive.setWatchList(detector.getWatchList()); }
     } else if (heartbeat.getLatenciesCount() == 0) {
       directive.setHeartbeatIntervalMillis(
           (int) timing.getIdleHeartbeatInterval(connections.getConnections().size()).toMillis());
@@ -73,7 +77,8 @@ public final class Directives {
   }
 
   /** Pushes what members must act on at once. The response to a heartbeat carries the rest. */
-  void pushChanges(@Nullable Round currentRound) {
+  void pushChanges(@Nullable Round currentRound, @Nullable LinkCheck currentCheck) {
+linkCheck = currentCheck;
     round = currentRound;
     Directive nodePush = createDirective(/* isNode= */ true, /* includesState= */ true).build();
     if (hasUrgentChange(lastNodePush, nodePush)) {
@@ -100,7 +105,7 @@ public final class Directives {
   private static boolean hasUrgentChange(Directive previous, Directive next) {
     return next.getCommittedState().getEpoch() != previous.getCommittedState().getEpoch()
         || next.getFence().getEpoch() != previous.getFence().getEpoch()
-        || next.getRound().getId() > previous.getRound().getId()
+        || next.getLinkCheck().getId() > previous.getLinkCheck().getId() || next.getRound().getId() > previous.getRound().getId()
         || (next.getCompletedEpoch() != previous.getCompletedEpoch()
             && next.getCommittedState().getCacheBindingsList().stream()
                 .anyMatch(
@@ -131,6 +136,7 @@ public final class Directives {
     if (round != null && (!isNode || round.areNodesIncluded())) {
       directive.setRound(round.getMessage());
     }
-    return directive;
+    if (linkCheck != null) { directive.setLinkCheck(linkCheck); }
+return directive;
   }
 }

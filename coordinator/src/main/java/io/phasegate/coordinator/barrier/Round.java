@@ -31,13 +31,14 @@ final class Round {
   private final ConfirmRound message;
   private final ShardBroadcast shards;
   private final Set<Long> awaitedSessionIds = new LinkedHashSet<>();
-  private final Map<Long, List<String>> unreachableNodeIdsBySession = new LinkedHashMap<>();
+  private final long firstCheckId;
   private final long startNanos;
   private long lastAnswerNanos;
   private @Nullable Member lastAnsweringMember;
   private boolean nodesIncluded;
 
-  Round(LeaderTerm term, long proposalId, ConfirmRound message, ShardBroadcast shards) {
+  Round(LeaderTerm term, long proposalId, ConfirmRound message, ShardBroadcast shards, long firstCheckId) {
+this.firstCheckId = firstCheckId;
     this.term = term;
     this.proposalId = proposalId;
     this.message = message;
@@ -72,7 +73,10 @@ final class Round {
     return proposalId;
   }
 
-  ConfirmRound getMessage() {
+  /** Returns the first link check that is newer than the proposal. */
+long getFirstCheckId() { return firstCheckId; }
+
+ConfirmRound getMessage() {
     return message;
   }
 
@@ -96,55 +100,26 @@ final class Round {
   void recordHeartbeat(Member member, Heartbeat heartbeat) {
     if (heartbeat.getConfirmedRound() == message.getId()
         && awaitedSessionIds.remove(heartbeat.getSessionId())) {
-      if (heartbeat.getUnreachableNodeIdsCount() > 0) {
-        unreachableNodeIdsBySession.put(
-            heartbeat.getSessionId(), heartbeat.getUnreachableNodeIdsList());
-      }
       recordAnswer(member);
     }
   }
 
   void removeMember(long sessionId) {
     awaitedSessionIds.remove(sessionId);
-    unreachableNodeIdsBySession.remove(sessionId);
+    
   }
 
   boolean isAnswered() {
     return nodesIncluded && !isAwaitingAnswer();
   }
 
-  /** Returns whether every member that was asked has answered, with no failed link. */
+  /** Returns whether every member that was asked has answered. */
   boolean isConfirmedByAskedMembers() {
-    return awaitedSessionIds.isEmpty() && unreachableNodeIdsBySession.isEmpty();
+    return awaitedSessionIds.isEmpty() ;
   }
 
   private boolean isAwaitingAnswer() {
     return !awaitedSessionIds.isEmpty() || (nodesIncluded && !shards.hasQuorum());
-  }
-
-  /** Returns whether the confirmations are too old to be evidence that no partition exists. */
-  boolean isExpired(Duration sessionTimeout, Duration maxAnswerAge) {
-    long nowNanos = term.getNowNanos();
-    return nowNanos - startNanos >= sessionTimeout.toNanos()
-        || (!isAwaitingAnswer() && nowNanos - lastAnswerNanos >= maxAnswerAge.toNanos());
-  }
-
-  /** Returns, for each node that is not excluded, the members that could not reach it. */
-  Map<String, List<Long>> findFailedLinks() {
-    Map<String, List<Long>> sessionIdsByNode = new TreeMap<>();
-    if (!unreachableNodeIdsBySession.isEmpty()) {
-      Set<String> excludedNodeIds = term.getState().getMembers().findExcludedNodeIds();
-      unreachableNodeIdsBySession.forEach(
-          (sessionId, nodeIds) ->
-              nodeIds.stream()
-                  .filter(nodeId -> !excludedNodeIds.contains(nodeId))
-                  .forEach(
-                      nodeId ->
-                          sessionIdsByNode
-                              .computeIfAbsent(nodeId, key -> new ArrayList<>())
-                              .add(sessionId)));
-    }
-    return sessionIdsByNode;
   }
 
   /** Records the answer of {@code member}, or of the last shard if it is null. */

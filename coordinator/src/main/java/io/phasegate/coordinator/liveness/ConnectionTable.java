@@ -46,11 +46,13 @@ public final class ConnectionTable {
         addMember(member), timing.getIdleHeartbeatInterval(memberCount).multipliedBy(2));
   }
 
-  public void removeMember(Member member) {
-    detector.removeConnection(Objects.requireNonNull(connections.remove(member.getSessionId())));
-  }
+  public Connection removeMember(Member member) {
+Connection connection = Objects.requireNonNull(connections.remove(member.getSessionId()));
+detector.removeConnection(connection);
+return connection;
+}
 
-  /** Records that a member sent a message over {@code peer}, or throws UNKNOWN_SESSION. */
+/** Records that a member sent a message over {@code peer}, or throws UNKNOWN_SESSION. */
   public Connection recordContact(long sessionId, Peer peer) {
     Connection connection = connections.get(sessionId);
     if (connection == null) {
@@ -75,7 +77,7 @@ public final class ConnectionTable {
     connection.sequence = heartbeat.getSequence();
     connection.knownEpoch = heartbeat.getKnownEpoch();
     connection.adoptedEpoch = heartbeat.getAdoptedEpoch();
-    heartbeat.getHeardSessionIdsList().forEach(detector::recordHeardByStore);
+    
     return true;
   }
 

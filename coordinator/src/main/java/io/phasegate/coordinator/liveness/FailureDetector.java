@@ -1,5 +1,9 @@
 package io.phasegate.coordinator.liveness;
 
+import java.util.function.Function;
+import io.phasegate.coordinator.state.Member;
+import java.util.stream.Stream;
+import io.phasegate.protocol.WatchList;
 import io.phasegate.coordinator.hook.OrchestratorHook;
 import io.phasegate.coordinator.log.Eviction;
 import io.phasegate.coordinator.log.LogCommand;
@@ -46,7 +50,8 @@ public final class FailureDetector {
   private final Map<Long, Suspicion> suspicions = new LinkedHashMap<>();
   private final Map<String, Set<Connection>> connectionsByHost = new HashMap<>();
   private List<Long> silentSessionIds = List.of();
-  private int runningHookCallCount;
+  private WatchList watchList;
+private int runningHookCallCount;
 
   public FailureDetector(
       LeaderTerm term, CoordinatorConfig config, Prober prober, OrchestratorHook hook) {
@@ -55,6 +60,8 @@ public final class FailureDetector {
     this.rules = new VerdictRules(config.sessionTimeout(), config.probeEviction());
     this.prober = prober;
     this.hook = hook;
+this.watchList = WatchList.newBuilder().setId(term.getState().getTermCount() << Integer.SIZE).build();
+updateWatchList();
   }
 
   /** Returns whether a member is neither heard from nor evicted. */
@@ -72,11 +79,26 @@ public final class FailureDetector {
   }
 
   /** Returns the sessions whose requests the store nodes should report. */
-  public List<Long> getWatchedSessionIds() {
-    return silentSessionIds.subList(0, Math.min(MAX_WATCHED_COUNT, silentSessionIds.size()));
+  public WatchList getWatchList() { return watchList; }
+
+  public List<Member> listSuspects() {
+    return suspicions.values().stream().map(suspicion -> suspicion.connection.member).toList();
   }
 
-  void addConnection(Connection connection) {
+  private void updateWatchList() {
+    List<Long> sessionIds = Stream.of(
+            suspicions.values().stream().filter(suspicion -> suspicion.terminated).map(suspicion -> suspicion.getIdentity().getSessionId()),
+            silentSessionIds.stream().limit(MAX_WATCHED_COUNT),
+            term.getState().getMembers().getNonMembers().getEvictedSessions().keySet().stream())
+        .flatMap(Function.identity()).distinct().toList();
+    if (!sessionIds.equals(watchList.getSessionIdsList())) {
+      watchList = WatchList.newBuilder().setId(watchList.getId() + 1).addAllSessionIds(sessionIds).build();
+    }
+  }
+
+void addConnection(Connection connection) {
+// The process may have been suspected as a non-member.
+suspicions.remove(connection.member.getSessionId());
     connectionsByHost
         .computeIfAbsent(connection.member.identity().getHost(), host -> new LinkedHashSet<>())
         .add(connection);
@@ -104,9 +126,11 @@ public final class FailureDetector {
   }
 
   void clearSuspicion(Connection connection) {
-    if (suspicions.remove(connection.member.getSessionId()) != null && suspicions.isEmpty()) {
-      term.requestEvaluation();
-    }
+    Suspicion suspicion = suspicions.get(connection.member.getSessionId());
+if (suspicion != null && suspicion.connection.equals(connection)) {
+  suspicions.remove(connection.member.getSessionId());
+  if (suspicions.isEmpty()) { term.requestEvaluation(); }
+}
   }
 
   void recordHeardByStore(long sessionId) {
@@ -128,7 +152,8 @@ public final class FailureDetector {
             .map(suspicion -> suspicion.getIdentity().getSessionId())
             .toList();
     suspicions.values().forEach(this::updateVerdict);
-    startHookCalls();
+    updateWatchList();
+startHookCalls();
   }
 
   private boolean isCurrent(Suspicion suspicion) {
@@ -146,26 +171,24 @@ public final class FailureDetector {
                 .thenAccept(probe -> verifyProbe(suspicion, probe)));
   }
 
-  /** A firewall can send a refusal, so one is repeated from the member's own host. */
+  /** A firewall can send a refusal, and another machine with the same address can answer. So either result is repeated from the member's own network namespace. */
   private void verifyProbe(Suspicion suspicion, ProbeResult probe) {
     MemberIdentity identity = suspicion.getIdentity();
-    if (!(probe instanceof ProbeResult.Refused) || suspicion.closedByMember) {
+    if (!VerdictRules.suggestsExit(probe, identity.getSessionId()) || suspicion.closedByMember) {
       recordProbe(suspicion, probe, null);
-    } else if (prober.isLocal(identity)) {
-      recordProbe(suspicion, probe, probe);
+    
     } else {
-      findWitness(identity.getHost())
+      findProbeDelegate(suspicion.connection.member)
           .ifPresentOrElse(
-              witness ->
+              probeDelegate ->
                   prober
-                      .probeThrough(witness, identity)
+                      .probeThrough(probeDelegate, identity)
                       .thenAccept(localProbe -> recordProbe(suspicion, probe, localProbe)),
               () -> recordProbe(suspicion, probe, null));
     }
   }
 
-  private Optional<Connection> findWitness(String host) {
-    return connectionsByHost.getOrDefault(host, Set.of()).stream()
+  private Optional<Connection> findProbeDelegate(Member target) { return connectionsByHost.getOrDefault(target.identity().getHost(), Set.of()).stream().filter(connection -> connection.member.sharesNetworkWith(target))
         .filter(connection -> !suspicions.containsKey(connection.member.getSessionId()))
         .max(Comparator.comparingLong(connection -> connection.lastHeardNanos));
   }
@@ -208,9 +231,10 @@ public final class FailureDetector {
                     "The orchestrator hook failed for {}: {}",
                     suspicion.connection.member,
                     error.getMessage());
-              } else if (terminated && isCurrent(suspicion)) {
-                suspicion.terminated = true;
-                updateVerdict(suspicion);
+              } else if (terminated && isCurrent(suspicion) && !suspicion.terminated) {
+suspicion.terminated = true;
+suspicion.storeQueryEndNanos = term.getNowNanos() + timing.getStoreQueryDuration().toNanos();
+updateWatchList();
               }
             },
             term);

@@ -19,19 +19,19 @@ import org.jspecify.annotations.Nullable;
 /** Probes members, from the leader's host or through a member of their own host. */
 public final class Prober {
   /** A probe, and the only connection on which its report is accepted. */
-  private record Delegation(@Nullable Peer witness, long probeId) {}
+  private record Delegation(@Nullable Peer probeDelegate, long probeId) {}
 
   private final LeaderTerm term;
   private final Transport transport;
-  private final String localHost;
+  
   private final Duration timeout;
   private final Map<Delegation, CompletableFuture<ProbeResult>> delegatedProbes = new HashMap<>();
   private long lastProbeId;
 
-  public Prober(LeaderTerm term, Transport transport, String localHost, Duration timeout) {
+  public Prober(LeaderTerm term, Transport transport,  Duration timeout) {
     this.term = term;
     this.transport = transport;
-    this.localHost = localHost;
+    
     this.timeout = timeout;
     this.lastProbeId = term.getState().getTermCount() << Integer.SIZE;
   }
@@ -48,23 +48,22 @@ public final class Prober {
         });
   }
 
-  boolean isLocal(MemberIdentity target) {
-    return target.getHost().equals(localHost);
-  }
-
   /** Completes on the loop. */
-  CompletableFuture<ProbeResult> probeDirectly(MemberIdentity target) {
+  CompletableFuture<ProbeResult> probeDirectly(MemberIdentity target) { return probeDirectly(target, timeout); }
+
+/** Completes on the loop. */
+public CompletableFuture<ProbeResult> probeDirectly(MemberIdentity target, Duration probeTimeout) {
     return transport
-        .probe(new Address(target.getHost(), target.getProbePort()), timeout)
+        .probe(new Address(target.getHost(), target.getProbePort()), probeTimeout)
         .thenApplyAsync(Function.identity(), term);
   }
 
-  /** Completes on the loop, as unreachable if {@code witness} does not report in time. */
-  CompletableFuture<ProbeResult> probeThrough(Connection witness, MemberIdentity target) {
-    Delegation delegation = new Delegation(witness.peer, ++lastProbeId);
+  /** Completes on the loop, as unreachable if {@code probeDelegate} does not report in time. */
+  CompletableFuture<ProbeResult> probeThrough(Connection probeDelegate, MemberIdentity target) {
+    Delegation delegation = new Delegation(probeDelegate.peer, ++lastProbeId);
     CompletableFuture<ProbeResult> result = new CompletableFuture<>();
     delegatedProbes.put(delegation, result);
-    witness.push(
+    probeDelegate.push(
         SessionMethods.PROBE,
         DelegatedProbe.newBuilder()
             .setProbeId(delegation.probeId())

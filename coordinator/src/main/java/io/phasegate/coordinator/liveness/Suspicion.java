@@ -16,6 +16,11 @@ final class Suspicion {
   long heardByStoreUntilNanos;
   long nextHookCallNanos;
   boolean terminated;
+
+/** If {@link #terminated}: the time by which the stores have reported whether they hear it. */
+long storeQueryEndNanos;
+
+
   boolean evicting;
 
   Suspicion(Connection connection, long nowNanos) {
@@ -44,6 +49,6 @@ final class Suspicion {
         probe,
         localProbe,
         heardByStoreUntilNanos - nowNanos > 0,
-        terminated);
+        terminated && nowNanos - storeQueryEndNanos >= 0);
   }
 }

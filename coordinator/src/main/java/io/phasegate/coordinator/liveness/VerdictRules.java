@@ -46,16 +46,17 @@ record VerdictRules(Duration sessionTimeout, boolean probeEviction) {
     };
   }
 
-  private static boolean hasCrashed(Evidence evidence) {
-    if (evidence.probe() instanceof ProbeResult.Refused) {
-      return evidence.closedByMember()
-          || evidence.localProbe() instanceof ProbeResult.Refused
-          || evidence.localProbe() instanceof ProbeResult.Answered;
-    }
-    return evidence.probe() instanceof ProbeResult.Answered;
+  /** Returns whether {@code probe} found the port closed, or in use by another session. */
+  static boolean suggestsExit(@Nullable ProbeResult probe, long sessionId) {
+    return probe instanceof ProbeResult.Refused || (probe instanceof ProbeResult.Answered answer && answer.sessionId() != sessionId);
   }
 
-  private static boolean isAnsweredByMember(@Nullable ProbeResult probe, Evidence evidence) {
+  private static boolean hasCrashed(Evidence evidence) {
+    return suggestsExit(evidence.probe(), evidence.sessionId())
+        && (evidence.closedByMember() || suggestsExit(evidence.localProbe(), evidence.sessionId()));
+  }
+
+private static boolean isAnsweredByMember(@Nullable ProbeResult probe, Evidence evidence) {
     return probe instanceof ProbeResult.Answered answer
         && answer.sessionId() == evidence.sessionId();
   }

@@ -35,7 +35,9 @@ public final class ChangeRegistry {
     return selectFormat(changes.values(), format);
   }
 
-  public List<Change> listUnfinishedChanges(String format) {
+  public List<Change> listUnfinishedChanges() { return List.copyOf(unfinishedChanges.values()); }
+
+public List<Change> listUnfinishedChanges(String format) {
     return selectFormat(unfinishedChanges.values(), format);
   }
 

@@ -28,7 +28,8 @@ public final class CoordinatorState {
   private final AuditLog auditLog;
   private final ChangeRegistry changes;
   private final RecentIds recentRequestIds;
-  private final StepPlanner planner;
+  private final ContractDelays contractDelays;
+private final StepPlanner planner;
   private final Admission admission;
   private final StepTransitions transitions;
   private final ChangeCommands changeCommands;
@@ -56,7 +57,8 @@ public final class CoordinatorState {
     auditLog = new AuditLog(snapshot.getAuditEntriesList(), steps);
     changes = new ChangeRegistry(snapshot.getChangesList(), steps, auditLog);
     recentRequestIds = new RecentIds(snapshot.getRecentRequestIdsList());
-    planner = new StepPlanner(steps, members, changes, backfill);
+    contractDelays = new ContractDelays(snapshot);
+planner = new StepPlanner(contractDelays, steps, members, changes, backfill);
     admission = new Admission(steps, members, versions, changes, auditLog);
     transitions = new StepTransitions(steps, versions, changes, planner);
     changeCommands = new ChangeCommands(steps, members, changes, transitions);
@@ -89,7 +91,9 @@ public final class CoordinatorState {
     return auditLog;
   }
 
-  public StepPlanner getPlanner() {
+  public ContractDelays getContractDelays() { return contractDelays; }
+
+public StepPlanner getPlanner() {
     return planner;
   }
 
@@ -125,6 +129,7 @@ public final class CoordinatorState {
       case BEGIN_TERM -> {
         termCount++;
         startCountInTerm = 0;
+contractDelays.beginTerm(command);
         if (command.hasCluster()) {
           new ClusterBinding(steps, auditLog).bindCluster(command.getCluster(), timeMillis);
         }
@@ -137,7 +142,10 @@ public final class CoordinatorState {
       case IMPORT_PROCESS -> admission.importProcess(command.getImportProcess());
       case DEREGISTER_SESSION_ID -> members.deregisterMember(command.getDeregisterSessionId());
       case EVICT -> evictMember(command.getEvict(), timeMillis);
-      case PROPOSE -> startCountInTerm++;
+      case HEARD_PROCESS -> members.recordHeardProcess(command.getHeardProcess());
+case RESTORED_SERVER_ID -> members.restoreServer(command.getRestoredServerId());
+case CONTRACT_DELAY_PROGRESS -> contractDelays.recordProgress(command.getContractDelayProgress());
+case PROPOSE -> startCountInTerm++;
       case COMMIT_PROPOSAL_ID -> {
         transitions.commitProposal(command.getCommitProposalId(), timeMillis);
         transitions.proposeOverlappingStep(timeMillis);
@@ -164,7 +172,7 @@ public final class CoordinatorState {
   }
 
   public CoordinatorSnapshot toSnapshot() {
-    return CoordinatorSnapshot.newBuilder()
+    return contractDelays.addTo(CoordinatorSnapshot.newBuilder())
         .setEncodingVersion(ENCODING_VERSION)
         .setTermCount(termCount)
         .setSteps(steps.toSnapshot())
@@ -198,7 +206,8 @@ public final class CoordinatorState {
 
   private void evictMember(Eviction eviction, long timeMillis) {
     Optional<Member> member = members.findMember(eviction.getSessionId());
-    member.ifPresent(members::removeMember);
+    if (eviction.getVerdict() == Verdict.CRASHED) { member.ifPresent(members::removeMember); } else { member.ifPresent(members::evictMember); }
+members.getNonMembers().evictHeardProcesses(identity -> identity.getSessionId() == eviction.getSessionId());
     // Application crashes are routine, and would displace every other entry.
     member
         .filter(evicted -> evicted.isNode() || eviction.getVerdict() != Verdict.CRASHED)

@@ -34,6 +34,7 @@ final class FleetCommands {
    */
   AdminResult.Builder evictMembers(EvictMembers command, List<String> nodeIds) {
     int memberCount = removeMembers(member -> isSelected(member.identity(), command));
+memberCount += members.getNonMembers().evictHeardProcesses(identity -> isSelected(identity, command));
     for (String nodeId : nodeIds) {
       memberCount += members.markNodeKnown(nodeId) ? 1 : 0;
     }
@@ -107,7 +108,7 @@ final class FleetCommands {
 
   private int removeMembers(Predicate<Member> selector) {
     List<Member> selectedMembers = members.getMembers().stream().filter(selector).toList();
-    selectedMembers.forEach(members::removeMember);
+    selectedMembers.forEach(members::evictMember);
     return selectedMembers.size();
   }
 

@@ -17,19 +17,15 @@ public final class StepPlanner {
   private final Steps steps;
   private final MemberRegistry members;
   private final ChangeRegistry changes;
+private final ContractDelays contractDelays;
   private final BackfillState backfill;
 
-  StepPlanner(Steps steps, MemberRegistry members, ChangeRegistry changes, BackfillState backfill) {
+  StepPlanner(ContractDelays contractDelays, Steps steps, MemberRegistry members, ChangeRegistry changes, BackfillState backfill) {
     this.backfill = backfill;
     this.steps = steps;
     this.members = members;
     this.changes = changes;
-  }
-
-  /** Returns the time from {@code nowMillis} until a MIGRATED change may contract, at least 0. */
-  public static long getRemainingContractDelayMillis(Change change, long nowMillis) {
-    long migratedMillis = change.getTransitions(change.getTransitionsCount() - 1).getTimeMillis();
-    return Math.max(0, change.getContractDelayMillis() - Math.max(0, nowMillis - migratedMillis));
+this.contractDelays = contractDelays;
   }
 
   /** Returns the next step: at most one operation for each format, and none for a blocked one. */
@@ -136,7 +132,7 @@ public final class StepPlanner {
 
   private boolean canContract(Change change, long nowMillis) {
     return !change.getHoldsList().contains(Hold.BEFORE_CONTRACT)
-        && getRemainingContractDelayMillis(change, nowMillis) == 0
+        && contractDelays.getRemainingMillis(change, nowMillis) == 0
         && steps.getFormatState(change.getFormat()).getLiveVersions(0) == change.getFromVersion();
   }
 }

@@ -189,7 +189,7 @@ final class ChangeBlockers {
 
   private void addContractBlockers(long nowMillis) {
     addHold(Hold.BEFORE_CONTRACT, "contract");
-    long remainingMillis = StepPlanner.getRemainingContractDelayMillis(change, nowMillis);
+    long remainingMillis = state.getContractDelays().getRemainingMillis(change, nowMillis);
     if (remainingMillis > 0) {
       blockers.add(
           Blocker.Kind.CONTRACT_DELAY,

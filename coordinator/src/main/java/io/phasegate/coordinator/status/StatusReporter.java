@@ -1,5 +1,6 @@
 package io.phasegate.coordinator.status;
 
+import io.phasegate.coordinator.barrier.LinkMonitor;
 import io.phasegate.coordinator.backfill.BackfillService;
 import io.phasegate.coordinator.barrier.Barrier;
 import io.phasegate.coordinator.barrier.BarrierProgress;
@@ -40,19 +41,21 @@ public final class StatusReporter {
   private final NodeRoster roster;
   private final FailureDetector detector;
   private final Barrier barrier;
+private final LinkMonitor links;
   private final BackfillService backfill;
 
   public StatusReporter(
       LeaderTerm term,
       NodeRoster roster,
       FailureDetector detector,
-      Barrier barrier,
+      Barrier barrier, LinkMonitor links,
       BackfillService backfill) {
     this.term = term;
     this.state = term.getState();
     this.roster = roster;
     this.detector = detector;
     this.barrier = barrier;
+this.links = links;
     this.backfill = backfill;
   }
 
@@ -160,7 +163,7 @@ public final class StatusReporter {
   private List<Blocker> listVerdictBlockers() {
     Blockers blockers = new Blockers();
     MemberRegistry members = state.getMembers();
-    members.listMembers(detector.getSuspectedSessionIds()).stream()
+    detector.listSuspects().stream()
         .collect(
             Collectors.groupingBy(
                 member -> detector.getVerdict(member.getSessionId()),
@@ -173,17 +176,17 @@ public final class StatusReporter {
                     Blocker.Kind.VERDICT,
                     "verdict=" + verdict,
                     describeNextAction(verdict)));
-    barrier
-        .getProgress()
-        .failedLinks()
+    links.findFailedLinks()
         .forEach(
-            (nodeId, sessionIds) ->
-                blockers.addMembers(
-                    members.listMembers(sessionIds),
+            (nodeId, cutMembers) -> blockers.addMembers(cutMembers,
                     Blocker.Kind.VERDICT,
                     "verdict=PARTITIONED: cannot reach nodeId=" + nodeId,
                     describeNextAction(Verdict.PARTITIONED)));
-    for (NodeConfig node : roster.listUnknownNodes(members)) {
+    for (String serverId : links.listUnreachableServerIds()) {
+  blockers.add(Blocker.Kind.VERDICT, "the leader cannot reach nodeId=" + serverId,
+     "restore the server, or run `phasegate evict --instance " + serverId + "` if it is a cache server that is terminated");
+}
+for (NodeConfig node : roster.listUnknownNodes(members)) {
       blockers.add(
           Blockers.createBlocker(
                   Blocker.Kind.VERDICT,
@@ -207,7 +210,10 @@ public final class StatusReporter {
         Blocker.Kind.ADOPTION,
         "has operations below epoch=" + state.getSteps().getCommittedEpoch(),
         "wait at most one session timeout");
-    progress
+    blockers.addMembers(
+ links.listUnreportedMembers().stream().filter(member -> detector.getVerdict(member.getSessionId()) == Verdict.LIVE && !progress.unconfirmedSessionIds().contains(member.getSessionId())).toList(),
+ Blocker.Kind.CONFIRMATION, "has not reported the latest link checks", "check its connection to the leader");
+progress
         .missingShards()
         .ifPresent(
             shards ->

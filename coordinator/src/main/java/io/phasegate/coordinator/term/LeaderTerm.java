@@ -1,5 +1,6 @@
 package io.phasegate.coordinator.term;
 
+import java.util.function.Consumer;
 import io.phasegate.coordinator.log.LogCommand;
 import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.core.PhasegateException;
@@ -26,7 +27,8 @@ public final class LeaderTerm implements Executor {
   private final CoordinatorState state;
   private final CommandLog log;
   private final List<Runnable> endListeners = new ArrayList<>();
-  private Runnable evaluator = () -> {};
+  private Consumer<LogCommand.Builder> commandObserver = command -> {};
+private Runnable evaluator = () -> {};
   private boolean evaluationQueued;
   private boolean ended;
 
@@ -55,7 +57,10 @@ public final class LeaderTerm implements Executor {
     this.evaluator = evaluator;
   }
 
-  /** Runs the evaluator soon. Requests made before it runs share one run. */
+  /** Shows {@code observer} each command when the leader decides it, before its replication. */
+public void setCommandObserver(Consumer<LogCommand.Builder> observer) { commandObserver = observer; }
+
+/** Runs the evaluator soon. Requests made before it runs share one run. */
   public void requestEvaluation() {
     if (!evaluationQueued) {
       evaluationQueued = true;
@@ -69,7 +74,8 @@ public final class LeaderTerm implements Executor {
 
   /** Appends {@code command}. The future completes on the loop, and only within this term. */
   public CompletableFuture<AdminResult> appendCommand(LogCommand.Builder command) {
-    return log.appendCommand(command)
+    commandObserver.accept(command);
+return log.appendCommand(command)
         .whenCompleteAsync(
             (result, error) -> {
               if (error != null) {

@@ -1,5 +1,7 @@
 package io.phasegate.coordinator.term;
 
+import java.util.Collections;
+import java.util.List;
 import java.time.Duration;
 
 /** The intervals that derive from the session timeout. */
@@ -7,7 +9,12 @@ public record SessionTiming(Duration sessionTimeout) {
   private static final int MAX_HEARTBEATS_PER_MILLISECOND = 5;
   private static final int MAX_IDLE_HEARTBEATS_PER_MILLISECOND = 1;
   private static final Duration RECONNECT_DELAY_PER_MEMBER = Duration.ofMillis(5);
-  private static final int SHARDS_PER_PROBE_TIMEOUT = 100;
+  
+/** Leaves 100 ms of the promised second for the decision itself. */
+private static final Duration MAX_EVIDENCE_AGE = Duration.ofMillis(900);
+
+/** Limits the leader to about 23,000 reports a second. It takes effect above 4,500 members. */
+private static final Duration EVIDENCE_AGE_PER_MEMBER = Duration.ofNanos(200_000);
 
   /** Returns the heartbeat interval of an application session, which is longer in a large fleet. */
   public Duration getHeartbeatInterval(int memberCount) {
@@ -34,13 +41,15 @@ public record SessionTiming(Duration sessionTimeout) {
     return sessionTimeout.dividedBy(2);
   }
 
-  /** One late check repeats a whole round, so the timeout rises with the number of links. */
-  public Duration getPeerCheckTimeout(int shardCount) {
-    return divideTimeout(
-        2, getProbeTimeout().multipliedBy(1 + shardCount / SHARDS_PER_PROBE_TIMEOUT));
-  }
+  /** Returns the age up to which a link check is evidence that no partition exists. */
+public Duration getMaxEvidenceAge(int memberCount) {
+  return Collections.max(List.of(MAX_EVIDENCE_AGE, EVIDENCE_AGE_PER_MEMBER.multipliedBy(memberCount)));
+}
 
-  public Duration getProbeTimeout() {
+/** Returns the time for a node to learn of a watched session, hear it and report it. */
+public Duration getStoreQueryDuration() { return getNodeHeartbeatInterval().multipliedBy(3); }
+
+public Duration getProbeTimeout() {
     return divideTimeout(5, Duration.ofSeconds(1));
   }
 

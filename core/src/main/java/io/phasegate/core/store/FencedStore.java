@@ -53,6 +53,24 @@ public interface FencedStore extends AutoCloseable {
   }
 
   /**
+   * Makes one round trip to the external server of {@code shard}. Every application calls it five
+   * times a second during a forward step, which a failure blocks.
+   */
+  default CompletableFuture<Empty> checkLink(int shard) {
+    return checkHealth(shard);
+  }
+
+  /** Records on an external server that a session runs but cannot reach the coordinator. */
+  default CompletableFuture<Empty> announceSession(int shard, long sessionId) {
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
+
+  /** Removes and returns the session IDs that {@link #announceSession} has recorded. */
+  default CompletableFuture<List<Long>> drainAnnouncedSessions(int shard) {
+    return checkLink(shard).thenApply(unused -> List.of());
+  }
+
+  /**
    * Raises the fence to at least the request's state. After success no operation with a lower epoch
    * takes effect, including one that is in flight, and including after a restart or failover.
    */

@@ -217,11 +217,8 @@ public final class NettyTransport implements Transport {
                 TimeUnit.NANOSECONDS);
             result.thenRun(attempt.channel()::close);
           } else {
-            boolean refused =
-                attempt.cause() instanceof ConnectException
-                    && !(attempt.cause() instanceof ConnectTimeoutException);
-            result.complete(refused ? new ProbeResult.Refused() : new ProbeResult.Unreachable());
-          }
+            result.complete(ProbeHandler.classifyFailure(attempt.cause()));
+}
         });
     return result;
   }
@@ -292,6 +289,8 @@ public final class NettyTransport implements Transport {
       public Address getAddress() {
         return boundAddress;
       }
+
+@Override public String getNetworkId() { return NetworkNamespace.ID; }
 
       @Override
       public void close() {

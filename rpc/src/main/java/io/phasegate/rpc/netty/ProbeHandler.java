@@ -1,5 +1,6 @@
 package io.phasegate.rpc.netty;
 
+import java.net.ConnectException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -13,6 +14,16 @@ final class ProbeHandler extends ByteToMessageDecoder {
 
   ProbeHandler(CompletableFuture<ProbeResult> result) {
     this.result = result;
+  }
+
+  /**
+   * Classifies a failed connection attempt. EPERM, EADDRNOTAVAIL and other local errors are also a
+   * {@link ConnectException}, so only the message distinguishes ECONNREFUSED (errno 111).
+   */
+  static ProbeResult classifyFailure(Throwable cause) {
+    String message = String.valueOf(cause.getMessage());
+    return cause instanceof ConnectException && (message.contains("Connection refused") || message.contains("error(-111)"))
+        ? new ProbeResult.Refused() : new ProbeResult.Unreachable();
   }
 
   @Override

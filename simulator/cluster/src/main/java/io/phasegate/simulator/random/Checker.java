@@ -1,5 +1,6 @@
 package io.phasegate.simulator.random;
 
+import io.phasegate.coordinator.log.LogCommand;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.simulator.DeliveredCall;
 
@@ -17,4 +18,7 @@ interface Checker {
 
   /** Called after every event. */
   default void onEvent() {}
+
+/** The leader decided to commit, fence or complete a forward step. */
+default void onForwardDecision(String leaderHost, LogCommand.ActionCase action) {}
 }

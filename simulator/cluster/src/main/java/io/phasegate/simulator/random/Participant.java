@@ -14,7 +14,8 @@ final class Participant {
   /** 0 until the process has asked for admission. */
   long sessionId;
 
-  boolean everRegistered;
+  long lastCoordinatorCallNanos;
+boolean everRegistered;
   boolean everPaused;
   boolean connected;
   boolean closing;
@@ -32,7 +33,10 @@ final class Participant {
     return isRunning() && (everPaused ? isMember(state) : (everRegistered || connected));
   }
 
-  boolean isMember(CoordinatorState state) {
+  /** Returns whether the process has run without a pause from {@code sinceNanos} until now. */
+boolean hasRunSince(long sinceNanos) { return isRunning() && !process.isPaused() && process.getResumeNanos() < sinceNanos; }
+
+boolean isMember(CoordinatorState state) {
     return state.getMembers().findMember(sessionId).isPresent();
   }
 

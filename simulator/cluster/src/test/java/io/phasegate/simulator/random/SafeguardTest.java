@@ -98,10 +98,9 @@ class SafeguardTest {
             "peer check",
             Property.P6,
             new MethodPatch(
-                "coordinator.barrier.Round",
-                "findFailedLinks",
-                "unreachableNodeIdsBySession.clear();")),
-        describeSafeguard(
+                "coordinator.barrier.LinkMonitor", "isConnected", "return true;")),
+describeSafeguard("expiry of link evidence", Property.P6, new MethodPatch("coordinator.barrier.LinkMonitor", "getMinFreshId", "return 1L;")),
+describeSafeguard(
             "retry after a stale epoch",
             Property.P8,
             new MethodPatch(

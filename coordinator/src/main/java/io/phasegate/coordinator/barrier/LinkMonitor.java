@@ -1,0 +1,184 @@
+package io.phasegate.coordinator.barrier;
+
+import java.util.ArrayList;
+import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.membership.ExternalServer;
+import io.phasegate.protocol.Heartbeat;
+import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.protocol.LinkCheck;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.Map;
+import io.phasegate.coordinator.state.Member;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.phasegate.coordinator.liveness.Prober;
+import io.phasegate.coordinator.term.SessionTiming;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+/**
+ * Issues link checks during a forward step, and decides whether the evidence on every link is fresh.
+ * A check's ID is the leader's time of issue, so a report that is delayed only looks older.
+ */
+public final class LinkMonitor {
+  private static final int TERM_SHIFT = 40;
+
+  /** The interval of checks while a partition is known, and of the polls of external servers. */
+  private static final long SLOW_INTERVAL_MILLIS = 1000;
+
+  private final LeaderTerm term;
+  private final SessionTiming timing;
+  private final PauseProber pauseProber;
+  private final List<ServerPoller> servers;
+  private final long termStartNanos;
+private final long termStartId;
+  private final Map<Long, MemberLinks> linksBySessionId = new LinkedHashMap<>();
+  private @Nullable LinkCheck check;
+  private long firstCheckId;
+  private long lastCheckId;
+  private long lastPollId;
+
+  /** The member whose evidence the latest decision lacked. Its next report repeats the decision. */
+  private long awaitedSessionId;
+
+  public LinkMonitor(LeaderTerm term, CoordinatorConfig config, Prober prober, List<ExternalServer> servers, LongConsumer heardSessionListener) {
+    this.term = term;
+    this.timing = new SessionTiming(config.sessionTimeout());
+    this.pauseProber = new PauseProber(term, prober, config.probeEviction());
+    this.servers = servers.stream().map(server -> new ServerPoller(term, server, heardSessionListener)).toList();
+    this.termStartId = term.getState().getTermCount() << TERM_SHIFT;
+this.termStartNanos = term.getNowNanos();
+    term.getState().getMembers().getMembers().forEach(this::addMember);
+  }
+
+  public void addMember(Member member) {
+    linksBySessionId.put(member.getSessionId(), new MemberLinks(member));
+  }
+
+  public void removeMember(Member member) {
+    linksBySessionId.remove(member.getSessionId());
+  }
+
+  public void recordHeartbeat(Heartbeat heartbeat) {
+    MemberLinks links = linksBySessionId.get(heartbeat.getSessionId());
+    if (links != null && heartbeat.getLinkEvidence().getCheckId() <= lastCheckId) {
+      links.recordEvidence(heartbeat.getLinkEvidence(), firstCheckId, getMaxAgeMillis());
+      if (heartbeat.getSessionId() == awaitedSessionId) {
+        awaitedSessionId = 0;
+        term.requestEvaluation();
+      }
+    }
+  }
+
+  /** Returns the external servers that the leader cannot reach, during a forward step. */
+  public List<String> listUnreachableServerIds() {
+    long minCheckId = getNowId() - 2 * SLOW_INTERVAL_MILLIS;
+    return servers.stream().filter(server -> check != null && !server.isConnected(minCheckId)).map(ServerPoller::getServerId).toList();
+  }
+
+  /** Returns, for each node or external server, the members that cannot reach it. */
+  public Map<String, List<Member>> findFailedLinks() {
+    Map<String, List<Member>> membersByNodeId = new TreeMap<>();
+    for (MemberLinks links : linksBySessionId.values()) {
+      if (hasFailedLink(links)) {
+        links.getFailedNodeIds().forEach(nodeId -> membersByNodeId.computeIfAbsent(nodeId, key -> new ArrayList<>()).add(links.member));
+      }
+    }
+    return membersByNodeId;
+  }
+
+  /** Returns the members that have not reported a check that is older than the maximum age. */
+  public List<Member> listUnreportedMembers() {
+    long minCheckId = lastCheckId - getMaxAgeMillis() - SLOW_INTERVAL_MILLIS;
+    return linksBySessionId.values().stream()
+        .filter(links -> check != null && Math.max(firstCheckId, links.getReportedCheckId()) < minCheckId)
+        .map(links -> links.member).toList();
+  }
+
+  private boolean hasFailedLink(MemberLinks links) {
+    return check != null && links.getReportedCheckId() >= firstCheckId && !links.getFailedNodeIds().isEmpty();
+  }
+
+  @Nullable LinkCheck getCheck() {
+    return check;
+  }
+
+  /** Issues a check now, and returns its ID. */
+  long issueCheck() {
+    return issueCheck(getIntervalMillis());
+  }
+
+  private long issueCheck(long timeoutMillis) {
+    lastCheckId = Math.max(lastCheckId + 1, getNowId());
+    if (check == null) {
+      firstCheckId = lastCheckId;
+    }
+    long minFreshId = getMinFreshId();
+    check = LinkCheck.newBuilder()
+        .setId(lastCheckId)
+        .setTimeoutMillis((int) timeoutMillis)
+        .setMaxAgeMillis((int) getMaxAgeMillis())
+        .addAllExcludedNodeIds(term.getState().getMembers().findExcludedNodeIds())
+        .addAllPausedNodeIds(linksBySessionId.values().stream()
+            .filter(links -> links.member.isNode() && links.isPaused(minFreshId))
+            .map(links -> links.member.identity().getInstance()).toList())
+        .build();
+    pollServers(lastCheckId);
+    return lastCheckId;
+  }
+
+  /** Issues the next check if it is due. Checks are rarer while they cannot end the wait. */
+  void continueChecks(boolean advanceBlocked) {
+    boolean slow = advanceBlocked || linksBySessionId.values().stream().anyMatch(this::hasFailedLink);
+    long intervalMillis = slow ? Math.max(SLOW_INTERVAL_MILLIS, getIntervalMillis()) : getIntervalMillis();
+    if (check == null || getNowId() - lastCheckId >= intervalMillis) {
+      issueCheck(intervalMillis);
+    }
+    if (!advanceBlocked) {
+      pauseProber.probeOverdueMembers(linksBySessionId.values(), Objects.requireNonNull(check), getNowId());
+    }
+  }
+
+  void stopChecks() {
+    check = null;
+    if (getNowId() - lastPollId >= SLOW_INTERVAL_MILLIS) {
+      pollServers(getNowId());
+    }
+  }
+
+  private void pollServers(long checkId) {
+    lastPollId = checkId;
+    servers.forEach(server -> server.pollServer(checkId));
+  }
+
+  /** Returns whether every link has fresh evidence, and has passed {@code requiredCheckId}. */
+  boolean isConnected(long requiredCheckId) {
+    long minCheckId = Math.max(firstCheckId, requiredCheckId);
+    long minFreshId = getMinFreshId();
+    for (MemberLinks links : linksBySessionId.values()) {
+      if (!links.isConnected(minCheckId, minFreshId)) {
+        awaitedSessionId = links.member.getSessionId();
+        return false;
+      }
+    }
+    return servers.stream().allMatch(server -> server.isConnected(Math.max(minCheckId, minFreshId)));
+  }
+
+  private long getNowId() {
+    return termStartId + TimeUnit.NANOSECONDS.toMillis(term.getNowNanos() - termStartNanos);
+  }
+
+  private long getMinFreshId() {
+    return getNowId() - getMaxAgeMillis();
+  }
+
+  private long getMaxAgeMillis() {
+    return timing.getMaxEvidenceAge(linksBySessionId.size()).toMillis();
+  }
+
+  /** Returns 200 ms for the usual maximum age, so evidence stays fresh if two checks are lost. */
+  private long getIntervalMillis() {
+    return getMaxAgeMillis() * 2 / 9;
+  }
+}

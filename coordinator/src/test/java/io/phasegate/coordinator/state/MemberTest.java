@@ -1,0 +1,26 @@
+package io.phasegate.coordinator.state;
+
+import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.protocol.MemberKind;
+import io.phasegate.protocol.ServiceBuild;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class MemberTest {
+  private static Member createMember(MemberKind kind, String networkId) {
+    return new Member(MemberIdentity.newBuilder().setHost("172.17.0.2").setNetworkId(networkId).build(), kind, ServiceBuild.getDefaultInstance());
+  }
+
+  @Test
+  void equalAddressesInDifferentNetworkNamespacesAreDifferentMachines() {
+    Member target = createMember(MemberKind.APPLICATION, "first");
+
+    assertThat(createMember(MemberKind.APPLICATION, "first").sharesNetworkWith(target)).isTrue();
+    assertThat(createMember(MemberKind.APPLICATION, "second").sharesNetworkWith(target)).isFalse();
+    assertThat(createMember(MemberKind.NODE, "second").sharesNetworkWith(target)).isFalse();
+  }
+
+  @Test
+  void nodeProbesItsEarlierRunAfterReboot() {
+    assertThat(createMember(MemberKind.NODE, "second").sharesNetworkWith(createMember(MemberKind.NODE, "first"))).isTrue();
+  }
+}

@@ -1,0 +1,161 @@
+package io.phasegate.relay;
+
+import io.phasegate.core.config.Address;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.phasegate.protocol.Empty;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.ForwardRequest;
+import io.phasegate.membership.LinkKeepalive;
+import java.util.LinkedHashSet;
+import java.util.List;
+import com.google.protobuf.MessageLite;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.rpc.RpcMethod;
+import io.phasegate.membership.SessionMethods;
+import java.util.Set;
+/**
+ * One process's route to one node. If calls stay unanswered, the node is pinged on the current
+ * route, then through the alternate relays. The route changes only once the node has answered on
+ * another, so a node that is down moves no traffic. Thread-safe.
+ */
+final class NodeRoute {
+  private static final int DEFAULT_INDEX = 0;
+  private static final Duration MAX_SILENCE = Duration.ofMillis(250);
+  private static final Duration PING_TIMEOUT = Duration.ofMillis(750);
+
+  /** The bound of the delay between searches for a node that answers on no route. */
+  private static final Duration MAX_SEARCH_DELAY = Duration.ofSeconds(4);
+
+  private final Environment environment;
+  private final RelayGroup group;
+  private final String address;
+  private final AtomicBoolean checking = new AtomicBoolean();
+  private final Set<CompletableFuture<?>> pendingCalls = Collections.synchronizedSet(new LinkedHashSet<>());
+
+  /** An index of {@link RelayGroup#getRoutes}. */
+  private volatile int routeIndex = DEFAULT_INDEX;
+
+  /** Whether the node has delivered no response since the latest call. */
+  private volatile boolean silent;
+
+  private volatile long searchDelayNanos = MAX_SILENCE.toNanos();
+
+  NodeRoute(Environment environment, RelayGroup group, Address address) {
+    this.environment = environment;
+    this.group = group;
+    this.address = address.toString();
+  }
+
+  RelayGroup getGroup() {
+    return group;
+  }
+
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, Duration timeout) {
+    silent = true;
+    scheduleCheck();
+    int index = routeIndex;
+    CompletableFuture<R> response = index == DEFAULT_INDEX
+        ? group.call(RelayMethods.wrapMethod(method), wrapRequest(method, request, timeout), timeout)
+        : callThrough(index, method, request, timeout);
+    pendingCalls.add(response);
+    response.whenComplete((result, error) -> {
+      pendingCalls.remove(response);
+      if (error == null) {
+        silent = false;
+      }
+    });
+    return response;
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callThrough(int index, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return group.getRoutes().get(index).get().call(RelayMethods.wrapMethod(method), wrapRequest(method, request, timeout), timeout);
+  }
+
+  private ForwardRequest wrapRequest(RpcMethod<?, ?> method, MessageLite request, Duration timeout) {
+    return ForwardRequest.newBuilder()
+        .setAddress(address)
+        .setMethodId(method.id())
+        .setTimeoutMillis((int) Math.min(Integer.MAX_VALUE, timeout.toMillis()))
+        .setRequest(request.toByteString())
+        .build();
+  }
+
+  private void scheduleCheck() {
+    if (!checking.get() && checking.compareAndSet(false, true)) {
+      environment.schedule(Duration.ofNanos(searchDelayNanos), () -> checkRoute().thenAccept(this::completeCheck));
+    }
+  }
+
+  private void completeCheck(boolean answered) {
+    searchDelayNanos = answered ? MAX_SILENCE.toNanos() : Math.min(2 * searchDelayNanos, MAX_SEARCH_DELAY.toNanos());
+    checking.set(false);
+    if (silent && !pendingCalls.isEmpty() && !group.isClosed()) {
+      scheduleCheck();
+    }
+  }
+
+  /** Returns whether the node answers on some route. */
+  private CompletableFuture<Boolean> checkRoute() {
+    if (!silent || group.isClosed()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return pingNode(routeIndex).thenCompose(answered -> answered ? CompletableFuture.completedFuture(true) : searchRoutes(0));
+  }
+
+  private CompletableFuture<Boolean> searchRoutes(int index) {
+    if (index == group.getRoutes().size() || !silent || group.isClosed()) {
+      return CompletableFuture.completedFuture(!silent);
+    }
+    if (index == routeIndex) {
+      return searchRoutes(index + 1);
+    }
+    return pingNode(index).thenCompose(answered -> answered ? replaceSilentRoute(index) : searchRoutes(index + 1));
+  }
+
+  /** The node or this process may have been paused, so the current route is tried again. */
+  private CompletableFuture<Boolean> replaceSilentRoute(int newIndex) {
+    return pingNode(routeIndex).thenApply(answered -> {
+      if (!answered) {
+        selectRoute(newIndex);
+      }
+      return true;
+    });
+  }
+
+  private void selectRoute(int newIndex) {
+    List<CompletableFuture<?>> abandonedCalls = new ArrayList<>(pendingCalls);
+    if (routeIndex == DEFAULT_INDEX) {
+      environment.schedule(LinkKeepalive.INTERVAL, this::checkDefaultRoute);
+    }
+    routeIndex = newIndex;
+    PhasegateException failure = PhasegateException.createUnknownOutcome(ErrorCode.UNAVAILABLE, "the relay cannot reach address=" + address);
+    abandonedCalls.forEach(call -> call.completeExceptionally(failure));
+  }
+
+  private void checkDefaultRoute() {
+    if (routeIndex != DEFAULT_INDEX && !group.isClosed()) {
+      pingNode(DEFAULT_INDEX).thenAccept(answered -> {
+        if (answered) {
+          routeIndex = DEFAULT_INDEX;
+        } else {
+          environment.schedule(LinkKeepalive.INTERVAL, this::checkDefaultRoute);
+        }
+      });
+    }
+  }
+
+  private CompletableFuture<Boolean> pingNode(int index) {
+    return callThrough(index, SessionMethods.CHECK_PEER, Empty.getDefaultInstance(), PING_TIMEOUT)
+        .handle((response, error) -> {
+          if (error == null && index == routeIndex) {
+            silent = false;
+          }
+          return error == null;
+        });
+  }
+}
