@@ -30,9 +30,13 @@ final class ClientResources implements AutoCloseable {
   final Stores stores;
   final @Nullable CacheQuorum cacheQuorum;
 
-  /** Creates each resource for which the argument is null. */
+  /**
+ * Creates each resource for which the argument is null.
+ *
+ * @param relayAffinity equal for the processes of one machine, which then share their relays
+ */
   ClientResources(
-      ClusterConfig cluster,
+      ClusterConfig cluster, long relayAffinity,
       @Nullable Environment sharedEnvironment,
       @Nullable Transport sharedTransport,
       @Nullable Stores sharedStores) {
@@ -50,7 +54,7 @@ final class ClientResources implements AutoCloseable {
                   cluster,
                   addOwnedResource(
                       new RelayTransport(
-                          cluster, environment, base, environment.nextRandomLong())));
+                          cluster, environment, base, relayAffinity)));
       stores =
           sharedStores != null
               ? sharedStores

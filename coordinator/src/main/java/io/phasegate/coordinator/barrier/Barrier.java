@@ -41,7 +41,10 @@ public final class Barrier {
    */
   private static final Duration URGENT_ADOPTION_TIMEOUT = Duration.ofMillis(100);
 
-  private final LeaderTerm term;
+  /** The round of a switch that has waited longer than this for its expand is repeated. */
+private static final Duration MAX_OVERLAP = Duration.ofMillis(900);
+
+private final LeaderTerm term;
   private final Steps steps;
   private final SessionTiming timing;
   private final ConnectionTable connections;
@@ -169,7 +172,8 @@ directives.pushChanges(round, links.getCheck());
       lastRoundDuration = round.getDuration();
     }
 
-    if (round == null && proposal != null) {
+    if (round != null && !round.areNodesIncluded() && steps.isCommittedEpochFenced() && round.getAge().compareTo(MAX_OVERLAP) > 0) { discardRound(); }
+if (round == null && proposal != null) {
       ConfirmRound message =
           ConfirmRound.newBuilder()
               .setId(++lastRoundId)

@@ -38,6 +38,7 @@ private final long termStartId;
   private long firstCheckId;
   private long lastCheckId;
   private long lastPollId;
+private boolean wasAdvanceBlocked;
 
   /** The member whose evidence the latest decision lacked. Its next report repeats the decision. */
   private long awaitedSessionId;
@@ -130,6 +131,11 @@ this.termStartNanos = term.getNowNanos();
 
   /** Issues the next check if it is due. Checks are rarer while they cannot end the wait. */
   void continueChecks(boolean advanceBlocked) {
+if (wasAdvanceBlocked && !advanceBlocked) {
+  // A new series begins, so only evidence from after the last verdict counts.
+  check = null;
+}
+wasAdvanceBlocked = advanceBlocked;
     boolean slow = advanceBlocked || linksBySessionId.values().stream().anyMatch(this::hasFailedLink);
     long intervalMillis = slow ? Math.max(SLOW_INTERVAL_MILLIS, getIntervalMillis()) : getIntervalMillis();
     if (check == null || getNowId() - lastCheckId >= intervalMillis) {

@@ -93,7 +93,9 @@ ConfirmRound getMessage() {
     return Duration.ofNanos(lastAnswerNanos - startNanos);
   }
 
-  String describeLastAnswer() {
+  Duration getAge() { return Duration.ofNanos(term.getNowNanos() - startNanos); }
+
+String describeLastAnswer() {
     return Objects.toString(lastAnsweringMember, "a shard");
   }
 

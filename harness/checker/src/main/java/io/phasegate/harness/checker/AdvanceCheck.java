@@ -8,21 +8,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Checks P6: no forward step takes effect under a partition that began before its proposal. */
+/** Checks P6: no forward step takes effect under a partition that began before its proposal, or over 1 s before its decision. */
 final class AdvanceCheck {
+/** The promised second, and another for the decision's replication and first delivery. */
+private static final long DETECTION_WINDOW_MICROS = 2_000_000;
+
+
   private final List<Event.CommandIssued> commands;
   private final List<FaultLog.Fault> partitions;
-  private final long detectionWindowMicros;
+  
   private final Findings findings;
   private final Map<String, Long> lastStepMicrosByFormat = new HashMap<>();
 
-  AdvanceCheck(Timeline timeline, FaultLog faults, Duration sessionTimeout, Findings findings) {
+  AdvanceCheck(Timeline timeline, FaultLog faults,  Findings findings) {
     this.findings = findings;
     commands = timeline.getEvents(Event.CommandIssued.class);
     partitions = faults.getPartitions();
-    // A confirmation expires after one session timeout; the second covers the epoch's delivery.
-    detectionWindowMicros = 2 * sessionTimeout.toMillis() * 1000;
-  }
+    }
 
   void checkEpochs(List<EpochSummary> epochs) {
     for (int index = 1; index < epochs.size(); index++) {
@@ -44,7 +46,7 @@ final class AdvanceCheck {
       long committedMicros = next.firstAdoptedMicros();
       // Each of these precedes the confirmations that the step needs.
       long confirmedAfterMicros =
-          Math.max(previous.firstAdoptedMicros(), committedMicros - detectionWindowMicros);
+          Math.max(previous.firstAdoptedMicros(), committedMicros - DETECTION_WINDOW_MICROS);
       if (expands) {
         confirmedAfterMicros = Math.max(confirmedAfterMicros, next.lastIncapableExitMicros());
       }

@@ -92,7 +92,7 @@ public final class Checker {
                 .toList());
     FaultLog faults = new FaultLog(timeline);
     Duration sessionTimeout = Duration.ofMillis(hosts.get(0).sessionTimeoutMillis());
-    new AdvanceCheck(timeline, faults, sessionTimeout, findings).checkEpochs(epochs);
+    new AdvanceCheck(timeline, faults, findings).checkEpochs(epochs);
 
     List<ChangeAttempt> attempts = ChangeAttempt.findAttempts(timeline, epochs);
     List<Admission> admissions =
