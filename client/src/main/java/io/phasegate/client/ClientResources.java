@@ -30,13 +30,9 @@ final class ClientResources implements AutoCloseable {
   final Stores stores;
   final @Nullable CacheQuorum cacheQuorum;
 
-  /**
- * Creates each resource for which the argument is null.
- *
- * @param relayAffinity equal for the processes of one machine, which then share their relays
- */
+  /** Creates each resource for which the argument is null. */
   ClientResources(
-      ClusterConfig cluster, long relayAffinity,
+      ClusterConfig cluster,
       @Nullable Environment sharedEnvironment,
       @Nullable Transport sharedTransport,
       @Nullable Stores sharedStores) {
@@ -54,7 +50,7 @@ final class ClientResources implements AutoCloseable {
                   cluster,
                   addOwnedResource(
                       new RelayTransport(
-                          cluster, environment, base, relayAffinity)));
+                          cluster, environment, base, environment.nextRandomLong())));
       stores =
           sharedStores != null
               ? sharedStores

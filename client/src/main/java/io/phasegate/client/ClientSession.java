@@ -1,6 +1,5 @@
 package io.phasegate.client;
 
-import io.phasegate.membership.ExternalLinks;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.phasegate.client.backfill.BackfillWorker;
 import io.phasegate.client.backfill.RowJobSet;
@@ -13,6 +12,7 @@ import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Cancellable;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.membership.ExternalLinks;
 import io.phasegate.membership.MemberSession;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
@@ -56,7 +56,10 @@ final class ClientSession {
             resources.transport,
             cluster.coordinator(),
             registration,
-            resources.transport.getPeerChecker().withLinks(ExternalLinks.getShared(cluster, resources.stores)),
+            resources
+                .transport
+                .getPeerChecker()
+                .withLinks(ExternalLinks.getShared(cluster, resources.stores)),
             new ApplicationMember(
                 new SessionIdentity(cluster, resources.transport),
                 epochs,

@@ -1,7 +1,5 @@
 package io.phasegate.coordinator;
 
-import io.phasegate.membership.ExternalServer;
-import java.util.List;
 import io.phasegate.coordinator.backfill.BackfillEndpoint;
 import io.phasegate.coordinator.liveness.NodeRoster;
 import io.phasegate.coordinator.log.LogCommand;
@@ -10,6 +8,7 @@ import io.phasegate.coordinator.state.RequestChecks;
 import io.phasegate.coordinator.status.DeploymentCheck;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.membership.AdminMethods;
+import io.phasegate.membership.ExternalServer;
 import io.phasegate.membership.SessionMethods;
 import io.phasegate.membership.SessionSecrets;
 import io.phasegate.protocol.AdminCommand;
@@ -23,6 +22,7 @@ import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.rpc.Peer;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.RpcHandlers;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -30,10 +30,10 @@ import java.util.function.Function;
 final class CoordinatorEndpoint {
   private final Replica replica;
   private final NodeRoster roster;
-private final List<ExternalServer> servers;
+  private final List<ExternalServer> servers;
 
   CoordinatorEndpoint(Replica replica, NodeRoster roster, List<ExternalServer> servers) {
-this.servers = servers;
+    this.servers = servers;
     this.replica = replica;
     this.roster = roster;
   }
@@ -97,11 +97,17 @@ this.servers = servers;
     return replica
         .appendCommand(
             LogCommand.newBuilder().setRegister(request.toBuilder().clearSessionSecret()))
-        .whenComplete((result, error) -> {
-  if (error != null && !PhasegateException.from(error).isRetryable()) {
-    replica.callLeader(leader -> { leader.recordRefusal(request); return Empty.getDefaultInstance(); });
-  }
-}).thenCompose(
+        .whenComplete(
+            (result, error) -> {
+              if (error != null && !PhasegateException.from(error).isRetryable()) {
+                replica.callLeader(
+                    leader -> {
+                      leader.recordRefusal(request);
+                      return Empty.getDefaultInstance();
+                    });
+              }
+            })
+        .thenCompose(
             result -> replica.callLeader(leader -> leader.handleRegistration(peer, request)));
   }
 
@@ -118,7 +124,10 @@ this.servers = servers;
     logCommand.setKeepsRecordedBuild(command.hasRecordBuild());
     if (command.hasEvict()) {
       logCommand.addAllEvictedNodeIds(roster.selectNodeIds(command.getEvict()));
-servers.stream().map(ExternalServer::id).filter(command.getEvict().getInstance()::equals).forEach(logCommand::addEvictedNodeIds);
+      servers.stream()
+          .map(ExternalServer::id)
+          .filter(command.getEvict().getInstance()::equals)
+          .forEach(logCommand::addEvictedNodeIds);
     } else if (command.hasReplaceCacheReplica()) {
       roster.checkCacheNode(command.getReplaceCacheReplica().getNodeId());
       return queryState(

@@ -1,6 +1,5 @@
 package io.phasegate.coordinator;
 
-import io.phasegate.membership.ExternalServer;
 import io.phasegate.consensus.RaftHost;
 import io.phasegate.consensus.RaftOptions;
 import io.phasegate.consensus.SystemDisk;
@@ -12,6 +11,7 @@ import io.phasegate.core.runtime.Disk;
 import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.core.store.Stores;
 import io.phasegate.membership.ClusterDiscovery;
+import io.phasegate.membership.ExternalServer;
 import io.phasegate.membership.NodeMember;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
@@ -50,7 +50,10 @@ public final class CoordinatorNode implements NodeService {
               termListener.accept(term);
               return new Leader(context, term, stores, hook);
             });
-    new CoordinatorEndpoint(replica, new NodeRoster(context.cluster()), ExternalServer.listServers(context.cluster(), stores))
+    new CoordinatorEndpoint(
+            replica,
+            new NodeRoster(context.cluster()),
+            ExternalServer.listServers(context.cluster(), stores))
         .registerMethods(context.handlers());
     context
         .handlers()

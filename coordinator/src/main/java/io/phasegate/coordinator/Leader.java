@@ -1,19 +1,17 @@
 package io.phasegate.coordinator;
 
-import io.phasegate.coordinator.barrier.ContractDelayTimer;
-import io.phasegate.membership.ExternalServer;
-import io.phasegate.coordinator.barrier.LinkMonitor;
-import io.phasegate.coordinator.liveness.NonMemberMonitor;
-import java.util.stream.Stream;
 import io.phasegate.coordinator.backfill.BackfillService;
 import io.phasegate.coordinator.barrier.Barrier;
+import io.phasegate.coordinator.barrier.ContractDelayTimer;
 import io.phasegate.coordinator.barrier.Directives;
+import io.phasegate.coordinator.barrier.LinkMonitor;
 import io.phasegate.coordinator.barrier.ZeroCountCollector;
 import io.phasegate.coordinator.hook.OrchestratorHook;
 import io.phasegate.coordinator.liveness.Connection;
 import io.phasegate.coordinator.liveness.ConnectionTable;
 import io.phasegate.coordinator.liveness.FailureDetector;
 import io.phasegate.coordinator.liveness.NodeRoster;
+import io.phasegate.coordinator.liveness.NonMemberMonitor;
 import io.phasegate.coordinator.liveness.Prober;
 import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.state.Member;
@@ -28,6 +26,7 @@ import io.phasegate.coordinator.term.SessionTiming;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.store.Stores;
+import io.phasegate.membership.ExternalServer;
 import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetStatus;
@@ -42,6 +41,7 @@ import io.phasegate.rpc.Peer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The services that a replica runs while it leads. Confined to the coordinator's loop. */
 final class Leader implements MembershipListener, AutoCloseable {
@@ -52,9 +52,9 @@ final class Leader implements MembershipListener, AutoCloseable {
   private final ConnectionTable connections;
   private final Directives directives;
   private final NonMemberMonitor nonMembers;
-private final LinkMonitor links;
-private final ContractDelayTimer contractDelayTimer;
-private final Barrier barrier;
+  private final LinkMonitor links;
+  private final ContractDelayTimer contractDelayTimer;
+  private final Barrier barrier;
   private final ZeroCountCollector zeroCounts;
   private final BackfillControl backfillControl;
   private final BackfillService backfill;
@@ -72,23 +72,30 @@ private final Barrier barrier;
     this.term = term;
     state = term.getState();
     nodeId = context.node().id();
-    prober =
-        new Prober(
-            term, context.transport(),  timing.getProbeTimeout());
+    prober = new Prober(term, context.transport(), timing.getProbeTimeout());
     FailureDetector detector = new FailureDetector(term, config, prober, hook);
     connections = new ConnectionTable(term, timing, detector);
     directives = new Directives(state, timing, connections, detector);
     nonMembers = new NonMemberMonitor(term, timing, detector);
-links = new LinkMonitor(term, config, prober, ExternalServer.listServers(context.cluster(), stores), nonMembers::recordHeardSession);
-contractDelayTimer = new ContractDelayTimer(term);
-barrier =
+    links =
+        new LinkMonitor(
+            term,
+            config,
+            prober,
+            ExternalServer.listServers(context.cluster(), stores),
+            nonMembers::recordHeardSession);
+    contractDelayTimer = new ContractDelayTimer(term);
+    barrier =
         new Barrier(
             term,
             timing,
             stores.getAll(),
             connections,
-            directives, links, () ->
-                detector.isAdvanceBlocked() || nonMembers.isAdvanceBlocked()
+            directives,
+            links,
+            () ->
+                detector.isAdvanceBlocked()
+                    || nonMembers.isAdvanceBlocked()
                     || !roster.listUnknownNodes(state.getMembers()).isEmpty());
     zeroCounts = new ZeroCountCollector(term, stores.getAll());
     backfillControl = new BackfillControl(term, zeroCounts);
@@ -129,9 +136,11 @@ barrier =
     return directives.createRegistrationResponse(connection);
   }
 
-  void recordRefusal(RegisterRequest request) { nonMembers.recordRefusal(request.getIdentity().getSessionId()); }
+  void recordRefusal(RegisterRequest request) {
+    nonMembers.recordRefusal(request.getIdentity().getSessionId());
+  }
 
-Directive handleHeartbeat(Peer peer, Heartbeat heartbeat) {
+  Directive handleHeartbeat(Peer peer, Heartbeat heartbeat) {
     return directives.createHeartbeatResponse(recordHeartbeat(peer, heartbeat), heartbeat);
   }
 
@@ -139,8 +148,8 @@ Directive handleHeartbeat(Peer peer, Heartbeat heartbeat) {
     Connection connection = connections.recordContact(heartbeat.getSessionId(), peer);
     if (connections.recordProgress(connection, heartbeat)) {
       nonMembers.recordHeartbeat(connection.getMember(), heartbeat);
-links.recordHeartbeat(heartbeat);
-barrier.recordHeartbeat(connection.getMember(), heartbeat);
+      links.recordHeartbeat(heartbeat);
+      barrier.recordHeartbeat(connection.getMember(), heartbeat);
       backfill.recordLatencies(heartbeat.getLatenciesList());
       health.recordHeartbeat(connection.getMember(), heartbeat);
       heartbeat.getStaleWritersList().forEach(staleWriters::recordRefusals);
@@ -168,7 +177,9 @@ barrier.recordHeartbeat(connection.getMember(), heartbeat);
   MemberList listMembers() {
     return MemberList.newBuilder()
         .addAllMembers(
-            Stream.concat(connections.getConnections().stream(), nonMembers.getSuspects().stream()).map(statusReporter::describeMember).toList())
+            Stream.concat(connections.getConnections().stream(), nonMembers.getSuspects().stream())
+                .map(statusReporter::describeMember)
+                .toList())
         .build();
   }
 
@@ -183,20 +194,20 @@ barrier.recordHeartbeat(connection.getMember(), heartbeat);
   @Override
   public void onMemberRegistered(Member member) {
     connections.addMember(member);
-links.addMember(member);
+    links.addMember(member);
   }
 
   @Override
   public void onMemberImported(Member member) {
     connections.addUnconnectedMember(member);
-links.addMember(member);
+    links.addMember(member);
     barrier.awaitMember(member.getSessionId());
   }
 
   @Override
   public void onMemberRemoved(Member member) {
     nonMembers.recordRemoval(connections.removeMember(member));
-links.removeMember(member);
+    links.removeMember(member);
     barrier.removeMember(member);
   }
 
@@ -209,7 +220,7 @@ links.removeMember(member);
 
   private void evaluateState() {
     nonMembers.updateSuspects();
-barrier.advanceStep();
+    barrier.advanceStep();
     zeroCounts.submitProofs();
     backfill.updateTargets(state.getSteps().getCompletedState(), backfillControl.getPolicies());
   }
@@ -219,7 +230,7 @@ barrier.advanceStep();
     evaluateState();
     backfill.updatePasses(backfillControl.listPasses());
     barrier.sweepShards();
-contractDelayTimer.recordProgressIfDue();
+    contractDelayTimer.recordProgressIfDue();
   }
 
   private void closeFailureWindow() {

@@ -111,7 +111,10 @@ final class Replica implements CommandLog {
         ClusterIdentities.createIdentity(
             context.cluster(), context.environment().nextSecureRandomLong() | 1);
     appendCommand(
-            LogCommand.newBuilder().setBeginTerm(Empty.getDefaultInstance()).setMeasuresElapsedTime(true).setCluster(identity))
+            LogCommand.newBuilder()
+                .setBeginTerm(Empty.getDefaultInstance())
+                .setMeasuresElapsedTime(true)
+                .setCluster(identity))
         .whenComplete(
             (result, error) ->
                 getLoop()

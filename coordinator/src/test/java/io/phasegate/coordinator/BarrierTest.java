@@ -1,6 +1,5 @@
 package io.phasegate.coordinator;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.phasegate.coordinator.TestRequests.createBuild;
 import static io.phasegate.coordinator.TestRequests.createHostEviction;
 import static io.phasegate.coordinator.TestRequests.createPromote;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BarrierTest extends FleetFixture {
   enum Stage {
@@ -231,22 +231,24 @@ class BarrierTest extends FleetFixture {
     waitForPhase(Phase.STABLE);
   }
 
-@ParameterizedTest
-@ValueSource(ints = {-2, 2})
-void contractDelayIgnoresClockJumpAndSurvivesLeaderChange(int jumpDays) {
-  startApplications(1, NEW_BUILD);
-  AdminCommand.Builder start = createStart(FORMAT, 2);
-  start.getStartBuilder().setContractDelayMillis(60_000);
-  executeCommand(start);
-  waitForPhase(Phase.MIGRATED);
-  COORDINATOR_HOSTS.forEach(host -> nodeProcesses.get(host).shiftWallClock(Duration.ofDays(jumpDays)));
-  simulation.runFor(Duration.ofSeconds(35));
-  assertThat(getChangeStatus().getChange().getPhase()).isEqualTo(Phase.MIGRATED);
+  @ParameterizedTest
+  @ValueSource(ints = {-2, 2})
+  void contractDelayIgnoresClockJumpAndSurvivesLeaderChange(int jumpDays) {
+    startApplications(1, NEW_BUILD);
+    AdminCommand.Builder start = createStart(FORMAT, 2);
+    start.getStartBuilder().setContractDelayMillis(60_000);
+    executeCommand(start);
+    waitForPhase(Phase.MIGRATED);
+    COORDINATOR_HOSTS.forEach(
+        host -> nodeProcesses.get(host).shiftWallClock(Duration.ofDays(jumpDays)));
+    simulation.runFor(Duration.ofSeconds(35));
+    assertThat(getChangeStatus().getChange().getPhase()).isEqualTo(Phase.MIGRATED);
 
-  String leader = getStatus().getLeaderNodeId();
-  nodeProcesses.get(leader).kill();
-  startCoordinator(leader);
+    String leader = getStatus().getLeaderNodeId();
+    nodeProcesses.get(leader).kill();
+    startCoordinator(leader);
 
-  assertThat(waitForPhase(Phase.STABLE)).isBetween(Duration.ofSeconds(25), Duration.ofSeconds(40));
-}
+    assertThat(waitForPhase(Phase.STABLE))
+        .isBetween(Duration.ofSeconds(25), Duration.ofSeconds(40));
+  }
 }

@@ -110,4 +110,10 @@ final class ControlOnlyStore extends StubStore {
         },
         Runnable::run);
   }
+
+  @Override
+  public CompletableFuture<Empty> checkLink(int shard) {
+    return updateShard(shard, UnaryOperator.identity())
+        .thenApply(control -> Empty.getDefaultInstance());
+  }
 }

@@ -62,7 +62,11 @@ abstract class FleetFixture {
           new CoordinatorConfig(
               COORDINATOR_HOSTS.stream().map(FleetFixture::createNodeConfig).toList(),
               SESSION_TIMEOUT),
-          Map.of( StoreKind.CACHE, new StoreConfig(
+          Map.of(
+              StoreKind.TABLE,
+              new StoreConfig("external", 4, 1, List.of(), JsonNodeFactory.instance.objectNode()),
+              StoreKind.CACHE,
+              new StoreConfig(
                   StoreConfig.BUILT_IN,
                   1,
                   1,

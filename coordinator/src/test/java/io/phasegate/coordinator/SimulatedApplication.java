@@ -4,6 +4,8 @@ import static io.phasegate.coordinator.TestRequests.createRegisterRequest;
 
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.store.Stores;
+import io.phasegate.membership.ExternalLinks;
 import io.phasegate.membership.MemberListener;
 import io.phasegate.membership.MemberSession;
 import io.phasegate.membership.TrackingTransport;
@@ -13,7 +15,9 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.protocol.ServiceBuild;
+import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedProcess;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +26,10 @@ final class SimulatedApplication implements MemberListener {
   final SimulatedProcess process;
   final TrackingTransport transport;
   final MemberSession session;
+
+  /** This process's view of the external table, whose shards a test can cut off. */
+  final ControlOnlyStore table = new ControlOnlyStore(4, 4);
+
   FleetState state = FleetState.getDefaultInstance();
   boolean admitted;
   boolean hasHungOperation;
@@ -40,7 +48,10 @@ final class SimulatedApplication implements MemberListener {
             transport,
             cluster.coordinator(),
             registration,
-            transport.getPeerChecker(),
+            transport
+                .getPeerChecker()
+                .withLinks(
+                    ExternalLinks.getShared(cluster, new Stores(Map.of(StoreKind.TABLE, table)))),
             this);
     session.start();
   }

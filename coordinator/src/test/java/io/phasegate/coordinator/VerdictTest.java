@@ -272,98 +272,110 @@ class VerdictTest extends FleetFixture {
   }
 
   @Test
-void partitionOfConfirmedLinkBlocksCommitThatWaitsForAnotherMember() {
-  connectToStore(applications.get(1));
-  applications.get(0).process.pause();
-  executeCommand(createStart(FORMAT, 2));
-  simulation.runFor(Duration.ofMillis(500));
-  simulation.getNetwork().dropTraffic(STORE_NODE.id(), "web-1");
-  simulation.runFor(Duration.ofSeconds(1));
-  applications.get(0).process.resume();
+  void partitionOfConfirmedLinkBlocksCommitThatWaitsForAnotherMember() {
+    connectToStore(applications.get(1));
+    applications.get(0).process.pause();
+    executeCommand(createStart(FORMAT, 2));
+    simulation.runFor(Duration.ofMillis(500));
+    simulation.getNetwork().dropTraffic(STORE_NODE.id(), "web-1");
+    simulation.runFor(Duration.ofSeconds(1));
+    applications.get(0).process.resume();
 
-  assertStartBlocked("web-1", "cannot reach nodeId=cache-0");
-}
+    assertStartBlocked("web-1", "cannot reach nodeId=cache-0");
+  }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void partitionAfterCommitBlocksFenceAndCompletion(boolean afterFence) {
-  connectToStore(applications.get(1));
-  applications.get(0).hasHungOperation = !afterFence;
-  cache.unavailableShards.addAll(List.of(0, 1));
-  long epoch = getStatus().getCompletedEpoch();
-  executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
-  simulation.runFor(Duration.ofMillis(500));
-  simulation.getNetwork().dropTraffic(STORE_NODE.id(), "web-1");
-  simulation.runFor(Duration.ofSeconds(1));
-  cache.unavailableShards.clear();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partitionAfterCommitBlocksFenceAndCompletion(boolean afterFence) {
+    connectToStore(applications.get(1));
+    applications.get(0).hasHungOperation = !afterFence;
+    cache.unavailableShards.addAll(List.of(0, 1));
+    long epoch = getStatus().getCompletedEpoch();
+    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
+    simulation.runFor(Duration.ofMillis(500));
+    simulation.getNetwork().dropTraffic(STORE_NODE.id(), "web-1");
+    simulation.runFor(Duration.ofSeconds(1));
+    cache.unavailableShards.clear();
 
-  assertBlocked("web-1", "cannot reach nodeId=cache-0");
-  assertThat(getStatus().getFenceEpoch()).isEqualTo(afterFence ? epoch + 1 : epoch);
-  simulation.getNetwork().healPartitions();
-  waitForPhase(Phase.EXPANDED);
-}
+    assertBlocked("web-1", "cannot reach nodeId=cache-0");
+    assertThat(getStatus().getFenceEpoch()).isEqualTo(afterFence ? epoch + 1 : epoch);
+    simulation.getNetwork().healPartitions();
+    waitForPhase(Phase.EXPANDED);
+  }
 
-@Test
-void memberThatPausesAfterItsConfirmationDoesNotDelayCommit() {
-  long epoch = getStatus().getCompletedEpoch();
-  applications.get(0).process.pause();
-  executeCommand(createStart(FORMAT, 2));
-  simulation.runFor(Duration.ofMillis(100));
-  applications.get(1).process.pause();
-  simulation.runFor(Duration.ofSeconds(2));
-  applications.get(0).process.resume();
-  simulation.runFor(Duration.ofMillis(100));
+  @Test
+  void memberThatPausesAfterItsConfirmationDoesNotDelayCommit() {
+    long epoch = getStatus().getCompletedEpoch();
+    applications.get(0).process.pause();
+    executeCommand(createStart(FORMAT, 2));
+    simulation.runFor(Duration.ofMillis(100));
+    applications.get(1).process.pause();
+    simulation.runFor(Duration.ofSeconds(2));
+    applications.get(0).process.resume();
+    simulation.runFor(Duration.ofMillis(100));
 
-  assertThat(getStatus().getCommittedState().getEpoch()).isEqualTo(epoch + 1);
-}
+    assertThat(getStatus().getCommittedState().getEpoch()).isEqualTo(epoch + 1);
+  }
 
-@Test
-void evictedProcessThatResumesWithoutCoordinatorBlocksAcrossLeaderChange() {
-  connectToStore(applications.get(0));
-  applications.get(0).process.pause();
-  waitForStatus(status -> status.getSessionCount() == applications.size() - 1);
-  simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
-  applications.get(0).process.resume();
-  simulation.runFor(Duration.ofMillis(10));
-  assertStartBlocked("web-0", "PARTITIONED");
+  @Test
+  void evictedProcessThatResumesWithoutCoordinatorBlocksAcrossLeaderChange() {
+    connectToStore(applications.get(0));
+    applications.get(0).process.pause();
+    waitForStatus(status -> status.getSessionCount() == applications.size() - 1);
+    simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
+    applications.get(0).process.resume();
+    simulation.runFor(Duration.ofMillis(10));
+    assertStartBlocked("web-0", "PARTITIONED");
 
-  simulation.getNetwork().dropTraffic("web-0", STORE_NODE.id());
-  killCoordinators();
-  COORDINATOR_HOSTS.forEach(this::startCoordinator);
-  assertStartBlocked("web-0", "UNREACHABLE");
-  simulation.getNetwork().healPartitions();
-  waitForPhase(Phase.STABLE);
-}
+    simulation.getNetwork().dropTraffic("web-0", STORE_NODE.id());
+    killCoordinators();
+    COORDINATOR_HOSTS.forEach(this::startCoordinator);
+    assertStartBlocked("web-0", "UNREACHABLE");
+    simulation.getNetwork().healPartitions();
+    waitForPhase(Phase.STABLE);
+  }
 
-@Test
-void refusedBuildBlocksOnlyUntilItReachesCoordinator() {
-  SimulatedApplication old = startApplication("old", OLD_BUILD);
-  old.process.pause();
-  executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
-  waitForPhase(Phase.EXPANDED);
-  simulation.getNetwork().partitionHosts(List.of("old"), COORDINATOR_HOSTS);
-  old.process.resume();
-  simulation.addInvariant(() -> storeMember.getSessionActivity().recordRequest(old.session.getIdentity().getSessionId()));
-  executeCommand(TestRequests.createPromote(FORMAT));
-  assertBlocked("old", "PARTITIONED");
+  @Test
+  void refusedBuildBlocksOnlyUntilItReachesCoordinator() {
+    SimulatedApplication old = startApplication("old", OLD_BUILD);
+    old.process.pause();
+    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
+    waitForPhase(Phase.EXPANDED);
+    simulation.getNetwork().partitionHosts(List.of("old"), COORDINATOR_HOSTS);
+    old.process.resume();
+    simulation.addInvariant(
+        () ->
+            storeMember
+                .getSessionActivity()
+                .recordRequest(old.session.getIdentity().getSessionId()));
+    executeCommand(TestRequests.createPromote(FORMAT));
+    assertBlocked("old", "PARTITIONED");
 
-  simulation.getNetwork().healPartitions();
-  waitForPhase(Phase.STABLE);
-  assertThat(old.refusal.getCode()).isEqualTo(ErrorCode.NOT_ADMITTED);
-}
+    simulation.getNetwork().healPartitions();
+    waitForPhase(Phase.STABLE);
+    assertThat(old.refusal.getCode()).isEqualTo(ErrorCode.NOT_ADMITTED);
+  }
 
-@Test
-void hookDoesNotEvictProcessThatStoreHears() {
-  long sessionId = applications.get(0).session.getIdentity().getSessionId();
-  simulation.addInvariant(() -> storeMember.getSessionActivity().recordRequest(sessionId));
-  terminatedHosts.add("web-0");
-  rejectCoordinatorTraffic("web-0");
+  @Test
+  void hookDoesNotEvictProcessThatStoreHears() {
+    long sessionId = applications.get(0).session.getIdentity().getSessionId();
+    simulation.addInvariant(() -> storeMember.getSessionActivity().recordRequest(sessionId));
+    terminatedHosts.add("web-0");
+    rejectCoordinatorTraffic("web-0");
 
-  assertStartBlocked("web-0", "PARTITIONED");
-  assertThat(getStatus().getSessionCount()).isEqualTo(applications.size());
-}
+    assertStartBlocked("web-0", "PARTITIONED");
+    assertThat(getStatus().getSessionCount()).isEqualTo(applications.size());
+  }
 
-private static void connectToStore(SimulatedApplication application) {
+  @Test
+  void applicationThatCannotReachExternalServerBlocks() {
+    applications.get(0).table.unavailableShards.add(1);
+    assertStartBlocked("web-0", "cannot reach nodeId=table-server-2");
+    applications.get(0).table.unavailableShards.clear();
+    waitForPhase(Phase.STABLE);
+  }
+
+  private static void connectToStore(SimulatedApplication application) {
     application
         .transport
         .openChannel(STORE_NODE.address())

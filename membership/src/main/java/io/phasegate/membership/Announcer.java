@@ -1,8 +1,9 @@
 package io.phasegate.membership;
 
-import java.time.Duration;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.MemberIdentity;
+import java.time.Duration;
+
 /**
  * Announces a process to the stores while the leader does not answer it. The process then blocks
  * forward steps even if it is idle or no longer a member. Confined to its session's executor.
@@ -18,7 +19,11 @@ final class Announcer {
   private long lastAnsweredCallNanos;
   private long callStartNanos;
 
-  Announcer(Environment environment, PeerChecker peerChecker, MemberIdentity identity, Duration sessionTimeout) {
+  Announcer(
+      Environment environment,
+      PeerChecker peerChecker,
+      MemberIdentity identity,
+      Duration sessionTimeout) {
     this.environment = environment;
     this.peerChecker = peerChecker;
     this.identity = identity;
@@ -40,7 +45,8 @@ final class Announcer {
   }
 
   void announceIfDisconnected() {
-    if (!lastCallAnswered || environment.getMonotonicNanos() - lastAnsweredCallNanos >= sessionTimeout.toNanos()) {
+    if (!lastCallAnswered
+        || environment.getMonotonicNanos() - lastAnsweredCallNanos >= sessionTimeout.toNanos()) {
       peerChecker.announceProcess(identity);
     }
   }

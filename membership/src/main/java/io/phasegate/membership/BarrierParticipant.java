@@ -1,14 +1,13 @@
 package io.phasegate.membership;
 
-import io.phasegate.protocol.LinkCheck;
-import io.phasegate.protocol.LinkEvidence;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.ConfirmRound;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.Heartbeat;
+import io.phasegate.protocol.LinkCheck;
+import io.phasegate.protocol.LinkEvidence;
 import io.phasegate.protocol.RegisterRequest;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 
@@ -82,19 +81,23 @@ final class BarrierParticipant {
    * unless it is old. One report covers both.
    */
   void confirmRound(ConfirmRound round, LinkCheck check) {
-    boolean confirms = round.getId() > progress.getConfirmedRound() && findIncompatibility(round.getProposedState()).isEmpty();
+    boolean confirms =
+        round.getId() > progress.getConfirmedRound()
+            && findIncompatibility(round.getProposedState()).isEmpty();
     if (confirms) {
       progress.setConfirmedRound(round.getId());
     }
     if (check.getId() > receivedCheckId) {
       receivedCheckId = check.getId();
-      peerChecker.checkLinks(environment, check, state.getCacheReplicaMap()).thenAcceptAsync(this::recordEvidence, executor);
+      peerChecker
+          .checkLinks(environment, check, state.getCacheReplicaMap())
+          .thenAcceptAsync(this::recordEvidence, executor);
     } else if (confirms) {
       progressListener.run();
     }
   }
 
-void warmUpPeerCheck() {
+  void warmUpPeerCheck() {
     peerChecker.warmUp(environment, state.getCacheReplicaMap());
   }
 
@@ -105,7 +108,7 @@ void warmUpPeerCheck() {
     }
   }
 
-/**
+  /**
    * Returns the member's progress under the next sequence number. It omits an epoch that came only
    * from a store's refusal, because that would hide a one-way partition from the leader.
    */

@@ -1,22 +1,23 @@
 package io.phasegate.membership;
 
 import io.phasegate.core.config.Address;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.phasegate.protocol.CacheReplicaMap;
-import java.time.Duration;
-import io.phasegate.protocol.Empty;
-import io.phasegate.core.runtime.Environment;
-import java.util.function.Function;
-import io.phasegate.protocol.LinkCheck;
-import java.util.List;
-import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.core.config.NodeConfig;
-import java.util.function.ObjLongConsumer;
-import java.util.Optional;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.LinkCheck;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.rpc.ProbeResult;
 import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
+
 /** A process's own connections to built-in nodes. Thread-safe. */
 public final class DirectLinks implements Links {
   /** Bounds the traffic of a coordinator outage. Later announcements go to the next nodes. */
@@ -28,7 +29,10 @@ public final class DirectLinks implements Links {
   private final AtomicInteger announcementCount = new AtomicInteger();
 
   /** Covers those of {@code nodes} for whose address {@code channelFinder} has a channel. */
-  public DirectLinks(Transport transport, List<NodeConfig> nodes, Function<Address, Optional<RpcChannel>> channelFinder) {
+  public DirectLinks(
+      Transport transport,
+      List<NodeConfig> nodes,
+      Function<Address, Optional<RpcChannel>> channelFinder) {
     this.transport = transport;
     this.nodes = nodes;
     this.channelFinder = channelFinder;
@@ -41,7 +45,11 @@ public final class DirectLinks implements Links {
   }
 
   @Override
-  public List<String> checkLinks(Environment environment, LinkCheck check, CacheReplicaMap replicaMap, ObjLongConsumer<String> passListener) {
+  public List<String> checkLinks(
+      Environment environment,
+      LinkCheck check,
+      CacheReplicaMap replicaMap,
+      ObjLongConsumer<String> passListener) {
     List<String> nodeIds = new ArrayList<>();
     for (NodeConfig node : nodes) {
       Address address = resolveAddress(node, replicaMap);
@@ -50,17 +58,23 @@ public final class DirectLinks implements Links {
         continue;
       }
       nodeIds.add(node.id());
-      channel.get()
-          .call(SessionMethods.CHECK_PEER, Empty.getDefaultInstance(), Duration.ofMillis(check.getMaxAgeMillis()))
+      channel
+          .get()
+          .call(
+              SessionMethods.CHECK_PEER,
+              Empty.getDefaultInstance(),
+              Duration.ofMillis(check.getMaxAgeMillis()))
           .thenRun(() -> passListener.accept(node.id(), check.getId()));
       if (check.getPausedNodeIdsList().contains(node.id())) {
         // The probe of a paused node lasts for its whole timeout, and must end before the report.
-        transport.probe(address, Duration.ofMillis(check.getTimeoutMillis() / 2))
-            .thenAccept(result -> {
-              if (result instanceof ProbeResult.Silent) {
-                passListener.accept(node.id(), check.getId());
-              }
-            });
+        transport
+            .probe(address, Duration.ofMillis(check.getTimeoutMillis() / 2))
+            .thenAccept(
+                result -> {
+                  if (result instanceof ProbeResult.Silent) {
+                    passListener.accept(node.id(), check.getId());
+                  }
+                });
       }
     }
     return nodeIds;
@@ -68,9 +82,13 @@ public final class DirectLinks implements Links {
 
   @Override
   public void announceProcess(MemberIdentity identity) {
-    List<RpcChannel> channels = nodes.stream().flatMap(node -> channelFinder.apply(node.address()).stream()).toList();
+    List<RpcChannel> channels =
+        nodes.stream().flatMap(node -> channelFinder.apply(node.address()).stream()).toList();
     for (int count = 0; count < Math.min(NODES_PER_ANNOUNCEMENT, channels.size()); count++) {
-      channels.get(Math.floorMod(identity.getSessionId() + announcementCount.getAndIncrement(), channels.size()))
+      channels
+          .get(
+              Math.floorMod(
+                  identity.getSessionId() + announcementCount.getAndIncrement(), channels.size()))
           .send(SessionMethods.ANNOUNCE, identity);
     }
   }

@@ -1,18 +1,19 @@
 package io.phasegate.membership;
 
-import java.util.ArrayList;
-import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.core.config.ClusterConfig;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.Stores;
+import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.LinkCheck;
+import io.phasegate.protocol.MemberIdentity;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.phasegate.protocol.MemberIdentity;
-import java.util.function.ObjLongConsumer;
 import java.util.Set;
-import io.phasegate.core.store.Stores;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ObjLongConsumer;
+
 /**
  * An application's links to external servers. An adapter's call can stay pending for many checks,
  * so each server has at most one check and one announcement in progress. Thread-safe.
@@ -32,19 +33,30 @@ public final class ExternalLinks implements Links {
 
   /** Returns the instance that all sessions of {@code stores} share. */
   public static ExternalLinks getShared(ClusterConfig cluster, Stores stores) {
-    return stores.getSharedObject(ExternalLinks.class, ExternalLinks.class, () -> new ExternalLinks(ExternalServer.listServers(cluster, stores)));
+    return stores.getSharedObject(
+        ExternalLinks.class,
+        ExternalLinks.class,
+        () -> new ExternalLinks(ExternalServer.listServers(cluster, stores)));
   }
 
   @Override
-  public List<String> checkLinks(Environment environment, LinkCheck check, CacheReplicaMap replicaMap, ObjLongConsumer<String> passListener) {
+  public List<String> checkLinks(
+      Environment environment,
+      LinkCheck check,
+      CacheReplicaMap replicaMap,
+      ObjLongConsumer<String> passListener) {
     List<String> serverIds = new ArrayList<>();
     for (ExternalServer server : servers) {
       if (!check.getExcludedNodeIdsList().contains(server.id())) {
         serverIds.add(server.id());
-        ServerCheck current = latestChecks.compute(server.id(), (id, previous) ->
-            previous == null || (previous.response().isDone() && previous.checkId() < check.getId())
-                ? new ServerCheck(check.getId(), server.store().checkLink(server.shard()))
-                : previous);
+        ServerCheck current =
+            latestChecks.compute(
+                server.id(),
+                (id, previous) ->
+                    previous == null
+                            || (previous.response().isDone() && previous.checkId() < check.getId())
+                        ? new ServerCheck(check.getId(), server.store().checkLink(server.shard()))
+                        : previous);
         current.response().thenRun(() -> passListener.accept(server.id(), current.checkId()));
       }
     }
@@ -56,7 +68,9 @@ public final class ExternalLinks implements Links {
     for (ExternalServer server : servers) {
       Announcement announcement = new Announcement(server.id(), identity.getSessionId());
       if (pendingAnnouncements.add(announcement)) {
-        server.store().announceSession(server.shard(), identity.getSessionId())
+        server
+            .store()
+            .announceSession(server.shard(), identity.getSessionId())
             .whenComplete((response, error) -> pendingAnnouncements.remove(announcement));
       }
     }

@@ -1,11 +1,12 @@
 package io.phasegate.membership;
 
-import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.LinkCheck;
-import java.util.List;
 import io.phasegate.protocol.MemberIdentity;
+import java.util.List;
 import java.util.function.ObjLongConsumer;
+
 /** Some links of a process to nodes or external servers. Thread-safe. */
 @FunctionalInterface
 public interface Links {
@@ -14,7 +15,11 @@ public interface Links {
    *
    * @param passListener receives a node ID and the ID of a check that its link has passed
    */
-  List<String> checkLinks(Environment environment, LinkCheck check, CacheReplicaMap replicaMap, ObjLongConsumer<String> passListener);
+  List<String> checkLinks(
+      Environment environment,
+      LinkCheck check,
+      CacheReplicaMap replicaMap,
+      ObjLongConsumer<String> passListener);
 
   /** Tells some of the other ends that {@code identity} runs but cannot reach the coordinator. */
   default void announceProcess(MemberIdentity identity) {}

@@ -29,6 +29,6 @@ public interface MemberListener {
   /** Adds what was measured since the previous heartbeat. */
   default void addStatistics(Heartbeat.Builder heartbeat) {}
 
-/** Adds the processes that a node has heard since its previous heartbeat or report. */
-default void addHeardProcesses(Heartbeat.Builder heartbeat) {}
+  /** Adds the processes that a node has heard since its previous heartbeat or report. */
+  default void addHeardProcesses(Heartbeat.Builder heartbeat) {}
 }

@@ -1,6 +1,5 @@
 package io.phasegate.membership;
 
-import io.phasegate.protocol.MemberKind;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.CoordinatorConfig;
@@ -14,6 +13,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.protocol.MemberKind;
 import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.protocol.UnregisteredProcess;
 import io.phasegate.rpc.Listener;
@@ -48,7 +48,7 @@ public final class MemberSession {
   private final RegisterRequest registration;
   private final CoordinatorLink link;
   private final BarrierParticipant barrier;
-private final Announcer announcer;
+  private final Announcer announcer;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
   private volatile boolean admittedByShard;
@@ -81,10 +81,14 @@ private final Announcer announcer;
             new Address(identity.getHost(), identity.getProbePort()), identity.getSessionId());
     this.registration =
         registration.toBuilder()
-            .setIdentity(identity.toBuilder().setProbePort(probePort.getAddress().port()).setNetworkId(probePort.getNetworkId()))
+            .setIdentity(
+                identity.toBuilder()
+                    .setProbePort(probePort.getAddress().port())
+                    .setNetworkId(probePort.getNetworkId()))
             .build();
-    this.announcer = new Announcer(environment, peerChecker, this.registration.getIdentity(), sessionTimeout);
-RpcHandlers pushHandlers = new RpcHandlers();
+    this.announcer =
+        new Announcer(environment, peerChecker, this.registration.getIdentity(), sessionTimeout);
+    RpcHandlers pushHandlers = new RpcHandlers();
     this.link = new CoordinatorLink(environment, transport, coordinator, pushHandlers);
     this.barrier =
         new BarrierParticipant(
@@ -100,17 +104,19 @@ RpcHandlers pushHandlers = new RpcHandlers();
   /** Starts to register. The listener receives the result. */
   public void start() {
     executor.execute(this::callCoordinator);
-executor.execute(this::announceRepeatedly);
-}
-
-private void announceRepeatedly() {
-  if (closing) { return; }
-  scheduleTask(Announcer.INTERVAL, this::announceRepeatedly);
-  // An application that was never admitted cannot use the stores.
-  if (registration.getKind() == MemberKind.NODE || barrier.getKnownEpoch() > 0) {
-    announcer.announceIfDisconnected();
+    executor.execute(this::announceRepeatedly);
   }
-}
+
+  private void announceRepeatedly() {
+    if (closing) {
+      return;
+    }
+    scheduleTask(Announcer.INTERVAL, this::announceRepeatedly);
+    // An application that was never admitted cannot use the stores.
+    if (registration.getKind() == MemberKind.NODE || barrier.getKnownEpoch() > 0) {
+      announcer.announceIfDisconnected();
+    }
+  }
 
   public MemberIdentity getIdentity() {
     return registration.getIdentity();
@@ -187,7 +193,7 @@ private void announceRepeatedly() {
       return;
     }
     callInProgress = true;
-announcer.recordCallStart();
+    announcer.recordCallStart();
     boolean registering = !registered;
     (registering ? sendRegistration() : sendHeartbeat())
         .whenComplete(
@@ -219,14 +225,14 @@ announcer.recordCallStart();
     barrier.warmUpPeerCheck();
     Heartbeat.Builder heartbeat = barrier.createReport().toBuilder();
     listener.addHeardProcesses(heartbeat);
-listener.addStatistics(heartbeat);
+    listener.addStatistics(heartbeat);
     return link.call(SessionMethods.HEARTBEAT, heartbeat.build());
   }
 
   private void sendReport() {
     Heartbeat.Builder report = barrier.createReport().toBuilder();
-listener.addHeardProcesses(report);
-link.send(SessionMethods.REPORT, report.build());
+    listener.addHeardProcesses(report);
+    link.send(SessionMethods.REPORT, report.build());
   }
 
   private void handleResponse(Directive response) {
@@ -247,7 +253,7 @@ link.send(SessionMethods.REPORT, report.build());
   private void handleFailure(PhasegateException failure, boolean registering) {
     if (failure.isRetryable() || failure.getCode() == ErrorCode.INTERNAL) {
       link.recordFailure(failure);
-announcer.recordFailure();
+      announcer.recordFailure();
       coordinatorUnavailable = link.isLeaderUnavailable();
       scheduleCall(link.drawReconnectDelay());
       return;
@@ -263,7 +269,7 @@ announcer.recordFailure();
 
   private void recordLeaderAnswer() {
     link.recordLeaderAnswer();
-announcer.recordAnswer();
+    announcer.recordAnswer();
     coordinatorUnavailable = false;
   }
 

@@ -61,11 +61,18 @@ public final class NodeMember implements AutoCloseable {
                         .setInstance(node.id()))
                 .setKind(MemberKind.NODE)
                 .build(),
-            new PeerChecker(new DirectLinks(context.transport(), peers, address -> Optional.of(channels.getChannel(address)))),
+            new PeerChecker(
+                new DirectLinks(
+                    context.transport(),
+                    peers,
+                    address -> Optional.of(channels.getChannel(address)))),
             new NodeListener(fenceListener));
     context.handlers().registerOneWay(SessionMethods.CHECK_PEER, (peer, request) -> {});
-    context.handlers().registerOneWay(SessionMethods.ANNOUNCE, (peer, identity) -> activity.recordAnnouncement(identity));
-session.start();
+    context
+        .handlers()
+        .registerOneWay(
+            SessionMethods.ANNOUNCE, (peer, identity) -> activity.recordAnnouncement(identity));
+    session.start();
   }
 
   /**
@@ -153,7 +160,9 @@ session.start();
 
     @Override
     public void handleResponse(Directive response) {
-      if (response.hasWatchList()) { activity.watchSessions(response.getWatchList()); }
+      if (response.hasWatchList()) {
+        activity.watchSessions(response.getWatchList());
+      }
       if (!registrationAnswered) {
         registrationAnswered = true;
         startNumber = response.getStartNumber();
@@ -161,9 +170,12 @@ session.start();
       }
     }
 
-    @Override public void addHeardProcesses(Heartbeat.Builder heartbeat) { activity.drainHeardProcesses(heartbeat); }
+    @Override
+    public void addHeardProcesses(Heartbeat.Builder heartbeat) {
+      activity.drainHeardProcesses(heartbeat);
+    }
 
-@Override
+    @Override
     public void addStatistics(Heartbeat.Builder heartbeat) {
       activity.drainTo(heartbeat);
       heartbeat.setUnreadyReason(unreadyReason.get().orElse(""));

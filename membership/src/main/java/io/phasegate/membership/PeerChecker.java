@@ -1,20 +1,21 @@
 package io.phasegate.membership;
 
-import java.util.ArrayList;
-import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.core.runtime.Cancellable;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.phasegate.core.runtime.Environment;
-import java.util.HashMap;
+import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.LinkCheck;
 import io.phasegate.protocol.LinkEvidence;
+import io.phasegate.protocol.MemberIdentity;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import io.phasegate.protocol.MemberIdentity;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Collects the evidence that a process's links work. Sessions that share connections share an
  * instance, and so send one call per link and check. Thread-safe.
@@ -68,10 +69,13 @@ public final class PeerChecker {
    * Completes when every link has passed {@code check}, or at its timeout, and never fails. A check
    * that is not the newest gets the result of the newest.
    */
-  public CompletableFuture<LinkEvidence> checkLinks(Environment environment, LinkCheck check, CacheReplicaMap replicaMap) {
+  public CompletableFuture<LinkEvidence> checkLinks(
+      Environment environment, LinkCheck check, CacheReplicaMap replicaMap) {
     CompletableFuture<LinkEvidence> result = checkOwnLinks(environment, check, replicaMap);
-    return parent == null ? result
-        : result.thenCombine(parent.checkLinks(environment, check, replicaMap), PeerChecker::mergeEvidence);
+    return parent == null
+        ? result
+        : result.thenCombine(
+            parent.checkLinks(environment, check, replicaMap), PeerChecker::mergeEvidence);
   }
 
   /** Combines the evidence on two disjoint sets of links. */
@@ -82,7 +86,8 @@ public final class PeerChecker {
         .build();
   }
 
-  private CompletableFuture<LinkEvidence> checkOwnLinks(Environment environment, LinkCheck check, CacheReplicaMap replicaMap) {
+  private CompletableFuture<LinkEvidence> checkOwnLinks(
+      Environment environment, LinkCheck check, CacheReplicaMap replicaMap) {
     CompletableFuture<LinkEvidence> result = new CompletableFuture<>();
     synchronized (this) {
       if (check.getId() <= lastCheckId) {
@@ -91,11 +96,15 @@ public final class PeerChecker {
       lastCheckId = check.getId();
       lastResult = result;
     }
-    PendingCheck pending = new PendingCheck(check.getId(),
-        new LinkedHashSet<>(links.checkLinks(environment, check, replicaMap, this::recordPass)),
-        new CompletableFuture<>());
+    PendingCheck pending =
+        new PendingCheck(
+            check.getId(),
+            new LinkedHashSet<>(links.checkLinks(environment, check, replicaMap, this::recordPass)),
+            new CompletableFuture<>());
     if (addPendingCheck(pending)) {
-      Cancellable timer = environment.schedule(Duration.ofMillis(check.getTimeoutMillis()), () -> pending.ended().complete(null));
+      Cancellable timer =
+          environment.schedule(
+              Duration.ofMillis(check.getTimeoutMillis()), () -> pending.ended().complete(null));
       pending.ended().thenRun(timer::cancel);
     } else {
       pending.ended().complete(null);
@@ -106,7 +115,9 @@ public final class PeerChecker {
 
   /** Returns false if every link has passed already. */
   private synchronized boolean addPendingCheck(PendingCheck check) {
-    check.awaitedNodeIds().removeIf(nodeId -> passedCheckIds.getOrDefault(nodeId, 0L) >= check.id());
+    check
+        .awaitedNodeIds()
+        .removeIf(nodeId -> passedCheckIds.getOrDefault(nodeId, 0L) >= check.id());
     pendingChecks.add(check);
     return !check.awaitedNodeIds().isEmpty();
   }
@@ -114,7 +125,10 @@ public final class PeerChecker {
   private synchronized LinkEvidence endCheck(PendingCheck check) {
     pendingChecks.removeIf(other -> other.id() == check.id());
     LinkEvidence.Builder evidence = LinkEvidence.newBuilder().setCheckId(check.id());
-    check.awaitedNodeIds().forEach(nodeId -> evidence.putLaggingLinks(nodeId, passedCheckIds.getOrDefault(nodeId, 0L)));
+    check
+        .awaitedNodeIds()
+        .forEach(
+            nodeId -> evidence.putLaggingLinks(nodeId, passedCheckIds.getOrDefault(nodeId, 0L)));
     return evidence.build();
   }
 
@@ -127,7 +141,9 @@ public final class PeerChecker {
     synchronized (this) {
       passedCheckIds.merge(nodeId, checkId, Math::max);
       for (PendingCheck check : pendingChecks) {
-        if (check.id() <= checkId && check.awaitedNodeIds().remove(nodeId) && check.awaitedNodeIds().isEmpty()) {
+        if (check.id() <= checkId
+            && check.awaitedNodeIds().remove(nodeId)
+            && check.awaitedNodeIds().isEmpty()) {
           passedChecks.add(check);
         }
       }

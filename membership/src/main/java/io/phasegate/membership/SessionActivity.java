@@ -1,29 +1,28 @@
 package io.phasegate.membership;
 
 import io.phasegate.core.Limits;
-import java.util.LinkedHashSet;
-import io.phasegate.protocol.MemberIdentity;
-import java.util.Set;
-import io.phasegate.protocol.WatchList;
 import io.phasegate.protocol.Heartbeat;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.StaleWriter;
+import io.phasegate.protocol.WatchList;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** What a store node observes of application sessions between two heartbeats. Thread-safe. */
 public final class SessionActivity {
   private static final int MAX_STALE_WRITER_COUNT = 64;
-private static final int MAX_ANNOUNCEMENT_COUNT = 64;
-private static final int MAX_IDENTITY_BYTES = 4096;
+  private static final int MAX_ANNOUNCEMENT_COUNT = 64;
+  private static final int MAX_IDENTITY_BYTES = 4096;
 
   // Replaced, never modified, so that the request path takes no lock.
   private volatile Map<Long, AtomicBoolean> heardFlags = Map.of();
   private final Map<Long, StaleWriter.Builder> staleWriters = new LinkedHashMap<>();
-private final Set<MemberIdentity> announcedProcesses = new LinkedHashSet<>();
-private long watchListId;
+  private final Set<MemberIdentity> announcedProcesses = new LinkedHashSet<>();
+  private long watchListId;
 
   /**
    * Records a request of {@code sessionId}, accepted or not. If the session is silent to the
@@ -59,7 +58,9 @@ private long watchListId;
 
   synchronized void watchSessions(WatchList watchList) {
     Map<Long, AtomicBoolean> flags = new LinkedHashMap<>();
-    watchList.getSessionIdsList().forEach(id -> flags.put(id, heardFlags.getOrDefault(id, new AtomicBoolean())));
+    watchList
+        .getSessionIdsList()
+        .forEach(id -> flags.put(id, heardFlags.getOrDefault(id, new AtomicBoolean())));
     heardFlags = flags;
     watchListId = watchList.getId();
   }
@@ -67,16 +68,16 @@ private long watchListId;
   synchronized void drainHeardProcesses(Heartbeat.Builder heartbeat) {
     heartbeat.setWatchListId(watchListId).addAllAnnouncedProcesses(announcedProcesses);
     announcedProcesses.clear();
-heardFlags.forEach(
+    heardFlags.forEach(
         (sessionId, heard) -> {
           if (heard.getAndSet(false)) {
             heartbeat.addHeardSessionIds(sessionId);
           }
         });
-    }
+  }
 
-synchronized void drainTo(Heartbeat.Builder heartbeat) {
-staleWriters.values().forEach(heartbeat::addStaleWriters);
+  synchronized void drainTo(Heartbeat.Builder heartbeat) {
+    staleWriters.values().forEach(heartbeat::addStaleWriters);
     staleWriters.clear();
   }
 }

@@ -1,11 +1,11 @@
 package io.phasegate.membership;
 
-import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.DelegatedProbe;
 import io.phasegate.protocol.DeregisterRequest;
 import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.Heartbeat;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.ProbeReport;
 import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.rpc.Priority;
@@ -86,7 +86,13 @@ public final class SessionMethods {
 
   /** One-way, to a node, from a process that the leader does not answer. */
   public static final RpcMethod<MemberIdentity, Empty> ANNOUNCE =
-      new RpcMethod<>(260, "session.announce", MemberIdentity.parser(), Empty.parser(), Priority.CONTROL, MEMBER_ROLES);
+      new RpcMethod<>(
+          260,
+          "session.announce",
+          MemberIdentity.parser(),
+          Empty.parser(),
+          Priority.CONTROL,
+          MEMBER_ROLES);
 
   /** Served by every node and relay, for link checks. */
   public static final RpcMethod<Empty, Empty> CHECK_PEER =

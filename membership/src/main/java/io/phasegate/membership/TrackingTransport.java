@@ -10,13 +10,11 @@ import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.rpc.Transport;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A transport that records which store nodes a process has called. An application opens its stores
@@ -30,19 +28,24 @@ public final class TrackingTransport extends ForwardingTransport {
     super(delegate);
     List<NodeConfig> nodes =
         cluster.stores().values().stream().flatMap(store -> store.nodes().stream()).toList();
-    Links directLinks = new DirectLinks(delegate, nodes, address -> Optional.ofNullable(usedChannels.get(address)));
-    this.peerChecker = delegate instanceof RoutedLinks routedLinks
-        ? new PeerChecker(routedLinks).withLinks(directLinks) : new PeerChecker(directLinks);
+    Links directLinks =
+        new DirectLinks(delegate, nodes, address -> Optional.ofNullable(usedChannels.get(address)));
+    this.peerChecker =
+        delegate instanceof RoutedLinks routedLinks
+            ? new PeerChecker(routedLinks).withLinks(directLinks)
+            : new PeerChecker(directLinks);
   }
 
-public PeerChecker getPeerChecker() {
+  public PeerChecker getPeerChecker() {
     return peerChecker;
   }
 
   @Override
   public RpcChannel openChannel(Address address, RpcHandlers pushHandlers) {
     RpcChannel channel = delegate.openChannel(address, pushHandlers);
-return delegate instanceof RoutedLinks routedLinks && routedLinks.isRouted(address) ? channel : new TrackedChannel(address, channel);
+    return delegate instanceof RoutedLinks routedLinks && routedLinks.isRouted(address)
+        ? channel
+        : new TrackedChannel(address, channel);
   }
 
   @Override
@@ -64,10 +67,10 @@ return delegate instanceof RoutedLinks routedLinks && routedLinks.isRouted(addre
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
         RpcMethod<Q, R> method, Q request, Duration timeout) {
       recordUse();
-return channel.call(method, request, timeout);
-}
+      return channel.call(method, request, timeout);
+    }
 
-@Override
+    @Override
     public <Q extends MessageLite> void send(RpcMethod<Q, ?> method, Q message) {
       recordUse();
       channel.send(method, message);
@@ -78,9 +81,9 @@ return channel.call(method, request, timeout);
         usedChannels.put(address, this);
         used = true;
       }
-      }
+    }
 
-@Override
+    @Override
     public void execute(Runnable task) {
       channel.execute(task);
     }

@@ -1,7 +1,5 @@
 package io.phasegate.membership;
 
-import io.phasegate.protocol.LinkCheck;
-import io.phasegate.protocol.WatchList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -19,10 +17,12 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.Heartbeat;
+import io.phasegate.protocol.LinkCheck;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.ProbeReport;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.StoreKind;
+import io.phasegate.protocol.WatchList;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.Peer;
 import io.phasegate.rpc.ProbeResult;
@@ -91,7 +91,9 @@ class NodeMemberTest {
 
     pushDirective(
         Directive.newBuilder()
-            .setRound(ConfirmRound.newBuilder().setId(9)).setLinkCheck(LinkCheck.newBuilder().setId(7).setTimeoutMillis(5).setMaxAgeMillis(900)));
+            .setRound(ConfirmRound.newBuilder().setId(9))
+            .setLinkCheck(
+                LinkCheck.newBuilder().setId(7).setTimeoutMillis(5).setMaxAgeMillis(900)));
 
     assertThat(reports).extracting(Heartbeat::getConfirmedRound).containsExactly(9L);
     assertThat(reports.get(0).getLinkEvidence().getLaggingLinksMap()).containsOnlyKeys("cache-3");

@@ -1,6 +1,5 @@
 package io.phasegate.membership;
 
-import io.phasegate.protocol.LinkCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -11,9 +10,9 @@ import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.protocol.CacheReplicaMap;
-import io.phasegate.protocol.ConfirmRound;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.LinkCheck;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.simulator.SimulatedProcess;
@@ -36,7 +35,7 @@ class TrackingTransportTest {
   private final TrackingTransport transport =
       new TrackingTransport(createCluster(), process.createTransport());
   private int receivedCount;
-private long lastCheckId = 1;
+  private long lastCheckId = 1;
 
   @Test
   void checksEveryLinkThatWasUsed() {
@@ -54,7 +53,7 @@ private long lastCheckId = 1;
     }
     simulation.runFor(Duration.ofSeconds(2));
     simulation.getNetwork().dropTraffic("web", "cache-99");
-simulation.getNetwork().dropTraffic("web", "cache-2");
+    simulation.getNetwork().dropTraffic("web", "cache-2");
     receivedCount = 0;
 
     List<String> unreachableNodeIds = findUnreachableNodes();
@@ -66,9 +65,13 @@ simulation.getNetwork().dropTraffic("web", "cache-2");
   @Test
   void refusedCheckFailsOnlyItsLinkUntilNextCheck() {
     startNode(0, () -> {});
-    startNode(1, () -> {
-      if (receivedCount <= 4) { throw new PhasegateException(ErrorCode.OVERLOADED, "receivedCount=" + receivedCount); }
-    });
+    startNode(
+        1,
+        () -> {
+          if (receivedCount <= 4) {
+            throw new PhasegateException(ErrorCode.OVERLOADED, "receivedCount=" + receivedCount);
+          }
+        });
 
     assertThat(findUnreachableNodes()).containsExactly("cache-2");
     assertThat(findUnreachableNodes()).isEmpty();
@@ -86,7 +89,7 @@ simulation.getNetwork().dropTraffic("web", "cache-2");
     assertThat(findUnreachableNodes()).isEmpty();
   }
 
-/** Starts a node that runs {@code checkHandler} for each call, and calls it once. */
+  /** Starts a node that runs {@code checkHandler} for each call, and calls it once. */
   private void startNode(int index, Runnable checkHandler) {
     NodeConfig node = nodes.get(index);
     RpcHandlers handlers = new RpcHandlers();
@@ -104,11 +107,23 @@ simulation.getNetwork().dropTraffic("web", "cache-2");
   }
 
   private List<String> findUnreachableNodes() {
-LinkCheck check = LinkCheck.newBuilder().setId(++lastCheckId).setTimeoutMillis(200).setMaxAgeMillis(900).build();
-return List.copyOf(simulation.awaitResult(transport.getPeerChecker().checkLinks(process, check, CacheReplicaMap.getDefaultInstance())).getLaggingLinksMap().keySet());
-}
+    LinkCheck check =
+        LinkCheck.newBuilder()
+            .setId(++lastCheckId)
+            .setTimeoutMillis(200)
+            .setMaxAgeMillis(900)
+            .build();
+    return List.copyOf(
+        simulation
+            .awaitResult(
+                transport
+                    .getPeerChecker()
+                    .checkLinks(process, check, CacheReplicaMap.getDefaultInstance()))
+            .getLaggingLinksMap()
+            .keySet());
+  }
 
-private ClusterConfig createCluster() {
+  private ClusterConfig createCluster() {
     return new ClusterConfig(
         "test",
         Path.of("/data"),

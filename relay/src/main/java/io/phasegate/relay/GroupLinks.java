@@ -1,20 +1,20 @@
 package io.phasegate.relay;
 
-import java.util.Arrays;
-import io.phasegate.protocol.CacheReplicaMap;
-import io.phasegate.membership.DirectLinks;
-import java.time.Duration;
-import io.phasegate.core.runtime.Environment;
-import java.util.stream.IntStream;
-import io.phasegate.protocol.LinkCheck;
-import io.phasegate.membership.Links;
-import java.util.List;
 import io.phasegate.core.config.NodeConfig;
-import java.util.function.ObjLongConsumer;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.membership.DirectLinks;
+import io.phasegate.membership.Links;
+import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.LinkCheck;
 import io.phasegate.protocol.RelayCheckRequest;
 import io.phasegate.rpc.RpcChannel;
-import java.util.function.Supplier;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Checks a process's paths to the nodes of one group, with one call to a relay that checks its own
@@ -46,28 +46,50 @@ final class GroupLinks implements Links {
   }
 
   @Override
-  public List<String> checkLinks(Environment environment, LinkCheck check, CacheReplicaMap replicaMap, ObjLongConsumer<String> passListener) {
-    int[] indexes = IntStream.range(0, nodes.size()).filter(index -> isChecked(nodes.get(index), check, replicaMap)).toArray();
+  public List<String> checkLinks(
+      Environment environment,
+      LinkCheck check,
+      CacheReplicaMap replicaMap,
+      ObjLongConsumer<String> passListener) {
+    int[] indexes =
+        IntStream.range(0, nodes.size())
+            .filter(index -> isChecked(nodes.get(index), check, replicaMap))
+            .toArray();
     List<String> nodeIds = listNodeIds(indexes);
     // The relay's timeout leaves the other half for the hop to the relay.
-    RelayCheckRequest.Builder request = RelayCheckRequest.newBuilder().setGroup(group)
-        .setCheck(check.toBuilder().setTimeoutMillis(check.getTimeoutMillis() / 2));
+    RelayCheckRequest.Builder request =
+        RelayCheckRequest.newBuilder()
+            .setGroup(group)
+            .setCheck(check.toBuilder().setTimeoutMillis(check.getTimeoutMillis() / 2));
     for (Route route : routes) {
       if (indexes.length == 0) {
         break;
       }
       int[] requestedIndexes = indexes;
-      indexes = Arrays.stream(indexes)
-          .filter(index -> route.requestedCheckIds.getAndSet(index, check.getId()) > route.passedCheckIds.get(index)).toArray();
-      route.channel.get().call(RelayMethods.CHECK_LINKS, request.build(), Duration.ofMillis(check.getMaxAgeMillis()))
-          .thenAccept(evidence -> {
-            for (int index : requestedIndexes) {
-              String nodeId = nodes.get(index).id();
-              long passedCheckId = Math.min(check.getId(), evidence.getLaggingLinksOrDefault(nodeId, evidence.getCheckId()));
-              route.passedCheckIds.accumulateAndGet(index, passedCheckId, Math::max);
-              passListener.accept(nodeId, passedCheckId);
-            }
-          });
+      indexes =
+          Arrays.stream(indexes)
+              .filter(
+                  index ->
+                      route.requestedCheckIds.getAndSet(index, check.getId())
+                          > route.passedCheckIds.get(index))
+              .toArray();
+      route
+          .channel
+          .get()
+          .call(
+              RelayMethods.CHECK_LINKS, request.build(), Duration.ofMillis(check.getMaxAgeMillis()))
+          .thenAccept(
+              evidence -> {
+                for (int index : requestedIndexes) {
+                  String nodeId = nodes.get(index).id();
+                  long passedCheckId =
+                      Math.min(
+                          check.getId(),
+                          evidence.getLaggingLinksOrDefault(nodeId, evidence.getCheckId()));
+                  route.passedCheckIds.accumulateAndGet(index, passedCheckId, Math::max);
+                  passListener.accept(nodeId, passedCheckId);
+                }
+              });
       request.clearNodeIds().addAllNodeIds(listNodeIds(indexes));
     }
     return nodeIds;
@@ -75,7 +97,8 @@ final class GroupLinks implements Links {
 
   /** A replaced cache replica is called directly. */
   private static boolean isChecked(NodeConfig node, LinkCheck check, CacheReplicaMap replicaMap) {
-    return !check.getExcludedNodeIdsList().contains(node.id()) && DirectLinks.resolveAddress(node, replicaMap).equals(node.address());
+    return !check.getExcludedNodeIdsList().contains(node.id())
+        && DirectLinks.resolveAddress(node, replicaMap).equals(node.address());
   }
 
   private List<String> listNodeIds(int[] indexes) {

@@ -1,23 +1,24 @@
 package io.phasegate.relay;
 
-import io.phasegate.core.config.Address;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.phasegate.protocol.Empty;
-import io.phasegate.core.runtime.Environment;
-import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.ForwardRequest;
-import io.phasegate.membership.LinkKeepalive;
-import java.util.LinkedHashSet;
-import java.util.List;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.PhasegateException;
-import io.phasegate.rpc.RpcMethod;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.membership.LinkKeepalive;
 import io.phasegate.membership.SessionMethods;
-import java.util.Set;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.ForwardRequest;
+import io.phasegate.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * One process's route to one node. If calls stay unanswered, the node is pinged on the current
  * route, then through the alternate relays. The route changes only once the node has answered on
@@ -35,7 +36,8 @@ final class NodeRoute {
   private final RelayGroup group;
   private final String address;
   private final AtomicBoolean checking = new AtomicBoolean();
-  private final Set<CompletableFuture<?>> pendingCalls = Collections.synchronizedSet(new LinkedHashSet<>());
+  private final AtomicLong callCount = new AtomicLong();
+  private final Map<Long, CompletableFuture<?>> pendingCalls = new ConcurrentHashMap<>();
 
   /** An index of {@link RelayGroup#getRoutes}. */
   private volatile int routeIndex = DEFAULT_INDEX;
@@ -55,28 +57,39 @@ final class NodeRoute {
     return group;
   }
 
-  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, Duration timeout) {
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      RpcMethod<Q, R> method, Q request, Duration timeout) {
     silent = true;
     scheduleCheck();
     int index = routeIndex;
-    CompletableFuture<R> response = index == DEFAULT_INDEX
-        ? group.call(RelayMethods.wrapMethod(method), wrapRequest(method, request, timeout), timeout)
-        : callThrough(index, method, request, timeout);
-    pendingCalls.add(response);
-    response.whenComplete((result, error) -> {
-      pendingCalls.remove(response);
-      if (error == null) {
-        silent = false;
-      }
-    });
+    CompletableFuture<R> response =
+        index == DEFAULT_INDEX
+            ? group.call(
+                RelayMethods.wrapMethod(method), wrapRequest(method, request, timeout), timeout)
+            : callThrough(index, method, request, timeout);
+    long callNumber = callCount.incrementAndGet();
+    pendingCalls.put(callNumber, response);
+    response.whenComplete(
+        (result, error) -> {
+          pendingCalls.remove(callNumber);
+          if (error == null) {
+            silent = false;
+          }
+        });
     return response;
   }
 
-  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callThrough(int index, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    return group.getRoutes().get(index).get().call(RelayMethods.wrapMethod(method), wrapRequest(method, request, timeout), timeout);
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callThrough(
+      int index, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return group
+        .getRoutes()
+        .get(index)
+        .get()
+        .call(RelayMethods.wrapMethod(method), wrapRequest(method, request, timeout), timeout);
   }
 
-  private ForwardRequest wrapRequest(RpcMethod<?, ?> method, MessageLite request, Duration timeout) {
+  private ForwardRequest wrapRequest(
+      RpcMethod<?, ?> method, MessageLite request, Duration timeout) {
     return ForwardRequest.newBuilder()
         .setAddress(address)
         .setMethodId(method.id())
@@ -87,12 +100,16 @@ final class NodeRoute {
 
   private void scheduleCheck() {
     if (!checking.get() && checking.compareAndSet(false, true)) {
-      environment.schedule(Duration.ofNanos(searchDelayNanos), () -> checkRoute().thenAccept(this::completeCheck));
+      environment.schedule(
+          Duration.ofNanos(searchDelayNanos), () -> checkRoute().thenAccept(this::completeCheck));
     }
   }
 
   private void completeCheck(boolean answered) {
-    searchDelayNanos = answered ? MAX_SILENCE.toNanos() : Math.min(2 * searchDelayNanos, MAX_SEARCH_DELAY.toNanos());
+    searchDelayNanos =
+        answered
+            ? MAX_SILENCE.toNanos()
+            : Math.min(2 * searchDelayNanos, MAX_SEARCH_DELAY.toNanos());
     checking.set(false);
     if (silent && !pendingCalls.isEmpty() && !group.isClosed()) {
       scheduleCheck();
@@ -104,7 +121,9 @@ final class NodeRoute {
     if (!silent || group.isClosed()) {
       return CompletableFuture.completedFuture(true);
     }
-    return pingNode(routeIndex).thenCompose(answered -> answered ? CompletableFuture.completedFuture(true) : searchRoutes(0));
+    return pingNode(routeIndex)
+        .thenCompose(
+            answered -> answered ? CompletableFuture.completedFuture(true) : searchRoutes(0));
   }
 
   private CompletableFuture<Boolean> searchRoutes(int index) {
@@ -114,48 +133,56 @@ final class NodeRoute {
     if (index == routeIndex) {
       return searchRoutes(index + 1);
     }
-    return pingNode(index).thenCompose(answered -> answered ? replaceSilentRoute(index) : searchRoutes(index + 1));
+    return pingNode(index)
+        .thenCompose(answered -> answered ? replaceSilentRoute(index) : searchRoutes(index + 1));
   }
 
   /** The node or this process may have been paused, so the current route is tried again. */
   private CompletableFuture<Boolean> replaceSilentRoute(int newIndex) {
-    return pingNode(routeIndex).thenApply(answered -> {
-      if (!answered) {
-        selectRoute(newIndex);
-      }
-      return true;
-    });
+    return pingNode(routeIndex)
+        .thenApply(
+            answered -> {
+              if (!answered) {
+                selectRoute(newIndex);
+              }
+              return true;
+            });
   }
 
   private void selectRoute(int newIndex) {
-    List<CompletableFuture<?>> abandonedCalls = new ArrayList<>(pendingCalls);
+    List<CompletableFuture<?>> abandonedCalls = new ArrayList<>(pendingCalls.values());
     if (routeIndex == DEFAULT_INDEX) {
       environment.schedule(LinkKeepalive.INTERVAL, this::checkDefaultRoute);
     }
     routeIndex = newIndex;
-    PhasegateException failure = PhasegateException.createUnknownOutcome(ErrorCode.UNAVAILABLE, "the relay cannot reach address=" + address);
+    PhasegateException failure =
+        PhasegateException.createUnknownOutcome(
+            ErrorCode.UNAVAILABLE, "the relay cannot reach address=" + address);
     abandonedCalls.forEach(call -> call.completeExceptionally(failure));
   }
 
   private void checkDefaultRoute() {
     if (routeIndex != DEFAULT_INDEX && !group.isClosed()) {
-      pingNode(DEFAULT_INDEX).thenAccept(answered -> {
-        if (answered) {
-          routeIndex = DEFAULT_INDEX;
-        } else {
-          environment.schedule(LinkKeepalive.INTERVAL, this::checkDefaultRoute);
-        }
-      });
+      pingNode(DEFAULT_INDEX)
+          .thenAccept(
+              answered -> {
+                if (answered) {
+                  routeIndex = DEFAULT_INDEX;
+                } else {
+                  environment.schedule(LinkKeepalive.INTERVAL, this::checkDefaultRoute);
+                }
+              });
     }
   }
 
   private CompletableFuture<Boolean> pingNode(int index) {
     return callThrough(index, SessionMethods.CHECK_PEER, Empty.getDefaultInstance(), PING_TIMEOUT)
-        .handle((response, error) -> {
-          if (error == null && index == routeIndex) {
-            silent = false;
-          }
-          return error == null;
-        });
+        .handle(
+            (response, error) -> {
+              if (error == null && index == routeIndex) {
+                silent = false;
+              }
+              return error == null;
+            });
   }
 }

@@ -1,7 +1,5 @@
 package io.phasegate.relay;
 
-import java.util.ArrayList;
-import java.util.function.Supplier;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.runtime.Environment;
@@ -13,12 +11,14 @@ import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.rpc.Transport;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /**
  * One process's connection to the relay that carries its calls to one group's nodes. Thread-safe.
@@ -44,7 +44,7 @@ final class RelayGroup implements AutoCloseable {
 
   private final List<Supplier<RpcChannel>> routes = new ArrayList<>();
 
-private volatile RpcChannel currentChannel;
+  private volatile RpcChannel currentChannel;
 
   /** Whether the current relay has delivered no response since the latest call. */
   private volatile boolean silent;
@@ -57,20 +57,28 @@ private volatile RpcChannel currentChannel;
    *
    * @param alternates the relays for a node that the current relay cannot reach
    */
-  RelayGroup(Environment environment, Transport transport, List<NodeConfig> relays, List<Supplier<RpcChannel>> alternates) {
-this.environment = environment;
+  RelayGroup(
+      Environment environment,
+      Transport transport,
+      List<NodeConfig> relays,
+      List<Supplier<RpcChannel>> alternates) {
+    this.environment = environment;
     this.transport = transport;
     this.relays = relays;
     currentChannel = getChannel(currentIndex);
     routes.add(() -> currentChannel);
-routes.addAll(alternates);
-environment.schedule(LinkKeepalive.INTERVAL, this::checkPreferredRelay);
+    routes.addAll(alternates);
+    environment.schedule(LinkKeepalive.INTERVAL, this::checkPreferredRelay);
   }
 
-/** Returns the channel to the current relay, then those to the alternates. */
-List<Supplier<RpcChannel>> getRoutes() { return routes; }
+  /** Returns the channel to the current relay, then those to the alternates. */
+  List<Supplier<RpcChannel>> getRoutes() {
+    return routes;
+  }
 
-synchronized boolean isClosed() { return closed; }
+  synchronized boolean isClosed() {
+    return closed;
+  }
 
   <R extends MessageLite> CompletableFuture<R> call(
       RpcMethod<ForwardRequest, R> method, ForwardRequest request, Duration timeout) {

@@ -1,22 +1,23 @@
 package io.phasegate.relay;
 
-import io.phasegate.protocol.CacheReplicaMap;
-import io.phasegate.rpc.ChannelPool;
-import java.util.concurrent.CompletableFuture;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
 import io.phasegate.membership.DirectLinks;
+import io.phasegate.membership.PeerChecker;
+import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ErrorCode;
-import java.util.HashMap;
 import io.phasegate.protocol.LinkCheck;
 import io.phasegate.protocol.LinkEvidence;
+import io.phasegate.protocol.RelayCheckRequest;
+import io.phasegate.rpc.ChannelPool;
+import io.phasegate.rpc.NodeContext;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.phasegate.core.config.NodeConfig;
-import io.phasegate.rpc.NodeContext;
 import java.util.Optional;
-import io.phasegate.membership.PeerChecker;
-import io.phasegate.core.PhasegateException;
-import io.phasegate.protocol.RelayCheckRequest;
-import io.phasegate.core.config.StoreConfig;
+import java.util.concurrent.CompletableFuture;
+
 /** Checks a relay's links to nodes, once per check for all applications. Thread-safe. */
 final class RelayLinkService {
   private record GroupResult(long checkId, CompletableFuture<LinkEvidence> evidence) {}
@@ -29,8 +30,13 @@ final class RelayLinkService {
     this.context = context;
     for (StoreConfig store : context.cluster().stores().values()) {
       for (NodeConfig node : store.nodes()) {
-        checkersByNodeId.put(node.id(), new PeerChecker(
-            new DirectLinks(context.transport(), List.of(node), address -> Optional.of(channels.getChannel(address)))));
+        checkersByNodeId.put(
+            node.id(),
+            new PeerChecker(
+                new DirectLinks(
+                    context.transport(),
+                    List.of(node),
+                    address -> Optional.of(channels.getChannel(address)))));
       }
     }
   }
@@ -40,28 +46,41 @@ final class RelayLinkService {
     int group = request.getGroup();
     int groupCount = context.cluster().relay().groupCount();
     if (group < 0 || group >= groupCount) {
-      throw new PhasegateException(ErrorCode.INVALID_ARGUMENT, "group=" + group + " must be below groupCount=" + groupCount);
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT, "group=" + group + " must be below groupCount=" + groupCount);
     }
     if (request.getNodeIdsCount() > 0) {
       return checkNodes(check, request.getNodeIdsList());
     }
     GroupResult result = resultsByGroup.get(group);
     if (result == null || result.checkId() < check.getId()) {
-      result = new GroupResult(check.getId(),
-          checkNodes(check, context.cluster().listRelayedNodes(group).stream().map(NodeConfig::id).toList()));
+      result =
+          new GroupResult(
+              check.getId(),
+              checkNodes(
+                  check,
+                  context.cluster().listRelayedNodes(group).stream().map(NodeConfig::id).toList()));
       resultsByGroup.put(group, result);
     }
     return result.evidence();
   }
 
   private CompletableFuture<LinkEvidence> checkNodes(LinkCheck check, List<String> nodeIds) {
-    CompletableFuture<LinkEvidence> result = CompletableFuture.completedFuture(LinkEvidence.newBuilder().setCheckId(check.getId()).build());
+    CompletableFuture<LinkEvidence> result =
+        CompletableFuture.completedFuture(
+            LinkEvidence.newBuilder().setCheckId(check.getId()).build());
     for (String nodeId : nodeIds) {
       PeerChecker checker = checkersByNodeId.get(nodeId);
       if (checker == null) {
-        throw new PhasegateException(ErrorCode.UNAVAILABLE, "nodeId=" + nodeId + " is not a store node of this relay's cluster file");
+        throw new PhasegateException(
+            ErrorCode.UNAVAILABLE,
+            "nodeId=" + nodeId + " is not a store node of this relay's cluster file");
       }
-      result = result.thenCombine(checker.checkLinks(context.environment(), check, CacheReplicaMap.getDefaultInstance()), PeerChecker::mergeEvidence);
+      result =
+          result.thenCombine(
+              checker.checkLinks(
+                  context.environment(), check, CacheReplicaMap.getDefaultInstance()),
+              PeerChecker::mergeEvidence);
     }
     return result;
   }

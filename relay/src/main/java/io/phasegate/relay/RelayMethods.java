@@ -1,10 +1,10 @@
 package io.phasegate.relay;
 
-import io.phasegate.protocol.LinkEvidence;
-import io.phasegate.protocol.RelayCheckRequest;
 import com.google.protobuf.MessageLite;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ForwardRequest;
+import io.phasegate.protocol.LinkEvidence;
+import io.phasegate.protocol.RelayCheckRequest;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.RpcMethod;
@@ -23,9 +23,15 @@ public final class RelayMethods {
       createMethod(602, "relay.forwardBackground", Priority.BACKGROUND);
 
   public static final RpcMethod<RelayCheckRequest, LinkEvidence> CHECK_LINKS =
- new RpcMethod<>(660, "relay.checkLinks", RelayCheckRequest.parser(), LinkEvidence.parser(), Priority.CONTROL, Set.of(Role.APPLICATION));
+      new RpcMethod<>(
+          660,
+          "relay.checkLinks",
+          RelayCheckRequest.parser(),
+          LinkEvidence.parser(),
+          Priority.CONTROL,
+          Set.of(Role.APPLICATION));
 
-private RelayMethods() {}
+  private RelayMethods() {}
 
   private static RpcMethod<ForwardRequest, Empty> createMethod(
       int id, String name, Priority priority) {

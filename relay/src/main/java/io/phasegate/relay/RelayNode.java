@@ -83,8 +83,10 @@ public final class RelayNode implements NodeService {
     }
     context.handlers().registerOneWay(SessionMethods.CHECK_PEER, (peer, request) -> {});
     RelayLinkService links = new RelayLinkService(context, node.channels);
-context.handlers().register(RelayMethods.CHECK_LINKS, (peer, request) -> links.checkLinks(request));
-return node;
+    context
+        .handlers()
+        .register(RelayMethods.CHECK_LINKS, (peer, request) -> links.checkLinks(request));
+    return node;
   }
 
   private CompletableFuture<Empty> forwardCall(RpcMethod<?, ?> forward, ForwardRequest request) {

@@ -1,22 +1,17 @@
 package io.phasegate.relay;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.phasegate.protocol.CacheReplicaMap;
-import io.phasegate.rpc.ChannelPool;
-import io.phasegate.protocol.LinkCheck;
-import java.util.LinkedHashMap;
-import io.phasegate.protocol.MemberIdentity;
-import java.util.function.ObjLongConsumer;
-import io.phasegate.membership.RoutedLinks;
-import io.phasegate.membership.SessionMethods;
-import java.util.function.Supplier;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.runtime.Environment;
-import io.phasegate.protocol.ForwardRequest;
+import io.phasegate.membership.RoutedLinks;
+import io.phasegate.membership.SessionMethods;
+import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.LinkCheck;
+import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.ForwardingTransport;
 import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.RpcHandlers;
@@ -26,11 +21,14 @@ import io.phasegate.store.driver.StoreMethods;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -47,14 +45,14 @@ public final class RelayTransport extends ForwardingTransport implements RoutedL
   /** A failed relay raises the load of each fallback by at most the reciprocal of this. */
   private static final int MIN_FALLBACK_COUNT = 8;
 
-/** Bounds the peers that a machine gains while a node is down. */
-private static final int ALTERNATE_COUNT = 3;
+  /** Bounds the peers that a machine gains while a node is down. */
+  private static final int ALTERNATE_COUNT = 3;
 
   private final List<RelayGroup> groups = new ArrayList<>();
   private final List<GroupLinks> groupLinks = new ArrayList<>();
-private final Map<Address, NodeRoute> routesByAddress = new LinkedHashMap<>();
-private final ChannelPool alternateChannels;
-private final AtomicInteger announcementCount = new AtomicInteger();
+  private final Map<Address, NodeRoute> routesByAddress = new LinkedHashMap<>();
+  private final ChannelPool alternateChannels;
+  private final AtomicInteger announcementCount = new AtomicInteger();
 
   /**
    * Decorates {@code delegate}, which the caller closes.
@@ -66,24 +64,32 @@ private final AtomicInteger announcementCount = new AtomicInteger();
       ClusterConfig cluster, Environment environment, Transport delegate, long affinity) {
     super(delegate);
     alternateChannels = new ChannelPool(delegate);
-RelayConfig relay = cluster.relay();
+    RelayConfig relay = cluster.relay();
     for (int index = 0; index < Math.min(relay.groupCount(), relay.nodes().size()); index++) {
       List<Supplier<RpcChannel>> alternates = new ArrayList<>();
       for (NodeConfig alternate : selectAlternates(relay, index, affinity)) {
         alternates.add(() -> alternateChannels.getChannel(alternate.address()));
       }
-      RelayGroup group = new RelayGroup(environment, delegate,
-              selectRelays(relay, index, affinity, new Random(environment.nextRandomLong())), alternates);
+      RelayGroup group =
+          new RelayGroup(
+              environment,
+              delegate,
+              selectRelays(relay, index, affinity, new Random(environment.nextRandomLong())),
+              alternates);
       groups.add(group);
       List<NodeConfig> nodes = cluster.listRelayedNodes(index);
       groupLinks.add(new GroupLinks(index, nodes, group.getRoutes()));
-      nodes.forEach(node -> routesByAddress.put(node.address(), new NodeRoute(environment, group, node.address())));
+      nodes.forEach(
+          node ->
+              routesByAddress.put(
+                  node.address(), new NodeRoute(environment, group, node.address())));
     }
   }
 
   /**
    * Returns the preferred relay of the next group, which adds no peer to this machine and is in
-   * another zone if relays are listed zone by zone in turn, and the next two relays of {@code group}.
+   * another zone if relays are listed zone by zone in turn, and the next two relays of {@code
+   * group}.
    */
   private static List<NodeConfig> selectAlternates(RelayConfig relay, int group, long affinity) {
     int groupCount = Math.min(relay.groupCount(), relay.nodes().size());
@@ -93,7 +99,10 @@ RelayConfig relay = cluster.relay();
             selectRelay(relay, (group + 1) % groupCount, affinity),
             selectRelay(relay, group, affinity + 2),
             selectRelay(relay, (group + 2) % groupCount, affinity))
-        .distinct().skip(1).limit(ALTERNATE_COUNT).toList();
+        .distinct()
+        .skip(1)
+        .limit(ALTERNATE_COUNT)
+        .toList();
   }
 
   private static NodeConfig selectRelay(RelayConfig relay, int group, long affinity) {
@@ -101,7 +110,7 @@ RelayConfig relay = cluster.relay();
     return members.get(Math.floorMod(affinity, members.size()));
   }
 
-/**
+  /**
    * Returns the preferred relay of {@code group}, then its fallbacks in random order. These are the
    * rest of the group and, if that has too few, the relays that follow in the cluster file.
    */
@@ -134,9 +143,14 @@ RelayConfig relay = cluster.relay();
   }
 
   @Override
-  public List<String> checkLinks(Environment environment, LinkCheck check, CacheReplicaMap replicaMap, ObjLongConsumer<String> passListener) {
+  public List<String> checkLinks(
+      Environment environment,
+      LinkCheck check,
+      CacheReplicaMap replicaMap,
+      ObjLongConsumer<String> passListener) {
     List<String> nodeIds = new ArrayList<>();
-    groupLinks.forEach(links -> nodeIds.addAll(links.checkLinks(environment, check, replicaMap, passListener)));
+    groupLinks.forEach(
+        links -> nodeIds.addAll(links.checkLinks(environment, check, replicaMap, passListener)));
     return nodeIds;
   }
 
@@ -144,16 +158,19 @@ RelayConfig relay = cluster.relay();
   public void announceProcess(MemberIdentity identity) {
     List<NodeRoute> routes = List.copyOf(routesByAddress.values());
     if (!routes.isEmpty()) {
-      routes.get(Math.floorMod(identity.getSessionId() + announcementCount.getAndIncrement(), routes.size()))
+      routes
+          .get(
+              Math.floorMod(
+                  identity.getSessionId() + announcementCount.getAndIncrement(), routes.size()))
           .call(SessionMethods.ANNOUNCE, identity, ONE_WAY_TIMEOUT);
     }
   }
 
-/** Closes the connections to the relays. */
+  /** Closes the connections to the relays. */
   @Override
   public void close() {
     groups.forEach(RelayGroup::close);
-alternateChannels.close();
+    alternateChannels.close();
   }
 
   private static final class RelayedChannel implements RpcChannel {
@@ -176,7 +193,7 @@ alternateChannels.close();
         return directChannel.call(method, request, timeout);
       }
       return route.call(method, request, timeout);
-}
+    }
 
     @Override
     public <Q extends MessageLite> void send(RpcMethod<Q, ?> method, Q message) {

@@ -1,7 +1,5 @@
 package io.phasegate.relay;
 
-import io.phasegate.protocol.LinkCheck;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -15,12 +13,12 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.membership.SessionMethods;
 import io.phasegate.membership.TrackingTransport;
 import io.phasegate.protocol.CacheReplicaMap;
-import io.phasegate.protocol.ConfirmRound;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.ForwardRequest;
+import io.phasegate.protocol.LinkCheck;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.StoreKind;
@@ -48,6 +46,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RelayTransportTest {
   private static final RpcMethod<FleetState, FleetState> ECHO =
@@ -308,7 +307,9 @@ class RelayTransportTest {
   @Test
   void linkCheckFindsPartitionFromEveryRelay() {
     assertThat(findUnreachableNodes(2)).isEmpty();
-    simulation.getNetwork().partitionHosts(List.of("web"), relays.stream().map(NodeConfig::id).toList());
+    simulation
+        .getNetwork()
+        .partitionHosts(List.of("web"), relays.stream().map(NodeConfig::id).toList());
 
     assertThat(findUnreachableNodes(3)).hasSameSizeAs(nodes);
   }
@@ -317,7 +318,11 @@ class RelayTransportTest {
   @ValueSource(booleans = {false, true})
   void leavesRelayThatCannotReachNodeAndReturnsAfterRepair(boolean resets) {
     assertEchoed(nodes.get(0));
-    if (resets) { simulation.getNetwork().rejectTraffic("relay-0", "cache-0"); } else { simulation.getNetwork().dropTraffic("relay-0", "cache-0"); }
+    if (resets) {
+      simulation.getNetwork().rejectTraffic("relay-0", "cache-0");
+    } else {
+      simulation.getNetwork().dropTraffic("relay-0", "cache-0");
+    }
     CompletableFuture<FleetState> interruptedCall = callNode(nodes.get(0), REQUEST);
     simulation.runFor(Duration.ofSeconds(2));
 
@@ -332,7 +337,14 @@ class RelayTransportTest {
   }
 
   private Set<String> findUnreachableNodes(long checkId) {
-    LinkCheck check = LinkCheck.newBuilder().setId(checkId).setTimeoutMillis(200).setMaxAgeMillis(900).build();
-    return simulation.awaitResult(transport.getPeerChecker().checkLinks(application, check, CacheReplicaMap.getDefaultInstance())).getLaggingLinksMap().keySet();
+    LinkCheck check =
+        LinkCheck.newBuilder().setId(checkId).setTimeoutMillis(200).setMaxAgeMillis(900).build();
+    return simulation
+        .awaitResult(
+            transport
+                .getPeerChecker()
+                .checkLinks(application, check, CacheReplicaMap.getDefaultInstance()))
+        .getLaggingLinksMap()
+        .keySet();
   }
 }

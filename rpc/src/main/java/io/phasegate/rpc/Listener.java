@@ -8,7 +8,9 @@ public interface Listener extends AutoCloseable {
   Address getAddress();
 
   /** Identifies the network stack that has the socket; empty if the system has no such ID. */
-  default String getNetworkId() { return ""; }
+  default String getNetworkId() {
+    return "";
+  }
 
   /** Closes the socket and its accepted connections. */
   @Override

@@ -57,25 +57,30 @@ abstract class PostgresStore implements FencedStore {
   }
 
   @Override
-public final CompletableFuture<Empty> checkLink(int shard) {
-  return queryNumbers(Sql.of("SELECT 1::bigint")).thenApply(rows -> Empty.getDefaultInstance());
-}
+  public final CompletableFuture<Empty> checkLink(int shard) {
+    return queryNumbers(Sql.of("SELECT 1::bigint")).thenApply(rows -> Empty.getDefaultInstance());
+  }
 
-@Override
-public final CompletableFuture<Empty> announceSession(int shard, long sessionId) {
-  return queryNumbers(Sql.of("INSERT INTO phasegate.announced_sessions VALUES ($1) ON CONFLICT DO NOTHING RETURNING session_id", sessionId)).thenApply(rows -> Empty.getDefaultInstance());
-}
+  @Override
+  public final CompletableFuture<Empty> announceSession(int shard, long sessionId) {
+    return queryNumbers(
+            Sql.of(
+                "INSERT INTO phasegate.announced_sessions VALUES ($1) ON CONFLICT DO NOTHING RETURNING session_id",
+                sessionId))
+        .thenApply(rows -> Empty.getDefaultInstance());
+  }
 
-@Override
-public final CompletableFuture<List<Long>> drainAnnouncedSessions(int shard) {
-  return queryNumbers(Sql.of("DELETE FROM phasegate.announced_sessions RETURNING session_id"));
-}
+  @Override
+  public final CompletableFuture<List<Long>> drainAnnouncedSessions(int shard) {
+    return queryNumbers(Sql.of("DELETE FROM phasegate.announced_sessions RETURNING session_id"));
+  }
 
-private CompletableFuture<List<Long>> queryNumbers(Sql query) {
-  return callUnfenced(CallClass.CONTROL, pipeline -> pipeline.commitQuery(query, row -> row.getLong(1)));
-}
+  private CompletableFuture<List<Long>> queryNumbers(Sql query) {
+    return callUnfenced(
+        CallClass.CONTROL, pipeline -> pipeline.commitQuery(query, row -> row.getLong(1)));
+  }
 
-@Override
+  @Override
   public final CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
     return callUnfenced(
         CallClass.CONTROL, pipeline -> control.raiseFence(pipeline, request.getState()));

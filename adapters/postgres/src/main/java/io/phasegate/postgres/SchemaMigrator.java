@@ -27,7 +27,8 @@ record SchemaMigrator(List<String> scripts) {
                   // Release 0.2.0
                   "server-check.sql",
                   "row-triggers.sql",
-                  "column-types.sql", "announced-sessions.sql")
+                  "column-types.sql",
+                  "announced-sessions.sql")
               .map(SchemaMigrator::readScript)
               .toList());
 

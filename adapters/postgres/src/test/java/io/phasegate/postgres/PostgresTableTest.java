@@ -1,8 +1,11 @@
 package io.phasegate.postgres;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.phasegate.store.conformance.TableConformance;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,5 +24,17 @@ class PostgresTableTest extends TableConformance {
   @Override
   protected <T> T awaitResult(CompletableFuture<T> future) {
     return TestDatabase.awaitResult(future);
+  }
+
+  @Test
+  void drainsEachAnnouncedSessionOnce() {
+    awaitResult(getStore().checkLink(0));
+    awaitResult(getStore().announceSession(0, -7));
+    awaitResult(getStore().announceSession(0, -7));
+    awaitResult(getStore().announceSession(0, 9));
+
+    assertThat(awaitResult(getStore().drainAnnouncedSessions(0)))
+        .containsExactlyInAnyOrder(-7L, 9L);
+    assertThat(awaitResult(getStore().drainAnnouncedSessions(0))).isEmpty();
   }
 }

@@ -39,9 +39,11 @@ final class FencedReplica {
   }
 
   /** Runs {@code call}, which depends on no fence. */
-CompletableFuture<FunctionReply> runUnfenced(FunctionCall call) { return connection.callFunction(call, knownFence.getEpoch()); }
+  CompletableFuture<FunctionReply> runUnfenced(FunctionCall call) {
+    return connection.callFunction(call, knownFence.getEpoch());
+  }
 
-/** Runs {@code call}, followed by {@code envelope}, under a fence that permits that write. */
+  /** Runs {@code call}, followed by {@code envelope}, under a fence that permits that write. */
   CompletableFuture<FunctionReply> storeEnvelope(
       FunctionCall call, RequestHeader header, String format, Envelope envelope) {
     return runOperation(

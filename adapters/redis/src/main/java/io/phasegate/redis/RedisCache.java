@@ -1,6 +1,5 @@
 package io.phasegate.redis;
 
-import java.util.ArrayList;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
@@ -39,6 +38,7 @@ import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.SplitRangeResponse;
 import io.phasegate.protocol.VersionCounts;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -164,25 +164,37 @@ final class RedisCache implements CacheStore {
   }
 
   @Override
-public CompletableFuture<Empty> checkLink(int shard) {
-  return replicas.get(shard).runUnfenced(new FunctionCall("check_link")).thenApply(reply -> EMPTY);
-}
+  public CompletableFuture<Empty> checkLink(int shard) {
+    return replicas
+        .get(shard)
+        .runUnfenced(new FunctionCall("check_link"))
+        .thenApply(reply -> EMPTY);
+  }
 
-@Override
-public CompletableFuture<Empty> announceSession(int shard, long sessionId) {
-  return replicas.get(shard).runUnfenced(new FunctionCall("announce_session").addIdentifier(sessionId)).thenApply(reply -> EMPTY);
-}
+  @Override
+  public CompletableFuture<Empty> announceSession(int shard, long sessionId) {
+    return replicas
+        .get(shard)
+        .runUnfenced(new FunctionCall("announce_session").addIdentifier(sessionId))
+        .thenApply(reply -> EMPTY);
+  }
 
-@Override
-public CompletableFuture<List<Long>> drainAnnouncedSessions(int shard) {
-  return replicas.get(shard).runUnfenced(new FunctionCall("drain_sessions")).thenApply(reply -> {
-    List<Long> sessionIds = new ArrayList<>();
-    while (reply.hasRemaining()) { sessionIds.add(reply.readIdentifier()); }
-    return sessionIds;
-  });
-}
+  @Override
+  public CompletableFuture<List<Long>> drainAnnouncedSessions(int shard) {
+    return replicas
+        .get(shard)
+        .runUnfenced(new FunctionCall("drain_sessions"))
+        .thenApply(
+            reply -> {
+              List<Long> sessionIds = new ArrayList<>();
+              while (reply.hasRemaining()) {
+                sessionIds.add(reply.readIdentifier());
+              }
+              return sessionIds;
+            });
+  }
 
-@Override
+  @Override
   public CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
     return replicas
         .get(request.getShard())

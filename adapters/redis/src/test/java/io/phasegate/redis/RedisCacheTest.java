@@ -347,4 +347,16 @@ class RedisCacheTest extends CacheConformance {
     resources.add(opened);
     return opened;
   }
+
+  @Test
+  void drainsEachAnnouncedSessionOnce() {
+    awaitResult(getStore().checkLink(0));
+    awaitResult(getStore().announceSession(0, -7));
+    awaitResult(getStore().announceSession(0, -7));
+    awaitResult(getStore().announceSession(0, 9));
+
+    assertThat(awaitResult(getStore().drainAnnouncedSessions(0)))
+        .containsExactlyInAnyOrder(-7L, 9L);
+    assertThat(awaitResult(getStore().drainAnnouncedSessions(0))).isEmpty();
+  }
 }

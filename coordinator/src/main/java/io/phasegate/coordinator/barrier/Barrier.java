@@ -16,7 +16,6 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -42,9 +41,9 @@ public final class Barrier {
   private static final Duration URGENT_ADOPTION_TIMEOUT = Duration.ofMillis(100);
 
   /** The round of a switch that has waited longer than this for its expand is repeated. */
-private static final Duration MAX_OVERLAP = Duration.ofMillis(900);
+  private static final Duration MAX_OVERLAP = Duration.ofMillis(900);
 
-private final LeaderTerm term;
+  private final LeaderTerm term;
   private final Steps steps;
   private final SessionTiming timing;
   private final ConnectionTable connections;
@@ -59,7 +58,6 @@ private final LeaderTerm term;
   /** The adoption of an incomplete forward step, which a step on top of it does not shorten. */
   private @Nullable Adoption forwardAdoption;
 
-  
   private Duration lastRoundDuration = Duration.ZERO;
   private long lastRoundId;
   private long lastAppendNanos;
@@ -75,7 +73,8 @@ private final LeaderTerm term;
       SessionTiming timing,
       Map<StoreKind, FencedStore> stores,
       ConnectionTable connections,
-      Directives directives, LinkMonitor links,
+      Directives directives,
+      LinkMonitor links,
       BooleanSupplier advanceBlocked) {
     this.term = term;
     this.steps = term.getState().getSteps();
@@ -85,7 +84,7 @@ private final LeaderTerm term;
     this.advanceBlocked = advanceBlocked;
     this.fenceSender = new FenceSender(term, stores);
     this.links = links;
-this.shardConfirmer = new ShardConfirmer(term, stores);
+    this.shardConfirmer = new ShardConfirmer(term, stores);
     this.lastAppendNanos = term.getNowNanos();
     this.lastRoundId = term.getState().getTermCount() << Integer.SIZE;
   }
@@ -95,9 +94,11 @@ this.shardConfirmer = new ShardConfirmer(term, stores);
     fenceSender.sendLatestFence();
     updateRound();
     if (round != null || hasIncompleteOperation(Operations::isForward)) {
-  links.continueChecks(advanceBlocked.getAsBoolean());
-} else { links.stopChecks(); }
-directives.pushChanges(round, links.getCheck());
+      links.continueChecks(advanceBlocked.getAsBoolean());
+    } else {
+      links.stopChecks();
+    }
+    directives.pushChanges(round, links.getCheck());
     updateAdoption();
     if (!appending) {
       decideCommand().ifPresent(this::appendCommand);
@@ -145,10 +146,7 @@ directives.pushChanges(round, links.getCheck());
   public BarrierProgress getProgress() {
     if (round != null && !steps.hasIncompleteStep()) {
       return new BarrierProgress(
-          round.getAwaitedSessionIds(),
-          Set.of(),
-          
-          round.getShards().describeMissingShards());
+          round.getAwaitedSessionIds(), Set.of(), round.getShards().describeMissingShards());
     }
     return new BarrierProgress(
         Set.of(), getAdoptingSessionIds(), fenceSender.describeMissingShards());
@@ -164,22 +162,33 @@ directives.pushChanges(round, links.getCheck());
   private void updateRound() {
     Proposal proposal = steps.findProposal().orElse(null);
     if (proposal == null || (round != null && proposal.getId() != round.getProposalId())) {
-      
+
       discardRound();
     }
     if (round != null && round.isAnswered()) {
-      
+
       lastRoundDuration = round.getDuration();
     }
 
-    if (round != null && !round.areNodesIncluded() && steps.isCommittedEpochFenced() && round.getAge().compareTo(MAX_OVERLAP) > 0) { discardRound(); }
-if (round == null && proposal != null) {
+    if (round != null
+        && !round.areNodesIncluded()
+        && steps.isCommittedEpochFenced()
+        && round.getAge().compareTo(MAX_OVERLAP) > 0) {
+      discardRound();
+    }
+    if (round == null && proposal != null) {
       ConfirmRound message =
           ConfirmRound.newBuilder()
               .setId(++lastRoundId)
               .setProposedState(proposal.getState())
               .build();
-      round = new Round(term, proposal.getId(), message, shardConfirmer.createBroadcast(), links.issueCheck());
+      round =
+          new Round(
+              term,
+              proposal.getId(),
+              message,
+              shardConfirmer.createBroadcast(),
+              links.issueCheck());
     }
     if (round != null && steps.isCommittedEpochFenced()) {
       round.includeNodes();
@@ -229,7 +238,8 @@ if (round == null && proposal != null) {
   }
 
   private Optional<LogCommand.Builder> decideCommand() {
-    boolean mayAdvance = !advanceBlocked.getAsBoolean() && isForwardStepAdopted() && hasLinkEvidence();
+    boolean mayAdvance =
+        !advanceBlocked.getAsBoolean() && isForwardStepAdopted() && hasLinkEvidence();
     boolean mayFence =
         mayAdvance || hasIncompleteOperation(operation -> !Operations.isForward(operation));
     LogCommand.Builder command = LogCommand.newBuilder();
@@ -245,7 +255,7 @@ if (round == null && proposal != null) {
       ready = mayFence && fenceSender.isFenceStored();
     } else if (round != null) {
       command.setCommitProposalId(round.getProposalId());
-      ready = mayAdvance && round.isAnswered() ;
+      ready = mayAdvance && round.isAnswered();
     } else {
       // Only the end of a contract delay makes a step ready without a command.
       command.setPropose(Empty.getDefaultInstance());
@@ -255,13 +265,14 @@ if (round == null && proposal != null) {
   }
 
   private boolean hasLinkEvidence() {
-  if (steps.hasIncompleteStep()) {
-    return !hasIncompleteOperation(Operations::isForward) || links.isConnected(/* requiredCheckId= */ 0);
+    if (steps.hasIncompleteStep()) {
+      return !hasIncompleteOperation(Operations::isForward)
+          || links.isConnected(/* requiredCheckId= */ 0);
+    }
+    return round == null || links.isConnected(round.getFirstCheckId());
   }
-  return round == null || links.isConnected(round.getFirstCheckId());
-}
 
-/**
+  /**
    * A hung operation delays a step only until the deadline. A session that has not even received
    * the epoch is partitioned, although its heartbeats may still arrive.
    */

@@ -1,13 +1,14 @@
 package io.phasegate.coordinator.barrier;
 
-import io.phasegate.protocol.Change;
 import io.phasegate.coordinator.log.ContractDelayProgress;
-import java.util.HashMap;
-import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.coordinator.log.LogCommand;
-import java.util.Map;
+import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.protocol.Change;
 import io.phasegate.protocol.Phase;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+
 /**
  * Measures contract delays with the leader's monotonic clock, and records the progress in the log.
  * A leader change loses the unrecorded time, so a delay can end late but never early.
@@ -29,17 +30,23 @@ public final class ContractDelayTimer {
     for (Change change : term.getState().getChanges().listUnfinishedChanges()) {
       if (change.getPhase() == Phase.MIGRATED) {
         long recordedMillis = term.getState().getContractDelays().getElapsedMillis(change);
-        long startNanos = startNanosByChangeId.computeIfAbsent(change.getId(), id -> term.getNowNanos() - TimeUnit.MILLISECONDS.toNanos(recordedMillis));
+        long startNanos =
+            startNanosByChangeId.computeIfAbsent(
+                change.getId(),
+                id -> term.getNowNanos() - TimeUnit.MILLISECONDS.toNanos(recordedMillis));
         long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(term.getNowNanos() - startNanos);
         long delayMillis = change.getContractDelayMillis();
         progress.putElapsedMillis(change.getId(), elapsedMillis);
-        due |= recordedMillis < delayMillis && elapsedMillis >= Math.min(delayMillis, recordedMillis + RECORD_INTERVAL_MILLIS);
+        due |=
+            recordedMillis < delayMillis
+                && elapsedMillis >= Math.min(delayMillis, recordedMillis + RECORD_INTERVAL_MILLIS);
       }
     }
     startNanosByChangeId.keySet().retainAll(progress.getElapsedMillisMap().keySet());
     if (due && !appending) {
       appending = true;
-      term.appendCommand(LogCommand.newBuilder().setContractDelayProgress(progress)).whenComplete((result, error) -> appending = false);
+      term.appendCommand(LogCommand.newBuilder().setContractDelayProgress(progress))
+          .whenComplete((result, error) -> appending = false);
     }
   }
 }

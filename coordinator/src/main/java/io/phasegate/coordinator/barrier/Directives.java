@@ -1,6 +1,5 @@
 package io.phasegate.coordinator.barrier;
 
-import io.phasegate.protocol.LinkCheck;
 import io.phasegate.coordinator.liveness.Connection;
 import io.phasegate.coordinator.liveness.ConnectionTable;
 import io.phasegate.coordinator.liveness.FailureDetector;
@@ -11,6 +10,7 @@ import io.phasegate.membership.SessionMethods;
 import io.phasegate.protocol.ConfirmRound;
 import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.Heartbeat;
+import io.phasegate.protocol.LinkCheck;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,7 @@ public final class Directives {
   private final FailureDetector detector;
   private final SessionTiming timing;
   private @Nullable Round round;
-private @Nullable LinkCheck linkCheck;
+  private @Nullable LinkCheck linkCheck;
   private Directive lastApplicationPush = Directive.getDefaultInstance();
   private Directive lastNodePush = Directive.getDefaultInstance();
 
@@ -43,9 +43,11 @@ private @Nullable LinkCheck linkCheck;
 
   public Directive createRegistrationResponse(Connection connection) {
     boolean isNode = connection.getMember().isNode();
-Directive.Builder directive = createDirective(isNode, /* includesState= */ true);
-if (isNode) { directive.setWatchList(detector.getWatchList()); }
-return directive.build();
+    Directive.Builder directive = createDirective(isNode, /* includesState= */ true);
+    if (isNode) {
+      directive.setWatchList(detector.getWatchList());
+    }
+    return directive.build();
   }
 
   /**
@@ -55,12 +57,7 @@ return directive.build();
   public void pushWarmUpRound(Connection connection) {
     connection.push(
         SessionMethods.DIRECT,
-        Directive.newBuilder()
-            .setRound(
-                ConfirmRound.newBuilder()
-                    .setId(WARM_UP_ROUND_ID)
-                    )
-            .build());
+        Directive.newBuilder().setRound(ConfirmRound.newBuilder().setId(WARM_UP_ROUND_ID)).build());
   }
 
   /** Returns the response to a heartbeat, which repeats any push that was lost. */
@@ -68,7 +65,9 @@ return directive.build();
     Directive.Builder directive =
         createDirective(connection.getMember().isNode(), isBehind(connection));
     if (connection.getMember().isNode()) {
-      if (heartbeat.getWatchListId() != detector.getWatchList().getId()) { directive.setWatchList(detector.getWatchList()); }
+      if (heartbeat.getWatchListId() != detector.getWatchList().getId()) {
+        directive.setWatchList(detector.getWatchList());
+      }
     } else if (heartbeat.getLatenciesCount() == 0) {
       directive.setHeartbeatIntervalMillis(
           (int) timing.getIdleHeartbeatInterval(connections.getConnections().size()).toMillis());
@@ -78,7 +77,7 @@ return directive.build();
 
   /** Pushes what members must act on at once. The response to a heartbeat carries the rest. */
   void pushChanges(@Nullable Round currentRound, @Nullable LinkCheck currentCheck) {
-linkCheck = currentCheck;
+    linkCheck = currentCheck;
     round = currentRound;
     Directive nodePush = createDirective(/* isNode= */ true, /* includesState= */ true).build();
     if (hasUrgentChange(lastNodePush, nodePush)) {
@@ -105,7 +104,8 @@ linkCheck = currentCheck;
   private static boolean hasUrgentChange(Directive previous, Directive next) {
     return next.getCommittedState().getEpoch() != previous.getCommittedState().getEpoch()
         || next.getFence().getEpoch() != previous.getFence().getEpoch()
-        || next.getLinkCheck().getId() > previous.getLinkCheck().getId() || next.getRound().getId() > previous.getRound().getId()
+        || next.getLinkCheck().getId() > previous.getLinkCheck().getId()
+        || next.getRound().getId() > previous.getRound().getId()
         || (next.getCompletedEpoch() != previous.getCompletedEpoch()
             && next.getCommittedState().getCacheBindingsList().stream()
                 .anyMatch(
@@ -136,7 +136,9 @@ linkCheck = currentCheck;
     if (round != null && (!isNode || round.areNodesIncluded())) {
       directive.setRound(round.getMessage());
     }
-    if (linkCheck != null) { directive.setLinkCheck(linkCheck); }
-return directive;
+    if (linkCheck != null) {
+      directive.setLinkCheck(linkCheck);
+    }
+    return directive;
   }
 }

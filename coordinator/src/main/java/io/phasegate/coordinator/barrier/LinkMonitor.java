@@ -1,25 +1,26 @@
 package io.phasegate.coordinator.barrier;
 
-import java.util.ArrayList;
+import io.phasegate.coordinator.liveness.Prober;
+import io.phasegate.coordinator.state.Member;
+import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.coordinator.term.SessionTiming;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.membership.ExternalServer;
 import io.phasegate.protocol.Heartbeat;
-import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.protocol.LinkCheck;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.Map;
-import io.phasegate.coordinator.state.Member;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.phasegate.coordinator.liveness.Prober;
-import io.phasegate.coordinator.term.SessionTiming;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Issues link checks during a forward step, and decides whether the evidence on every link is fresh.
- * A check's ID is the leader's time of issue, so a report that is delayed only looks older.
+ * Issues link checks during a forward step, and decides whether the evidence on every link is
+ * fresh. A check's ID is the leader's time of issue, so a report that is delayed only looks older.
  */
 public final class LinkMonitor {
   private static final int TERM_SHIFT = 40;
@@ -32,24 +33,32 @@ public final class LinkMonitor {
   private final PauseProber pauseProber;
   private final List<ServerPoller> servers;
   private final long termStartNanos;
-private final long termStartId;
+  private final long termStartId;
   private final Map<Long, MemberLinks> linksBySessionId = new LinkedHashMap<>();
   private @Nullable LinkCheck check;
   private long firstCheckId;
   private long lastCheckId;
   private long lastPollId;
-private boolean wasAdvanceBlocked;
+  private boolean wasAdvanceBlocked;
 
   /** The member whose evidence the latest decision lacked. Its next report repeats the decision. */
   private long awaitedSessionId;
 
-  public LinkMonitor(LeaderTerm term, CoordinatorConfig config, Prober prober, List<ExternalServer> servers, LongConsumer heardSessionListener) {
+  public LinkMonitor(
+      LeaderTerm term,
+      CoordinatorConfig config,
+      Prober prober,
+      List<ExternalServer> servers,
+      LongConsumer heardSessionListener) {
     this.term = term;
     this.timing = new SessionTiming(config.sessionTimeout());
     this.pauseProber = new PauseProber(term, prober, config.probeEviction());
-    this.servers = servers.stream().map(server -> new ServerPoller(term, server, heardSessionListener)).toList();
+    this.servers =
+        servers.stream()
+            .map(server -> new ServerPoller(term, server, heardSessionListener))
+            .toList();
     this.termStartId = term.getState().getTermCount() << TERM_SHIFT;
-this.termStartNanos = term.getNowNanos();
+    this.termStartNanos = term.getNowNanos();
     term.getState().getMembers().getMembers().forEach(this::addMember);
   }
 
@@ -75,7 +84,10 @@ this.termStartNanos = term.getNowNanos();
   /** Returns the external servers that the leader cannot reach, during a forward step. */
   public List<String> listUnreachableServerIds() {
     long minCheckId = getNowId() - 2 * SLOW_INTERVAL_MILLIS;
-    return servers.stream().filter(server -> check != null && !server.isConnected(minCheckId)).map(ServerPoller::getServerId).toList();
+    return servers.stream()
+        .filter(server -> check != null && !server.isConnected(minCheckId))
+        .map(ServerPoller::getServerId)
+        .toList();
   }
 
   /** Returns, for each node or external server, the members that cannot reach it. */
@@ -83,7 +95,13 @@ this.termStartNanos = term.getNowNanos();
     Map<String, List<Member>> membersByNodeId = new TreeMap<>();
     for (MemberLinks links : linksBySessionId.values()) {
       if (hasFailedLink(links)) {
-        links.getFailedNodeIds().forEach(nodeId -> membersByNodeId.computeIfAbsent(nodeId, key -> new ArrayList<>()).add(links.member));
+        links
+            .getFailedNodeIds()
+            .forEach(
+                nodeId ->
+                    membersByNodeId
+                        .computeIfAbsent(nodeId, key -> new ArrayList<>())
+                        .add(links.member));
       }
     }
     return membersByNodeId;
@@ -93,12 +111,17 @@ this.termStartNanos = term.getNowNanos();
   public List<Member> listUnreportedMembers() {
     long minCheckId = lastCheckId - getMaxAgeMillis() - SLOW_INTERVAL_MILLIS;
     return linksBySessionId.values().stream()
-        .filter(links -> check != null && Math.max(firstCheckId, links.getReportedCheckId()) < minCheckId)
-        .map(links -> links.member).toList();
+        .filter(
+            links ->
+                check != null && Math.max(firstCheckId, links.getReportedCheckId()) < minCheckId)
+        .map(links -> links.member)
+        .toList();
   }
 
   private boolean hasFailedLink(MemberLinks links) {
-    return check != null && links.getReportedCheckId() >= firstCheckId && !links.getFailedNodeIds().isEmpty();
+    return check != null
+        && links.getReportedCheckId() >= firstCheckId
+        && !links.getFailedNodeIds().isEmpty();
   }
 
   @Nullable LinkCheck getCheck() {
@@ -116,33 +139,39 @@ this.termStartNanos = term.getNowNanos();
       firstCheckId = lastCheckId;
     }
     long minFreshId = getMinFreshId();
-    check = LinkCheck.newBuilder()
-        .setId(lastCheckId)
-        .setTimeoutMillis((int) timeoutMillis)
-        .setMaxAgeMillis((int) getMaxAgeMillis())
-        .addAllExcludedNodeIds(term.getState().getMembers().findExcludedNodeIds())
-        .addAllPausedNodeIds(linksBySessionId.values().stream()
-            .filter(links -> links.member.isNode() && links.isPaused(minFreshId))
-            .map(links -> links.member.identity().getInstance()).toList())
-        .build();
+    check =
+        LinkCheck.newBuilder()
+            .setId(lastCheckId)
+            .setTimeoutMillis((int) timeoutMillis)
+            .setMaxAgeMillis((int) getMaxAgeMillis())
+            .addAllExcludedNodeIds(term.getState().getMembers().findExcludedNodeIds())
+            .addAllPausedNodeIds(
+                linksBySessionId.values().stream()
+                    .filter(links -> links.member.isNode() && links.isPaused(minFreshId))
+                    .map(links -> links.member.identity().getInstance())
+                    .toList())
+            .build();
     pollServers(lastCheckId);
     return lastCheckId;
   }
 
   /** Issues the next check if it is due. Checks are rarer while they cannot end the wait. */
   void continueChecks(boolean advanceBlocked) {
-if (wasAdvanceBlocked && !advanceBlocked) {
-  // A new series begins, so only evidence from after the last verdict counts.
-  check = null;
-}
-wasAdvanceBlocked = advanceBlocked;
-    boolean slow = advanceBlocked || linksBySessionId.values().stream().anyMatch(this::hasFailedLink);
-    long intervalMillis = slow ? Math.max(SLOW_INTERVAL_MILLIS, getIntervalMillis()) : getIntervalMillis();
+    if (wasAdvanceBlocked && !advanceBlocked) {
+      // A new series begins, so only evidence from after the last verdict counts.
+      check = null;
+    }
+    wasAdvanceBlocked = advanceBlocked;
+    boolean slow =
+        advanceBlocked || linksBySessionId.values().stream().anyMatch(this::hasFailedLink);
+    long intervalMillis =
+        slow ? Math.max(SLOW_INTERVAL_MILLIS, getIntervalMillis()) : getIntervalMillis();
     if (check == null || getNowId() - lastCheckId >= intervalMillis) {
       issueCheck(intervalMillis);
     }
     if (!advanceBlocked) {
-      pauseProber.probeOverdueMembers(linksBySessionId.values(), Objects.requireNonNull(check), getNowId());
+      pauseProber.probeOverdueMembers(
+          linksBySessionId.values(), Objects.requireNonNull(check), getNowId());
     }
   }
 
@@ -168,7 +197,8 @@ wasAdvanceBlocked = advanceBlocked;
         return false;
       }
     }
-    return servers.stream().allMatch(server -> server.isConnected(Math.max(minCheckId, minFreshId)));
+    return servers.stream()
+        .allMatch(server -> server.isConnected(Math.max(minCheckId, minFreshId)));
   }
 
   private long getNowId() {

@@ -1,10 +1,11 @@
 package io.phasegate.coordinator.barrier;
 
-import java.util.ArrayList;
+import io.phasegate.coordinator.state.Member;
 import io.phasegate.protocol.LinkEvidence;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.phasegate.coordinator.state.Member;
+
 /** The leader's evidence on the links of one member. Times are link check IDs, in milliseconds. */
 final class MemberLinks {
   final Member member;
@@ -58,10 +59,11 @@ final class MemberLinks {
   }
 
   /**
-   * Returns whether every link has passed {@code requiredCheckId}, and there is evidence from {@code
-   * minFreshId} on. For a paused member, which uses no link, a probe is such evidence.
+   * Returns whether every link has passed {@code requiredCheckId}, and there is evidence from
+   * {@code minFreshId} on. For a paused member, which uses no link, a probe is such evidence.
    */
   boolean isConnected(long requiredCheckId, long minFreshId) {
-    return passedCheckId >= requiredCheckId && (passedCheckId >= minFreshId || (isPaused(minFreshId) && failedNodeIds.isEmpty()));
+    return passedCheckId >= requiredCheckId
+        && (passedCheckId >= minFreshId || (isPaused(minFreshId) && failedNodeIds.isEmpty()));
   }
 }

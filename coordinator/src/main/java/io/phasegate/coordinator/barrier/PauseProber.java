@@ -1,14 +1,15 @@
 package io.phasegate.coordinator.barrier;
 
+import io.phasegate.coordinator.liveness.Prober;
+import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.protocol.LinkCheck;
+import io.phasegate.rpc.ProbeResult;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
-import java.time.Duration;
-import io.phasegate.coordinator.term.LeaderTerm;
-import io.phasegate.protocol.LinkCheck;
 import java.util.List;
-import io.phasegate.rpc.ProbeResult;
-import io.phasegate.coordinator.liveness.Prober;
+
 /**
  * Probes the members whose report of a link check is overdue. In a large fleet some process is
  * always paused, so a step that needed a fresh report from all would never end.
@@ -42,9 +43,12 @@ final class PauseProber {
     while (!pendingChecks.isEmpty() && isOverdue(pendingChecks.element(), nowId)) {
       overdueCheckId = pendingChecks.remove().getId();
     }
-    List<MemberLinks> overdueMembers = members.stream().filter(links -> links.getReportedCheckId() < overdueCheckId).toList();
+    List<MemberLinks> overdueMembers =
+        members.stream().filter(links -> links.getReportedCheckId() < overdueCheckId).toList();
     if (enabled && overdueMembers.size() <= MAX_PROBE_COUNT) {
-      overdueMembers.stream().filter(links -> !links.probing).forEach(links -> probeMember(links, nowId));
+      overdueMembers.stream()
+          .filter(links -> !links.probing)
+          .forEach(links -> probeMember(links, nowId));
     }
   }
 
@@ -55,12 +59,16 @@ final class PauseProber {
   private void probeMember(MemberLinks links, long nowId) {
     long reportedCheckId = links.getReportedCheckId();
     links.probing = true;
-    prober.probeDirectly(links.member.identity(), ROUND_TRIP_TIMEOUT).thenAccept(result -> {
-      term.schedule(ROUND_TRIP_TIMEOUT, () -> links.probing = false);
-      if (result instanceof ProbeResult.Silent && links.getReportedCheckId() == reportedCheckId) {
-        links.recordPause(nowId);
-        term.requestEvaluation();
-      }
-    });
+    prober
+        .probeDirectly(links.member.identity(), ROUND_TRIP_TIMEOUT)
+        .thenAccept(
+            result -> {
+              term.schedule(ROUND_TRIP_TIMEOUT, () -> links.probing = false);
+              if (result instanceof ProbeResult.Silent
+                  && links.getReportedCheckId() == reportedCheckId) {
+                links.recordPause(nowId);
+                term.requestEvaluation();
+              }
+            });
   }
 }

@@ -5,14 +5,9 @@ import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.protocol.ConfirmRound;
 import io.phasegate.protocol.Heartbeat;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +32,13 @@ final class Round {
   private @Nullable Member lastAnsweringMember;
   private boolean nodesIncluded;
 
-  Round(LeaderTerm term, long proposalId, ConfirmRound message, ShardBroadcast shards, long firstCheckId) {
-this.firstCheckId = firstCheckId;
+  Round(
+      LeaderTerm term,
+      long proposalId,
+      ConfirmRound message,
+      ShardBroadcast shards,
+      long firstCheckId) {
+    this.firstCheckId = firstCheckId;
     this.term = term;
     this.proposalId = proposalId;
     this.message = message;
@@ -74,9 +74,11 @@ this.firstCheckId = firstCheckId;
   }
 
   /** Returns the first link check that is newer than the proposal. */
-long getFirstCheckId() { return firstCheckId; }
+  long getFirstCheckId() {
+    return firstCheckId;
+  }
 
-ConfirmRound getMessage() {
+  ConfirmRound getMessage() {
     return message;
   }
 
@@ -93,9 +95,11 @@ ConfirmRound getMessage() {
     return Duration.ofNanos(lastAnswerNanos - startNanos);
   }
 
-  Duration getAge() { return Duration.ofNanos(term.getNowNanos() - startNanos); }
+  Duration getAge() {
+    return Duration.ofNanos(term.getNowNanos() - startNanos);
+  }
 
-String describeLastAnswer() {
+  String describeLastAnswer() {
     return Objects.toString(lastAnsweringMember, "a shard");
   }
 
@@ -108,7 +112,6 @@ String describeLastAnswer() {
 
   void removeMember(long sessionId) {
     awaitedSessionIds.remove(sessionId);
-    
   }
 
   boolean isAnswered() {
@@ -117,7 +120,7 @@ String describeLastAnswer() {
 
   /** Returns whether every member that was asked has answered. */
   boolean isConfirmedByAskedMembers() {
-    return awaitedSessionIds.isEmpty() ;
+    return awaitedSessionIds.isEmpty();
   }
 
   private boolean isAwaitingAnswer() {

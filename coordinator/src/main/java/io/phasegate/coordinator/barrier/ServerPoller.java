@@ -1,12 +1,13 @@
 package io.phasegate.coordinator.barrier;
 
-import io.phasegate.membership.ExternalServer;
-import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.coordinator.log.LogCommand;
+import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.membership.ExternalServer;
 import java.util.function.LongConsumer;
+
 /**
- * Asks one external server which sessions have announced themselves. The answer is also the evidence
- * on the leader's own link to it. Times are link check IDs.
+ * Asks one external server which sessions have announced themselves. The answer is also the
+ * evidence on the leader's own link to it. Times are link check IDs.
  */
 final class ServerPoller {
   private final LeaderTerm term;
@@ -38,16 +39,21 @@ final class ServerPoller {
       return;
     }
     polling = true;
-    server.store().drainAnnouncedSessions(server.shard()).whenCompleteAsync((sessionIds, error) -> {
-      polling = false;
-      if (error == null) {
-        passedCheckId = Math.max(passedCheckId, checkId);
-        sessionIds.forEach(heardSessionListener::accept);
-        if (isEvicted()) {
-          term.appendCommand(LogCommand.newBuilder().setRestoredServerId(server.id()));
-        }
-        term.requestEvaluation();
-      }
-    }, term);
+    server
+        .store()
+        .drainAnnouncedSessions(server.shard())
+        .whenCompleteAsync(
+            (sessionIds, error) -> {
+              polling = false;
+              if (error == null) {
+                passedCheckId = Math.max(passedCheckId, checkId);
+                sessionIds.forEach(heardSessionListener::accept);
+                if (isEvicted()) {
+                  term.appendCommand(LogCommand.newBuilder().setRestoredServerId(server.id()));
+                }
+                term.requestEvaluation();
+              }
+            },
+            term);
   }
 }

@@ -47,12 +47,12 @@ public final class ConnectionTable {
   }
 
   public Connection removeMember(Member member) {
-Connection connection = Objects.requireNonNull(connections.remove(member.getSessionId()));
-detector.removeConnection(connection);
-return connection;
-}
+    Connection connection = Objects.requireNonNull(connections.remove(member.getSessionId()));
+    detector.removeConnection(connection);
+    return connection;
+  }
 
-/** Records that a member sent a message over {@code peer}, or throws UNKNOWN_SESSION. */
+  /** Records that a member sent a message over {@code peer}, or throws UNKNOWN_SESSION. */
   public Connection recordContact(long sessionId, Peer peer) {
     Connection connection = connections.get(sessionId);
     if (connection == null) {
@@ -77,7 +77,7 @@ return connection;
     connection.sequence = heartbeat.getSequence();
     connection.knownEpoch = heartbeat.getKnownEpoch();
     connection.adoptedEpoch = heartbeat.getAdoptedEpoch();
-    
+
     return true;
   }
 

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param probe the leader's latest probe, or null before the first result
  * @param localProbe the accompanying probe from the member's own host, or null if there was none
  * @param heardByStore whether a store node has recently served the member
- * @param terminated whether the orchestrator hook has reported the member terminated, and the stores have been asked since
+ * @param terminated whether the orchestrator hook has reported the member terminated, and the
+ *     stores have been asked since
  */
 record Evidence(
     long sessionId,

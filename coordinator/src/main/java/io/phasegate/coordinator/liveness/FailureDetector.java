@@ -1,17 +1,15 @@
 package io.phasegate.coordinator.liveness;
 
-import java.util.function.Function;
-import io.phasegate.coordinator.state.Member;
-import java.util.stream.Stream;
-import io.phasegate.protocol.WatchList;
 import io.phasegate.coordinator.hook.OrchestratorHook;
 import io.phasegate.coordinator.log.Eviction;
 import io.phasegate.coordinator.log.LogCommand;
+import io.phasegate.coordinator.state.Member;
 import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.coordinator.term.SessionTiming;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.MemberStatus.Verdict;
+import io.phasegate.protocol.WatchList;
 import io.phasegate.rpc.ProbeResult;
 import java.time.Duration;
 import java.util.Collections;
@@ -23,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +51,7 @@ public final class FailureDetector {
   private final Map<String, Set<Connection>> connectionsByHost = new HashMap<>();
   private List<Long> silentSessionIds = List.of();
   private WatchList watchList;
-private int runningHookCallCount;
+  private int runningHookCallCount;
 
   public FailureDetector(
       LeaderTerm term, CoordinatorConfig config, Prober prober, OrchestratorHook hook) {
@@ -60,8 +60,9 @@ private int runningHookCallCount;
     this.rules = new VerdictRules(config.sessionTimeout(), config.probeEviction());
     this.prober = prober;
     this.hook = hook;
-this.watchList = WatchList.newBuilder().setId(term.getState().getTermCount() << Integer.SIZE).build();
-updateWatchList();
+    this.watchList =
+        WatchList.newBuilder().setId(term.getState().getTermCount() << Integer.SIZE).build();
+    updateWatchList();
   }
 
   /** Returns whether a member is neither heard from nor evicted. */
@@ -79,26 +80,34 @@ updateWatchList();
   }
 
   /** Returns the sessions whose requests the store nodes should report. */
-  public WatchList getWatchList() { return watchList; }
+  public WatchList getWatchList() {
+    return watchList;
+  }
 
   public List<Member> listSuspects() {
     return suspicions.values().stream().map(suspicion -> suspicion.connection.member).toList();
   }
 
   private void updateWatchList() {
-    List<Long> sessionIds = Stream.of(
-            suspicions.values().stream().filter(suspicion -> suspicion.terminated).map(suspicion -> suspicion.getIdentity().getSessionId()),
-            silentSessionIds.stream().limit(MAX_WATCHED_COUNT),
-            term.getState().getMembers().getNonMembers().getEvictedSessions().keySet().stream())
-        .flatMap(Function.identity()).distinct().toList();
+    List<Long> sessionIds =
+        Stream.of(
+                suspicions.values().stream()
+                    .filter(suspicion -> suspicion.terminated)
+                    .map(suspicion -> suspicion.getIdentity().getSessionId()),
+                silentSessionIds.stream().limit(MAX_WATCHED_COUNT),
+                term.getState().getMembers().getNonMembers().getEvictedSessions().keySet().stream())
+            .flatMap(Function.identity())
+            .distinct()
+            .toList();
     if (!sessionIds.equals(watchList.getSessionIdsList())) {
-      watchList = WatchList.newBuilder().setId(watchList.getId() + 1).addAllSessionIds(sessionIds).build();
+      watchList =
+          WatchList.newBuilder().setId(watchList.getId() + 1).addAllSessionIds(sessionIds).build();
     }
   }
 
-void addConnection(Connection connection) {
-// The process may have been suspected as a non-member.
-suspicions.remove(connection.member.getSessionId());
+  void addConnection(Connection connection) {
+    // The process may have been suspected as a non-member.
+    suspicions.remove(connection.member.getSessionId());
     connectionsByHost
         .computeIfAbsent(connection.member.identity().getHost(), host -> new LinkedHashSet<>())
         .add(connection);
@@ -127,10 +136,12 @@ suspicions.remove(connection.member.getSessionId());
 
   void clearSuspicion(Connection connection) {
     Suspicion suspicion = suspicions.get(connection.member.getSessionId());
-if (suspicion != null && suspicion.connection.equals(connection)) {
-  suspicions.remove(connection.member.getSessionId());
-  if (suspicions.isEmpty()) { term.requestEvaluation(); }
-}
+    if (suspicion != null && suspicion.connection.equals(connection)) {
+      suspicions.remove(connection.member.getSessionId());
+      if (suspicions.isEmpty()) {
+        term.requestEvaluation();
+      }
+    }
   }
 
   void recordHeardByStore(long sessionId) {
@@ -153,7 +164,7 @@ if (suspicion != null && suspicion.connection.equals(connection)) {
             .toList();
     suspicions.values().forEach(this::updateVerdict);
     updateWatchList();
-startHookCalls();
+    startHookCalls();
   }
 
   private boolean isCurrent(Suspicion suspicion) {
@@ -171,12 +182,15 @@ startHookCalls();
                 .thenAccept(probe -> verifyProbe(suspicion, probe)));
   }
 
-  /** A firewall can send a refusal, and another machine with the same address can answer. So either result is repeated from the member's own network namespace. */
+  /**
+   * A firewall can send a refusal, and another machine with the same address can answer. So either
+   * result is repeated from the member's own network namespace.
+   */
   private void verifyProbe(Suspicion suspicion, ProbeResult probe) {
     MemberIdentity identity = suspicion.getIdentity();
     if (!VerdictRules.suggestsExit(probe, identity.getSessionId()) || suspicion.closedByMember) {
       recordProbe(suspicion, probe, null);
-    
+
     } else {
       findProbeDelegate(suspicion.connection.member)
           .ifPresentOrElse(
@@ -188,7 +202,9 @@ startHookCalls();
     }
   }
 
-  private Optional<Connection> findProbeDelegate(Member target) { return connectionsByHost.getOrDefault(target.identity().getHost(), Set.of()).stream().filter(connection -> connection.member.sharesNetworkWith(target))
+  private Optional<Connection> findProbeDelegate(Member target) {
+    return connectionsByHost.getOrDefault(target.identity().getHost(), Set.of()).stream()
+        .filter(connection -> connection.member.sharesNetworkWith(target))
         .filter(connection -> !suspicions.containsKey(connection.member.getSessionId()))
         .max(Comparator.comparingLong(connection -> connection.lastHeardNanos));
   }
@@ -232,9 +248,10 @@ startHookCalls();
                     suspicion.connection.member,
                     error.getMessage());
               } else if (terminated && isCurrent(suspicion) && !suspicion.terminated) {
-suspicion.terminated = true;
-suspicion.storeQueryEndNanos = term.getNowNanos() + timing.getStoreQueryDuration().toNanos();
-updateWatchList();
+                suspicion.terminated = true;
+                suspicion.storeQueryEndNanos =
+                    term.getNowNanos() + timing.getStoreQueryDuration().toNanos();
+                updateWatchList();
               }
             },
             term);

@@ -1,27 +1,29 @@
 package io.phasegate.coordinator.liveness;
 
-import java.util.Collection;
-import java.util.Collections;
-import java.time.Duration;
 import io.phasegate.coordinator.log.Eviction;
-import java.util.HashMap;
-import java.util.HashSet;
-import io.phasegate.protocol.Heartbeat;
-import io.phasegate.coordinator.term.LeaderTerm;
-import java.util.LinkedHashMap;
-import java.util.List;
 import io.phasegate.coordinator.log.LogCommand;
-import java.util.Map;
 import io.phasegate.coordinator.state.Member;
+import io.phasegate.coordinator.state.MemberRegistry;
+import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.coordinator.term.SessionTiming;
+import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.MemberKind;
-import io.phasegate.coordinator.state.MemberRegistry;
 import io.phasegate.protocol.ServiceBuild;
-import io.phasegate.coordinator.term.SessionTiming;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+
 /**
- * Makes a suspect of each process that a store hears although it is not a member and has not reached
- * the leader. The suspect is in the log, so it outlasts a leader change and its own silence.
+ * Makes a suspect of each process that a store hears although it is not a member and has not
+ * reached the leader. The suspect is in the log, so it outlasts a leader change and its own
+ * silence.
  */
 public final class NonMemberMonitor {
   private final LeaderTerm term;
@@ -53,12 +55,16 @@ public final class NonMemberMonitor {
   public void recordHeartbeat(Member sender, Heartbeat heartbeat) {
     if (sender.isNode()) {
       heartbeat.getHeardSessionIdsList().forEach(this::recordHeardSession);
-      heartbeat.getAnnouncedProcessesList().stream().filter(NonMemberMonitor::hasProbeAddress).forEach(this::recordHeardProcess);
+      heartbeat.getAnnouncedProcessesList().stream()
+          .filter(NonMemberMonitor::hasProbeAddress)
+          .forEach(this::recordHeardProcess);
     }
   }
 
   private static boolean hasProbeAddress(MemberIdentity identity) {
-    return !identity.getHost().isBlank() && identity.getProbePort() > 0 && identity.getProbePort() <= 65535;
+    return !identity.getHost().isBlank()
+        && identity.getProbePort() > 0
+        && identity.getProbePort() <= 65535;
   }
 
   public void recordHeardSession(long sessionId) {
@@ -73,22 +79,28 @@ public final class NonMemberMonitor {
   private void recordHeardProcess(MemberIdentity identity) {
     long sessionId = identity.getSessionId();
     detector.recordHeardByStore(sessionId);
-    if (members.findMember(sessionId).isEmpty() && !members.isDeregistered(sessionId) && !suspects.containsKey(sessionId)
-        && !contactExpiryNanos.containsKey(sessionId) && appendingSessionIds.add(sessionId)) {
+    if (members.findMember(sessionId).isEmpty()
+        && !members.isDeregistered(sessionId)
+        && !suspects.containsKey(sessionId)
+        && !contactExpiryNanos.containsKey(sessionId)
+        && appendingSessionIds.add(sessionId)) {
       term.appendCommand(LogCommand.newBuilder().setHeardProcess(identity))
           .whenComplete((result, error) -> appendingSessionIds.remove(sessionId));
     }
   }
 
   public void recordRemoval(Connection connection) {
-    contactExpiryNanos.put(connection.member.getSessionId(), connection.lastHeardNanos + timing.getStoreQueryDuration().toNanos());
+    contactExpiryNanos.put(
+        connection.member.getSessionId(),
+        connection.lastHeardNanos + timing.getStoreQueryDuration().toNanos());
   }
 
   /** A refused process repeats its registration twice per session timeout. */
   public void recordRefusal(long sessionId) {
     contactExpiryNanos.put(sessionId, term.getNowNanos() + timing.sessionTimeout().toNanos());
     if (suspects.containsKey(sessionId) || appendingSessionIds.contains(sessionId)) {
-      term.appendCommand(LogCommand.newBuilder().setEvict(Eviction.newBuilder().setSessionId(sessionId)));
+      term.appendCommand(
+          LogCommand.newBuilder().setEvict(Eviction.newBuilder().setSessionId(sessionId)));
     }
   }
 
@@ -103,12 +115,17 @@ public final class NonMemberMonitor {
         detector.clearSuspicion(suspect);
       }
     }
-    heardProcesses.forEach((sessionId, identity) -> suspects.computeIfAbsent(sessionId, id -> suspectProcess(identity)));
+    heardProcesses.forEach(
+        (sessionId, identity) ->
+            suspects.computeIfAbsent(sessionId, id -> suspectProcess(identity)));
   }
 
   private Connection suspectProcess(MemberIdentity identity) {
-    MemberKind kind = members.isNodeKnown(identity.getInstance()) ? MemberKind.NODE : MemberKind.APPLICATION;
-    Connection connection = new Connection(new Member(identity, kind, ServiceBuild.getDefaultInstance()), term.getNowNanos());
+    MemberKind kind =
+        members.isNodeKnown(identity.getInstance()) ? MemberKind.NODE : MemberKind.APPLICATION;
+    Connection connection =
+        new Connection(
+            new Member(identity, kind, ServiceBuild.getDefaultInstance()), term.getNowNanos());
     detector.suspectMember(connection, Duration.ZERO);
     detector.recordHeardByStore(identity.getSessionId());
     return connection;

@@ -23,15 +23,15 @@ public final class Prober {
 
   private final LeaderTerm term;
   private final Transport transport;
-  
+
   private final Duration timeout;
   private final Map<Delegation, CompletableFuture<ProbeResult>> delegatedProbes = new HashMap<>();
   private long lastProbeId;
 
-  public Prober(LeaderTerm term, Transport transport,  Duration timeout) {
+  public Prober(LeaderTerm term, Transport transport, Duration timeout) {
     this.term = term;
     this.transport = transport;
-    
+
     this.timeout = timeout;
     this.lastProbeId = term.getState().getTermCount() << Integer.SIZE;
   }
@@ -49,10 +49,13 @@ public final class Prober {
   }
 
   /** Completes on the loop. */
-  CompletableFuture<ProbeResult> probeDirectly(MemberIdentity target) { return probeDirectly(target, timeout); }
+  CompletableFuture<ProbeResult> probeDirectly(MemberIdentity target) {
+    return probeDirectly(target, timeout);
+  }
 
-/** Completes on the loop. */
-public CompletableFuture<ProbeResult> probeDirectly(MemberIdentity target, Duration probeTimeout) {
+  /** Completes on the loop. */
+  public CompletableFuture<ProbeResult> probeDirectly(
+      MemberIdentity target, Duration probeTimeout) {
     return transport
         .probe(new Address(target.getHost(), target.getProbePort()), probeTimeout)
         .thenApplyAsync(Function.identity(), term);

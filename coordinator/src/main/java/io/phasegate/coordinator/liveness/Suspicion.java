@@ -17,9 +17,8 @@ final class Suspicion {
   long nextHookCallNanos;
   boolean terminated;
 
-/** If {@link #terminated}: the time by which the stores have reported whether they hear it. */
-long storeQueryEndNanos;
-
+  /** If {@link #terminated}: the time by which the stores have reported whether they hear it. */
+  long storeQueryEndNanos;
 
   boolean evicting;
 

@@ -48,7 +48,8 @@ record VerdictRules(Duration sessionTimeout, boolean probeEviction) {
 
   /** Returns whether {@code probe} found the port closed, or in use by another session. */
   static boolean suggestsExit(@Nullable ProbeResult probe, long sessionId) {
-    return probe instanceof ProbeResult.Refused || (probe instanceof ProbeResult.Answered answer && answer.sessionId() != sessionId);
+    return probe instanceof ProbeResult.Refused
+        || (probe instanceof ProbeResult.Answered answer && answer.sessionId() != sessionId);
   }
 
   private static boolean hasCrashed(Evidence evidence) {
@@ -56,7 +57,7 @@ record VerdictRules(Duration sessionTimeout, boolean probeEviction) {
         && (evidence.closedByMember() || suggestsExit(evidence.localProbe(), evidence.sessionId()));
   }
 
-private static boolean isAnsweredByMember(@Nullable ProbeResult probe, Evidence evidence) {
+  private static boolean isAnsweredByMember(@Nullable ProbeResult probe, Evidence evidence) {
     return probe instanceof ProbeResult.Answered answer
         && answer.sessionId() == evidence.sessionId();
   }

@@ -35,9 +35,11 @@ public final class ChangeRegistry {
     return selectFormat(changes.values(), format);
   }
 
-  public List<Change> listUnfinishedChanges() { return List.copyOf(unfinishedChanges.values()); }
+  public List<Change> listUnfinishedChanges() {
+    return List.copyOf(unfinishedChanges.values());
+  }
 
-public List<Change> listUnfinishedChanges(String format) {
+  public List<Change> listUnfinishedChanges(String format) {
     return selectFormat(unfinishedChanges.values(), format);
   }
 

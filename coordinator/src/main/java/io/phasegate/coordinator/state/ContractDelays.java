@@ -1,10 +1,11 @@
 package io.phasegate.coordinator.state;
 
-import io.phasegate.protocol.Change;
 import io.phasegate.coordinator.log.ContractDelayProgress;
 import io.phasegate.coordinator.log.CoordinatorSnapshot;
 import io.phasegate.coordinator.log.LogCommand;
+import io.phasegate.protocol.Change;
 import org.jspecify.annotations.Nullable;
+
 /** How much of each contract delay has elapsed. No wall clock is involved, because it can jump. */
 public final class ContractDelays {
   /** Null while the entries of release 0.1 are replayed, which compared wall clock times. */
@@ -21,7 +22,8 @@ public final class ContractDelays {
   /** Returns the time until a MIGRATED change may contract, at least 0. */
   public long getRemainingMillis(Change change, long wallClockMillis) {
     long migratedMillis = change.getTransitions(change.getTransitionsCount() - 1).getTimeMillis();
-    long elapsedMillis = progress == null ? Math.max(0, wallClockMillis - migratedMillis) : getElapsedMillis(change);
+    long elapsedMillis =
+        progress == null ? Math.max(0, wallClockMillis - migratedMillis) : getElapsedMillis(change);
     return Math.max(0, change.getContractDelayMillis() - elapsedMillis);
   }
 

@@ -29,7 +29,7 @@ public final class CoordinatorState {
   private final ChangeRegistry changes;
   private final RecentIds recentRequestIds;
   private final ContractDelays contractDelays;
-private final StepPlanner planner;
+  private final StepPlanner planner;
   private final Admission admission;
   private final StepTransitions transitions;
   private final ChangeCommands changeCommands;
@@ -58,7 +58,7 @@ private final StepPlanner planner;
     changes = new ChangeRegistry(snapshot.getChangesList(), steps, auditLog);
     recentRequestIds = new RecentIds(snapshot.getRecentRequestIdsList());
     contractDelays = new ContractDelays(snapshot);
-planner = new StepPlanner(contractDelays, steps, members, changes, backfill);
+    planner = new StepPlanner(contractDelays, steps, members, changes, backfill);
     admission = new Admission(steps, members, versions, changes, auditLog);
     transitions = new StepTransitions(steps, versions, changes, planner);
     changeCommands = new ChangeCommands(steps, members, changes, transitions);
@@ -91,9 +91,11 @@ planner = new StepPlanner(contractDelays, steps, members, changes, backfill);
     return auditLog;
   }
 
-  public ContractDelays getContractDelays() { return contractDelays; }
+  public ContractDelays getContractDelays() {
+    return contractDelays;
+  }
 
-public StepPlanner getPlanner() {
+  public StepPlanner getPlanner() {
     return planner;
   }
 
@@ -129,7 +131,7 @@ public StepPlanner getPlanner() {
       case BEGIN_TERM -> {
         termCount++;
         startCountInTerm = 0;
-contractDelays.beginTerm(command);
+        contractDelays.beginTerm(command);
         if (command.hasCluster()) {
           new ClusterBinding(steps, auditLog).bindCluster(command.getCluster(), timeMillis);
         }
@@ -143,9 +145,10 @@ contractDelays.beginTerm(command);
       case DEREGISTER_SESSION_ID -> members.deregisterMember(command.getDeregisterSessionId());
       case EVICT -> evictMember(command.getEvict(), timeMillis);
       case HEARD_PROCESS -> members.recordHeardProcess(command.getHeardProcess());
-case RESTORED_SERVER_ID -> members.restoreServer(command.getRestoredServerId());
-case CONTRACT_DELAY_PROGRESS -> contractDelays.recordProgress(command.getContractDelayProgress());
-case PROPOSE -> startCountInTerm++;
+      case RESTORED_SERVER_ID -> members.restoreServer(command.getRestoredServerId());
+      case CONTRACT_DELAY_PROGRESS ->
+          contractDelays.recordProgress(command.getContractDelayProgress());
+      case PROPOSE -> startCountInTerm++;
       case COMMIT_PROPOSAL_ID -> {
         transitions.commitProposal(command.getCommitProposalId(), timeMillis);
         transitions.proposeOverlappingStep(timeMillis);
@@ -172,7 +175,8 @@ case PROPOSE -> startCountInTerm++;
   }
 
   public CoordinatorSnapshot toSnapshot() {
-    return contractDelays.addTo(CoordinatorSnapshot.newBuilder())
+    return contractDelays
+        .addTo(CoordinatorSnapshot.newBuilder())
         .setEncodingVersion(ENCODING_VERSION)
         .setTermCount(termCount)
         .setSteps(steps.toSnapshot())
@@ -206,8 +210,14 @@ case PROPOSE -> startCountInTerm++;
 
   private void evictMember(Eviction eviction, long timeMillis) {
     Optional<Member> member = members.findMember(eviction.getSessionId());
-    if (eviction.getVerdict() == Verdict.CRASHED) { member.ifPresent(members::removeMember); } else { member.ifPresent(members::evictMember); }
-members.getNonMembers().evictHeardProcesses(identity -> identity.getSessionId() == eviction.getSessionId());
+    if (eviction.getVerdict() == Verdict.CRASHED) {
+      member.ifPresent(members::removeMember);
+    } else {
+      member.ifPresent(members::evictMember);
+    }
+    members
+        .getNonMembers()
+        .evictHeardProcesses(identity -> identity.getSessionId() == eviction.getSessionId());
     // Application crashes are routine, and would displace every other entry.
     member
         .filter(evicted -> evicted.isNode() || eviction.getVerdict() != Verdict.CRASHED)

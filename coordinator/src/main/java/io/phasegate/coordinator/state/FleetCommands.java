@@ -34,7 +34,8 @@ final class FleetCommands {
    */
   AdminResult.Builder evictMembers(EvictMembers command, List<String> nodeIds) {
     int memberCount = removeMembers(member -> isSelected(member.identity(), command));
-memberCount += members.getNonMembers().evictHeardProcesses(identity -> isSelected(identity, command));
+    memberCount +=
+        members.getNonMembers().evictHeardProcesses(identity -> isSelected(identity, command));
     for (String nodeId : nodeIds) {
       memberCount += members.markNodeKnown(nodeId) ? 1 : 0;
     }

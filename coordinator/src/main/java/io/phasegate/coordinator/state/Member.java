@@ -17,15 +17,18 @@ public record Member(MemberIdentity identity, MemberKind kind, ServiceBuild buil
   }
 
   /**
- * Returns whether this member reaches the port of {@code other} without a network between them. The
- * runs of one node have one machine, even if it was rebooted, because a node's address is unique. A member of release 0.1 or of a system without network namespaces has no network ID.
- */
-public boolean sharesNetworkWith(Member other) {
-  return identity.getHost().equals(other.identity.getHost())
-      && (other.identity.getNetworkId().isEmpty() || identity.getNetworkId().equals(other.identity.getNetworkId()) || (isNode() && other.isNode()));
-}
+   * Returns whether this member reaches the port of {@code other} without a network between them.
+   * The runs of one node have one machine, even if it was rebooted, because a node's address is
+   * unique. A member of release 0.1 or of a system without network namespaces has no network ID.
+   */
+  public boolean sharesNetworkWith(Member other) {
+    return identity.getHost().equals(other.identity.getHost())
+        && (other.identity.getNetworkId().isEmpty()
+            || identity.getNetworkId().equals(other.identity.getNetworkId())
+            || (isNode() && other.isNode()));
+  }
 
-@Override
+  @Override
   public String toString() {
     return "sessionId=%x service=%s host=%s build=%s instance=%s"
         .formatted(

@@ -34,11 +34,11 @@ public final class MemberRegistry {
   private final Map<String, ServiceBuild> recordedBuilds = new TreeMap<>();
   private final Set<String> knownNodeIds;
   private final RecentIds deregisteredIds;
-private final NonMembers nonMembers;
+  private final NonMembers nonMembers;
   private MembershipListener listener = MembershipListener.NONE;
 
   MemberRegistry(MembersSnapshot snapshot) {
-nonMembers = new NonMembers(snapshot);
+    nonMembers = new NonMembers(snapshot);
     knownNodeIds = new LinkedHashSet<>(snapshot.getKnownNodeIdsList());
     deregisteredIds = new RecentIds(snapshot.getDeregisteredSessionIdsList());
     for (MembersSnapshot.Entry entry : snapshot.getMembersList()) {
@@ -65,9 +65,11 @@ nonMembers = new NonMembers(snapshot);
     return Collections.unmodifiableCollection(members.values());
   }
 
-  public NonMembers getNonMembers() { return nonMembers; }
+  public NonMembers getNonMembers() {
+    return nonMembers;
+  }
 
-public int countApplicationSessions() {
+  public int countApplicationSessions() {
     return members.size() - nodes.size();
   }
 
@@ -110,7 +112,9 @@ public int countApplicationSessions() {
     return knownNodeIds.contains(nodeId);
   }
 
-  /** Returns the nodes and external servers that were evicted or shut down, and have not returned. */
+  /**
+   * Returns the nodes and external servers that were evicted or shut down, and have not returned.
+   */
   public Set<String> findExcludedNodeIds() {
     Set<String> nodeIds = new LinkedHashSet<>(knownNodeIds);
     nodes.values().forEach(node -> nodeIds.remove(node.identity().getInstance()));
@@ -147,26 +151,28 @@ public int countApplicationSessions() {
   /** Removes a member for good, so that a delayed registration cannot restore it. */
   void deregisterMember(long sessionId) {
     deregisteredIds.add(sessionId);
-nonMembers.removeSession(sessionId);
+    nonMembers.removeSession(sessionId);
     findMember(sessionId).ifPresent(this::removeMember);
   }
 
   /** Removes a member that may still run. */
-void evictMember(Member member) {
-  nonMembers.addEvictedSession(member.identity());
-  removeMember(member);
-}
-
-void recordHeardProcess(MemberIdentity identity) {
-  if (!members.containsKey(identity.getSessionId()) && !isDeregistered(identity.getSessionId())) {
-    nonMembers.addHeardProcess(identity);
+  void evictMember(Member member) {
+    nonMembers.addEvictedSession(member.identity());
+    removeMember(member);
   }
-}
 
-/** Ends the exclusion of an external server, which never registers. */
-void restoreServer(String serverId) { knownNodeIds.remove(serverId); }
+  void recordHeardProcess(MemberIdentity identity) {
+    if (!members.containsKey(identity.getSessionId()) && !isDeregistered(identity.getSessionId())) {
+      nonMembers.addHeardProcess(identity);
+    }
+  }
 
-void removeMember(Member member) {
+  /** Ends the exclusion of an external server, which never registers. */
+  void restoreServer(String serverId) {
+    knownNodeIds.remove(serverId);
+  }
+
+  void removeMember(Member member) {
     ServiceBuild build = member.build();
     members.remove(member.getSessionId());
     nodes.remove(member.getSessionId());
@@ -211,7 +217,9 @@ void removeMember(Member member) {
         MembersSnapshot.newBuilder()
             .addAllRememberedBuilds(rememberedBuilds.values())
             .addAllRecordedBuilds(recordedBuilds.values())
-            .addAllKnownNodeIds(knownNodeIds).addAllEvictedSessions(nonMembers.getEvictedSessions().values()).addAllHeardProcesses(nonMembers.getHeardProcesses().values())
+            .addAllKnownNodeIds(knownNodeIds)
+            .addAllEvictedSessions(nonMembers.getEvictedSessions().values())
+            .addAllHeardProcesses(nonMembers.getHeardProcesses().values())
             .addAllDeregisteredSessionIds(deregisteredIds.toList());
     Map<ServiceBuild, Integer> buildIndexes = new LinkedHashMap<>();
     for (Member member : members.values()) {
@@ -231,13 +239,13 @@ void removeMember(Member member) {
         sessionIds.stream().findFirst().flatMap(this::findMember).map(Member::build).orElse(build);
     Member member = new Member(identity, kind, sharedBuild);
     members.put(member.getSessionId(), member);
-nonMembers.removeSession(member.getSessionId());
+    nonMembers.removeSession(member.getSessionId());
     sessionIds.add(member.getSessionId());
     rememberedBuilds.remove(build.getService());
     if (member.isNode()) {
       nodes.put(member.getSessionId(), member);
       markNodeKnown(identity.getInstance());
-nonMembers.removeEarlierRuns(identity);
+      nonMembers.removeEarlierRuns(identity);
     }
     return member;
   }

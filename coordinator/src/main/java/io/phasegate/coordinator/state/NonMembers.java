@@ -1,12 +1,13 @@
 package io.phasegate.coordinator.state;
 
+import io.phasegate.coordinator.log.MembersSnapshot;
+import io.phasegate.protocol.MemberIdentity;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.phasegate.protocol.MemberIdentity;
-import io.phasegate.coordinator.log.MembersSnapshot;
 import java.util.function.Predicate;
+
 /** The processes that may be running although they are not members. */
 public final class NonMembers {
   /** Bounds the snapshot and the nodes' watch list. */
@@ -64,7 +65,12 @@ public final class NonMembers {
 
   /** Only one run of a node can listen on its address. */
   void removeEarlierRuns(MemberIdentity node) {
-    heardProcesses.values().removeIf(other -> other.getService().equals(node.getService())
-        && other.getInstance().equals(node.getInstance()) && other.getHost().equals(node.getHost()));
+    heardProcesses
+        .values()
+        .removeIf(
+            other ->
+                other.getService().equals(node.getService())
+                    && other.getInstance().equals(node.getInstance())
+                    && other.getHost().equals(node.getHost()));
   }
 }

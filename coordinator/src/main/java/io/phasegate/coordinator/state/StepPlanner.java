@@ -17,15 +17,20 @@ public final class StepPlanner {
   private final Steps steps;
   private final MemberRegistry members;
   private final ChangeRegistry changes;
-private final ContractDelays contractDelays;
+  private final ContractDelays contractDelays;
   private final BackfillState backfill;
 
-  StepPlanner(ContractDelays contractDelays, Steps steps, MemberRegistry members, ChangeRegistry changes, BackfillState backfill) {
+  StepPlanner(
+      ContractDelays contractDelays,
+      Steps steps,
+      MemberRegistry members,
+      ChangeRegistry changes,
+      BackfillState backfill) {
     this.backfill = backfill;
     this.steps = steps;
     this.members = members;
     this.changes = changes;
-this.contractDelays = contractDelays;
+    this.contractDelays = contractDelays;
   }
 
   /** Returns the next step: at most one operation for each format, and none for a blocked one. */

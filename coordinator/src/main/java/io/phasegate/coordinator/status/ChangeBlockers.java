@@ -4,7 +4,6 @@ import io.phasegate.coordinator.state.Builds;
 import io.phasegate.coordinator.state.ConverterRules;
 import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.state.MemberRegistry;
-import io.phasegate.coordinator.state.StepPlanner;
 import io.phasegate.protocol.Blocker;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ChangeStatus;

@@ -1,9 +1,9 @@
 package io.phasegate.coordinator.status;
 
-import io.phasegate.coordinator.barrier.LinkMonitor;
 import io.phasegate.coordinator.backfill.BackfillService;
 import io.phasegate.coordinator.barrier.Barrier;
 import io.phasegate.coordinator.barrier.BarrierProgress;
+import io.phasegate.coordinator.barrier.LinkMonitor;
 import io.phasegate.coordinator.liveness.Connection;
 import io.phasegate.coordinator.liveness.FailureDetector;
 import io.phasegate.coordinator.liveness.NodeRoster;
@@ -41,21 +41,22 @@ public final class StatusReporter {
   private final NodeRoster roster;
   private final FailureDetector detector;
   private final Barrier barrier;
-private final LinkMonitor links;
+  private final LinkMonitor links;
   private final BackfillService backfill;
 
   public StatusReporter(
       LeaderTerm term,
       NodeRoster roster,
       FailureDetector detector,
-      Barrier barrier, LinkMonitor links,
+      Barrier barrier,
+      LinkMonitor links,
       BackfillService backfill) {
     this.term = term;
     this.state = term.getState();
     this.roster = roster;
     this.detector = detector;
     this.barrier = barrier;
-this.links = links;
+    this.links = links;
     this.backfill = backfill;
   }
 
@@ -176,17 +177,24 @@ this.links = links;
                     Blocker.Kind.VERDICT,
                     "verdict=" + verdict,
                     describeNextAction(verdict)));
-    links.findFailedLinks()
+    links
+        .findFailedLinks()
         .forEach(
-            (nodeId, cutMembers) -> blockers.addMembers(cutMembers,
+            (nodeId, cutMembers) ->
+                blockers.addMembers(
+                    cutMembers,
                     Blocker.Kind.VERDICT,
                     "verdict=PARTITIONED: cannot reach nodeId=" + nodeId,
                     describeNextAction(Verdict.PARTITIONED)));
     for (String serverId : links.listUnreachableServerIds()) {
-  blockers.add(Blocker.Kind.VERDICT, "the leader cannot reach nodeId=" + serverId,
-     "restore the server, or run `phasegate evict --instance " + serverId + "` if it is a cache server that is terminated");
-}
-for (NodeConfig node : roster.listUnknownNodes(members)) {
+      blockers.add(
+          Blocker.Kind.VERDICT,
+          "the leader cannot reach nodeId=" + serverId,
+          "restore the server, or run `phasegate evict --instance "
+              + serverId
+              + "` if it is a cache server that is terminated");
+    }
+    for (NodeConfig node : roster.listUnknownNodes(members)) {
       blockers.add(
           Blockers.createBlocker(
                   Blocker.Kind.VERDICT,
@@ -211,9 +219,16 @@ for (NodeConfig node : roster.listUnknownNodes(members)) {
         "has operations below epoch=" + state.getSteps().getCommittedEpoch(),
         "wait at most one session timeout");
     blockers.addMembers(
- links.listUnreportedMembers().stream().filter(member -> detector.getVerdict(member.getSessionId()) == Verdict.LIVE && !progress.unconfirmedSessionIds().contains(member.getSessionId())).toList(),
- Blocker.Kind.CONFIRMATION, "has not reported the latest link checks", "check its connection to the leader");
-progress
+        links.listUnreportedMembers().stream()
+            .filter(
+                member ->
+                    detector.getVerdict(member.getSessionId()) == Verdict.LIVE
+                        && !progress.unconfirmedSessionIds().contains(member.getSessionId()))
+            .toList(),
+        Blocker.Kind.CONFIRMATION,
+        "has not reported the latest link checks",
+        "check its connection to the leader");
+    progress
         .missingShards()
         .ifPresent(
             shards ->

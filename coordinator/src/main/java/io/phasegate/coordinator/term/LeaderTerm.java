@@ -1,6 +1,5 @@
 package io.phasegate.coordinator.term;
 
-import java.util.function.Consumer;
 import io.phasegate.coordinator.log.LogCommand;
 import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.core.PhasegateException;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +28,7 @@ public final class LeaderTerm implements Executor {
   private final CommandLog log;
   private final List<Runnable> endListeners = new ArrayList<>();
   private Consumer<LogCommand.Builder> commandObserver = command -> {};
-private Runnable evaluator = () -> {};
+  private Runnable evaluator = () -> {};
   private boolean evaluationQueued;
   private boolean ended;
 
@@ -58,9 +58,11 @@ private Runnable evaluator = () -> {};
   }
 
   /** Shows {@code observer} each command when the leader decides it, before its replication. */
-public void setCommandObserver(Consumer<LogCommand.Builder> observer) { commandObserver = observer; }
+  public void setCommandObserver(Consumer<LogCommand.Builder> observer) {
+    commandObserver = observer;
+  }
 
-/** Runs the evaluator soon. Requests made before it runs share one run. */
+  /** Runs the evaluator soon. Requests made before it runs share one run. */
   public void requestEvaluation() {
     if (!evaluationQueued) {
       evaluationQueued = true;
@@ -75,7 +77,7 @@ public void setCommandObserver(Consumer<LogCommand.Builder> observer) { commandO
   /** Appends {@code command}. The future completes on the loop, and only within this term. */
   public CompletableFuture<AdminResult> appendCommand(LogCommand.Builder command) {
     commandObserver.accept(command);
-return log.appendCommand(command)
+    return log.appendCommand(command)
         .whenCompleteAsync(
             (result, error) -> {
               if (error != null) {

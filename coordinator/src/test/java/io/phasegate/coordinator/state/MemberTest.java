@@ -1,13 +1,18 @@
 package io.phasegate.coordinator.state;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.MemberKind;
 import io.phasegate.protocol.ServiceBuild;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class MemberTest {
   private static Member createMember(MemberKind kind, String networkId) {
-    return new Member(MemberIdentity.newBuilder().setHost("172.17.0.2").setNetworkId(networkId).build(), kind, ServiceBuild.getDefaultInstance());
+    return new Member(
+        MemberIdentity.newBuilder().setHost("172.17.0.2").setNetworkId(networkId).build(),
+        kind,
+        ServiceBuild.getDefaultInstance());
   }
 
   @Test
@@ -21,6 +26,9 @@ class MemberTest {
 
   @Test
   void nodeProbesItsEarlierRunAfterReboot() {
-    assertThat(createMember(MemberKind.NODE, "second").sharesNetworkWith(createMember(MemberKind.NODE, "first"))).isTrue();
+    assertThat(
+            createMember(MemberKind.NODE, "second")
+                .sharesNetworkWith(createMember(MemberKind.NODE, "first")))
+        .isTrue();
   }
 }

@@ -45,10 +45,12 @@ public record ClusterConfig(
 
   /** Returns the store nodes that the relays of {@code group} call. */
   public List<NodeConfig> listRelayedNodes(int group) {
-    return stores.values().stream().flatMap(store -> relay.selectGroup(store.nodes(), group).stream()).toList();
+    return stores.values().stream()
+        .flatMap(store -> relay.selectGroup(store.nodes(), group).stream())
+        .toList();
   }
 
-/** Returns the store of {@code kind}, or throws FAILED_PRECONDITION if the cluster has none. */
+  /** Returns the store of {@code kind}, or throws FAILED_PRECONDITION if the cluster has none. */
   public StoreConfig getStore(StoreKind kind) {
     StoreConfig store = stores.get(kind);
     if (store == null) {

@@ -9,7 +9,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -48,7 +47,6 @@ import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.Transport;
 import io.phasegate.rpc.tls.TlsCredentials;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -218,7 +216,7 @@ public final class NettyTransport implements Transport {
             result.thenRun(attempt.channel()::close);
           } else {
             result.complete(ProbeHandler.classifyFailure(attempt.cause()));
-}
+          }
         });
     return result;
   }
@@ -290,7 +288,10 @@ public final class NettyTransport implements Transport {
         return boundAddress;
       }
 
-@Override public String getNetworkId() { return NetworkNamespace.ID; }
+      @Override
+      public String getNetworkId() {
+        return NetworkNamespace.ID;
+      }
 
       @Override
       public void close() {

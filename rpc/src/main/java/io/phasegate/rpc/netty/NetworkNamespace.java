@@ -1,8 +1,9 @@
 package io.phasegate.rpc.netty;
 
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+
 /** The network namespace of this process. */
 final class NetworkNamespace {
   /** Unique across machines and boots; empty on a system without Linux's /proc. */
@@ -13,7 +14,8 @@ final class NetworkNamespace {
   private static String readId() {
     try {
       return Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")).get(0)
-          + "/" + Files.readSymbolicLink(Path.of("/proc/self/ns/net"));
+          + "/"
+          + Files.readSymbolicLink(Path.of("/proc/self/ns/net"));
     } catch (IOException e) {
       return "";
     }

@@ -1,10 +1,10 @@
 package io.phasegate.rpc.netty;
 
-import java.net.ConnectException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.phasegate.rpc.ProbeResult;
+import java.net.ConnectException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,8 +22,10 @@ final class ProbeHandler extends ByteToMessageDecoder {
    */
   static ProbeResult classifyFailure(Throwable cause) {
     String message = String.valueOf(cause.getMessage());
-    return cause instanceof ConnectException && (message.contains("Connection refused") || message.contains("error(-111)"))
-        ? new ProbeResult.Refused() : new ProbeResult.Unreachable();
+    return cause instanceof ConnectException
+            && (message.contains("Connection refused") || message.contains("error(-111)"))
+        ? new ProbeResult.Refused()
+        : new ProbeResult.Unreachable();
   }
 
   @Override

@@ -3,28 +3,29 @@ package io.phasegate.harness.checker;
 import io.phasegate.harness.checker.HostReport.EpochSummary;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.history.Event.CommandKind;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Checks P6: no forward step takes effect under a partition that began before its proposal, or over 1 s before its decision. */
+/**
+ * Checks P6: no forward step takes effect under a partition that began before its proposal, or over
+ * 1 s before its decision.
+ */
 final class AdvanceCheck {
-/** The promised second, and another for the decision's replication and first delivery. */
-private static final long DETECTION_WINDOW_MICROS = 2_000_000;
-
+  /** The promised second, and another for the decision's replication and first delivery. */
+  private static final long DETECTION_WINDOW_MICROS = 2_000_000;
 
   private final List<Event.CommandIssued> commands;
   private final List<FaultLog.Fault> partitions;
-  
+
   private final Findings findings;
   private final Map<String, Long> lastStepMicrosByFormat = new HashMap<>();
 
-  AdvanceCheck(Timeline timeline, FaultLog faults,  Findings findings) {
+  AdvanceCheck(Timeline timeline, FaultLog faults, Findings findings) {
     this.findings = findings;
     commands = timeline.getEvents(Event.CommandIssued.class);
     partitions = faults.getPartitions();
-    }
+  }
 
   void checkEpochs(List<EpochSummary> epochs) {
     for (int index = 1; index < epochs.size(); index++) {

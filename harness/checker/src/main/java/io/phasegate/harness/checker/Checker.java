@@ -91,7 +91,6 @@ public final class Checker {
                 .filter(event -> !(event instanceof Event.CpuSampled))
                 .toList());
     FaultLog faults = new FaultLog(timeline);
-    Duration sessionTimeout = Duration.ofMillis(hosts.get(0).sessionTimeoutMillis());
     new AdvanceCheck(timeline, faults, findings).checkEpochs(epochs);
 
     List<ChangeAttempt> attempts = ChangeAttempt.findAttempts(timeline, epochs);

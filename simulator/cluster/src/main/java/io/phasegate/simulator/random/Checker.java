@@ -19,6 +19,6 @@ interface Checker {
   /** Called after every event. */
   default void onEvent() {}
 
-/** The leader decided to commit, fence or complete a forward step. */
-default void onForwardDecision(String leaderHost, LogCommand.ActionCase action) {}
+  /** The leader decided to commit, fence or complete a forward step. */
+  default void onForwardDecision(String leaderHost, LogCommand.ActionCase action) {}
 }

@@ -25,7 +25,8 @@ final class FaultInjector {
     FORGOTTEN_ACKNOWLEDGEMENTS,
     NODE_PAUSE,
     APPLICATION_PAUSE,
-    OLD_BUILD_PAUSE, RESUME_AFTER_EVICTION,
+    OLD_BUILD_PAUSE,
+    RESUME_AFTER_EVICTION,
     SLOW_PROCESS,
     CLOCK_JUMP,
     PARTITION,
@@ -103,7 +104,7 @@ final class FaultInjector {
       case APPLICATION_PAUSE -> pauseProcess(application);
       case OLD_BUILD_PAUSE -> pauseOldestBuild();
       case RESUME_AFTER_EVICTION -> resumeAfterEviction(process);
-case SLOW_PROCESS -> slowProcess(process);
+      case SLOW_PROCESS -> slowProcess(process);
       case CLOCK_JUMP -> shiftClock(process);
       case PARTITION -> network.partitionHost(process.getHost(), /* isOneWay= */ false);
       case ONE_WAY_PARTITION -> network.partitionHost(process.getHost(), /* isOneWay= */ true);
@@ -143,15 +144,17 @@ case SLOW_PROCESS -> slowProcess(process);
   }
 
   /** Pauses a process beyond the session timeout, and resumes it cut off from the coordinator. */
-private void resumeAfterEviction(SimulatedProcess process) {
-  Runnable resume = startPause(process);
-  active.addFault(cluster.getConfig().coordinator().sessionTimeout().plusSeconds(3), () -> {
-    network.cutFromCoordinator(process.getHost());
-    resume.run();
-  });
-}
+  private void resumeAfterEviction(SimulatedProcess process) {
+    Runnable resume = startPause(process);
+    active.addFault(
+        cluster.getConfig().coordinator().sessionTimeout().plusSeconds(3),
+        () -> {
+          network.cutFromCoordinator(process.getHost());
+          resume.run();
+        });
+  }
 
-/** Returns the action that resumes {@code process}. */
+  /** Returns the action that resumes {@code process}. */
   private Runnable startPause(SimulatedProcess process) {
     Participant participant = checkers.fleet.getParticipant(process);
     run.recordEvent("processes.paused", participant);

@@ -52,20 +52,26 @@ final class FleetObserver {
       run.recordEvent("coordinator.terms", nodeId);
       state = term.getState();
       leaderHost = nodeId;
-term.setCommandObserver(command -> {
-  if (term.getState().equals(state) && isForwardDecision(command)) {
-    checkers.forEach(checker -> checker.onForwardDecision(nodeId, command.getActionCase()));
+      term.setCommandObserver(
+          command -> {
+            if (term.getState().equals(state) && isForwardDecision(command)) {
+              checkers.forEach(
+                  checker -> checker.onForwardDecision(nodeId, command.getActionCase()));
+            }
+          });
+    }
   }
-});
-} }
 
-/** A fence that a rollback or a registration needs is not a forward decision. */
-private boolean isForwardDecision(LogCommand.Builder command) {
-  List<Operation> operations = state.getSteps().getIncompleteOperations();
-  return command.hasCommitProposalId()
-      || (command.hasFenceEpoch() && !operations.isEmpty() && operations.stream().allMatch(Operations::isForward))
-      || (command.getComplete().getIncludesForward() && operations.stream().anyMatch(Operations::isForward));
-}
+  /** A fence that a rollback or a registration needs is not a forward decision. */
+  private boolean isForwardDecision(LogCommand.Builder command) {
+    List<Operation> operations = state.getSteps().getIncompleteOperations();
+    return command.hasCommitProposalId()
+        || (command.hasFenceEpoch()
+            && !operations.isEmpty()
+            && operations.stream().allMatch(Operations::isForward))
+        || (command.getComplete().getIncludesForward()
+            && operations.stream().anyMatch(Operations::isForward));
+  }
 
   CoordinatorState getState() {
     return state;
@@ -95,8 +101,8 @@ private boolean isForwardDecision(LogCommand.Builder command) {
     if (call.request() instanceof RegisterRequest request) {
       recordIdentity(call.sender(), request.getIdentity());
     } else if (call.request() instanceof MemberIdentity identity) {
-recordIdentity(call.sender(), identity);
-} else if (call.request() instanceof AdmitProcessRequest request) {
+      recordIdentity(call.sender(), identity);
+    } else if (call.request() instanceof AdmitProcessRequest request) {
       run.incrementCount("processes.shardAdmissionRequests");
       recordIdentity(call.sender(), request.getProcess().getIdentity());
     }

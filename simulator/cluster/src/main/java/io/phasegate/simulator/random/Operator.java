@@ -92,7 +92,15 @@ record Operator(RunContext run, SimulatedCluster cluster, FleetObserver fleet) {
     fleet
         .streamParticipants()
         .filter(
-            participant -> participant.process.isKilled() && (participant.isMember(fleet.getState()) || fleet.getState().getMembers().getNonMembers().getHeardProcesses().containsKey(participant.sessionId)))
+            participant ->
+                participant.process.isKilled()
+                    && (participant.isMember(fleet.getState())
+                        || fleet
+                            .getState()
+                            .getMembers()
+                            .getNonMembers()
+                            .getHeardProcesses()
+                            .containsKey(participant.sessionId)))
         .forEach(
             participant ->
                 executeCommand(

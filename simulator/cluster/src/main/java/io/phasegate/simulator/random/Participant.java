@@ -15,7 +15,7 @@ final class Participant {
   long sessionId;
 
   long lastCoordinatorCallNanos;
-boolean everRegistered;
+  boolean everRegistered;
   boolean everPaused;
   boolean connected;
   boolean closing;
@@ -34,9 +34,11 @@ boolean everRegistered;
   }
 
   /** Returns whether the process has run without a pause from {@code sinceNanos} until now. */
-boolean hasRunSince(long sinceNanos) { return isRunning() && !process.isPaused() && process.getResumeNanos() < sinceNanos; }
+  boolean hasRunSince(long sinceNanos) {
+    return isRunning() && !process.isPaused() && process.getResumeNanos() < sinceNanos;
+  }
 
-boolean isMember(CoordinatorState state) {
+  boolean isMember(CoordinatorState state) {
     return state.getMembers().findMember(sessionId).isPresent();
   }
 

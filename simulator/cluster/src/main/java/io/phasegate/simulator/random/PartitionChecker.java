@@ -1,26 +1,29 @@
 package io.phasegate.simulator.random;
 
-import io.phasegate.core.config.CoordinatorConfig;
-import java.time.Duration;
-import io.phasegate.protocol.Heartbeat;
-import io.phasegate.coordinator.log.LogCommand;
-import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.consensus.protocol.NodePing;
+import io.phasegate.coordinator.log.LogCommand;
+import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.Heartbeat;
+import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.simulator.DeliveredCall;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.cluster.SimulatedNode;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** P6: no step commits across a partition that began before its proposal, and the leader decides no commit, fence or completion over 1 s into a partition. */
+/**
+ * P6: no step commits across a partition that began before its proposal, and the leader decides no
+ * commit, fence or completion over 1 s into a partition.
+ */
 final class PartitionChecker implements Checker {
   private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
 
-private record Link(SimulatedProcess caller, SimulatedProcess node) {}
+  private record Link(SimulatedProcess caller, SimulatedProcess node) {}
 
   private final RunContext run;
   private final FleetObserver fleet;
@@ -29,8 +32,8 @@ private record Link(SimulatedProcess caller, SimulatedProcess node) {}
   private final List<SimulatedNode> relays;
   private final Map<Link, Long> firstUseNanos = new HashMap<>();
 
-/** The times of the calls that non-members made on each link. */
-private final Map<Link, TreeSet<Long>> callNanos = new HashMap<>();
+  /** The times of the calls that non-members made on each link. */
+  private final Map<Link, TreeSet<Long>> callNanos = new HashMap<>();
 
   /** The leaders since the proposal. Any of them may have made the decision that is applied. */
   private final Set<String> leaderHosts = new TreeSet<>();
@@ -57,13 +60,13 @@ private final Map<Link, TreeSet<Long>> callNanos = new HashMap<>();
         || (fleet.getParticipant(call.sender()).build != null
             && !NodeGroups.isCoordinatorHost(call.receiver().getHost()))) {
       Link link = new Link(call.sender(), call.receiver());
-firstUseNanos.putIfAbsent(link, run.simulation.getNowNanos());
-if (!fleet.getParticipant(call.sender()).isMember(fleet.getState())) {
-  callNanos.computeIfAbsent(link, key -> new TreeSet<>()).add(run.simulation.getNowNanos());
-}
-} else if (call.request() instanceof RegisterRequest || call.request() instanceof Heartbeat) {
-  fleet.getParticipant(call.sender()).lastCoordinatorCallNanos = run.simulation.getNowNanos();
-}
+      firstUseNanos.putIfAbsent(link, run.simulation.getNowNanos());
+      if (!fleet.getParticipant(call.sender()).isMember(fleet.getState())) {
+        callNanos.computeIfAbsent(link, key -> new TreeSet<>()).add(run.simulation.getNowNanos());
+      }
+    } else if (call.request() instanceof RegisterRequest || call.request() instanceof Heartbeat) {
+      fleet.getParticipant(call.sender()).lastCoordinatorCallNanos = run.simulation.getNowNanos();
+    }
   }
 
   @Override
@@ -94,47 +97,76 @@ if (!fleet.getParticipant(call.sender()).isMember(fleet.getState())) {
       for (Participant node : participants) {
         run.checkProperty(
             Property.P6,
-            !isUsedLinkCut(new Link(participant.process, node.process), proposalNanos), () -> "epoch=%d committed while %s was cut from %s"
+            !isUsedLinkCut(new Link(participant.process, node.process), proposalNanos),
+            () ->
+                "epoch=%d committed while %s was cut from %s"
                     .formatted(state.getEpoch(), participant, node));
       }
     }
   }
 
   @Override
-public void onForwardDecision(String leaderHost, LogCommand.ActionCase action) {
-  long windowStartNanos = run.simulation.getNowNanos() - WINDOW_NANOS;
-  List<Participant> running = fleet.streamParticipants()
-      .filter(participant -> participant.hasRunSince(windowStartNanos)).toList();
-  List<Participant> members = running.stream().filter(participant -> participant.isMember(fleet.getState())).toList();
-  for (Participant member : members) {
-    run.checkProperty(Property.P6, !partitions.isCutSince(member.process.getHost(), leaderHost, windowStartNanos),
-        () -> "action=%s was decided over 1 s after %s was cut from leader=%s".formatted(action, member, leaderHost));
-    for (Participant node : members) {
-      run.checkProperty(Property.P6, !isUsedLinkCut(new Link(member.process, node.process), windowStartNanos),
-          () -> "action=%s was decided over 1 s after %s was cut from %s".formatted(action, member, node));
+  public void onForwardDecision(String leaderHost, LogCommand.ActionCase action) {
+    long windowStartNanos = run.simulation.getNowNanos() - WINDOW_NANOS;
+    List<Participant> running =
+        fleet
+            .streamParticipants()
+            .filter(participant -> participant.hasRunSince(windowStartNanos))
+            .toList();
+    List<Participant> members =
+        running.stream().filter(participant -> participant.isMember(fleet.getState())).toList();
+    for (Participant member : members) {
+      run.checkProperty(
+          Property.P6,
+          !partitions.isCutSince(member.process.getHost(), leaderHost, windowStartNanos),
+          () ->
+              "action=%s was decided over 1 s after %s was cut from leader=%s"
+                  .formatted(action, member, leaderHost));
+      for (Participant node : members) {
+        run.checkProperty(
+            Property.P6,
+            !isUsedLinkCut(new Link(member.process, node.process), windowStartNanos),
+            () ->
+                "action=%s was decided over 1 s after %s was cut from %s"
+                    .formatted(action, member, node));
+      }
+    }
+    for (Participant process : running) {
+      run.checkProperty(
+          Property.P6,
+          members.contains(process) || !isHeardButCutOff(process, members, leaderHost),
+          () ->
+              "action=%s was decided while the stores heard the non-member %s, which was cut from leader=%s"
+                  .formatted(action, process, leaderHost));
     }
   }
-  for (Participant process : running) {
-    run.checkProperty(Property.P6, members.contains(process) || !isHeardButCutOff(process, members, leaderHost),
-        () -> "action=%s was decided while the stores heard the non-member %s, which was cut from leader=%s".formatted(action, process, leaderHost));
+
+  /**
+   * Returns whether a running store node received calls of {@code process} throughout its
+   * partition. One call is not enough, because the node's report of it can be lost.
+   */
+  private boolean isHeardButCutOff(
+      Participant process, List<Participant> members, String leaderHost) {
+    long windowStartNanos = run.simulation.getNowNanos() - WINDOW_NANOS;
+    long sinceNanos = windowStartNanos - WINDOW_NANOS;
+    return (process.everRegistered || process.build == null)
+        && process.hasRunSince(sinceNanos)
+        && process.lastCoordinatorCallNanos
+            < sinceNanos - CoordinatorConfig.DEFAULT_SESSION_TIMEOUT.toNanos()
+        && partitions.isCutSince(process.process.getHost(), leaderHost, sinceNanos)
+        && members.stream()
+                .filter(node -> node.build == null && node.hasRunSince(sinceNanos))
+                .mapToLong(
+                    node ->
+                        callNanos
+                            .getOrDefault(new Link(process.process, node.process), new TreeSet<>())
+                            .subSet(sinceNanos, windowStartNanos)
+                            .size())
+                .sum()
+            > 1;
   }
-}
 
-/**
- * Returns whether a running store node received calls of {@code process} throughout its partition.
- * One call is not enough, because the node's report of it can be lost.
- */
-private boolean isHeardButCutOff(Participant process, List<Participant> members, String leaderHost) {
-  long windowStartNanos = run.simulation.getNowNanos() - WINDOW_NANOS;
-  long sinceNanos = windowStartNanos - WINDOW_NANOS;
-  return (process.everRegistered || process.build == null) && process.hasRunSince(sinceNanos)
-      && process.lastCoordinatorCallNanos < sinceNanos - CoordinatorConfig.DEFAULT_SESSION_TIMEOUT.toNanos()
-      && partitions.isCutSince(process.process.getHost(), leaderHost, sinceNanos)
-      && members.stream().filter(node -> node.build == null && node.hasRunSince(sinceNanos))
-          .mapToLong(node -> callNanos.getOrDefault(new Link(process.process, node.process), new TreeSet<>()).subSet(sinceNanos, windowStartNanos).size()).sum() > 1;
-}
-
-@Override
+  @Override
   public void onForwardCompletion() {
     for (Participant participant : step.listParticipants()) {
       run.checkProperty(
@@ -152,7 +184,8 @@ private boolean isHeardButCutOff(Participant process, List<Participant> members,
   }
 
   private boolean isUsedLinkCut(Link link, long sinceNanos) {
-    return firstUseNanos.getOrDefault(link, Long.MAX_VALUE) < sinceNanos && isEveryPathCut(link, sinceNanos);
+    return firstUseNanos.getOrDefault(link, Long.MAX_VALUE) < sinceNanos
+        && isEveryPathCut(link, sinceNanos);
   }
 
   private boolean isEveryPathCut(Link link, long sinceNanos) {

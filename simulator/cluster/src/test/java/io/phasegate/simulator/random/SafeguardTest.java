@@ -97,10 +97,12 @@ class SafeguardTest {
         describeSafeguard(
             "peer check",
             Property.P6,
-            new MethodPatch(
-                "coordinator.barrier.LinkMonitor", "isConnected", "return true;")),
-describeSafeguard("expiry of link evidence", Property.P6, new MethodPatch("coordinator.barrier.LinkMonitor", "getMinFreshId", "return 1L;")),
-describeSafeguard(
+            new MethodPatch("coordinator.barrier.LinkMonitor", "isConnected", "return true;")),
+        describeSafeguard(
+            "expiry of link evidence",
+            Property.P6,
+            new MethodPatch("coordinator.barrier.LinkMonitor", "getMinFreshId", "return 1L;")),
+        describeSafeguard(
             "retry after a stale epoch",
             Property.P8,
             new MethodPatch(

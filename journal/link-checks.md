@@ -1,0 +1,27 @@
+# Link checks
+
+## Problem
+
+A confirmation stayed valid for 10 s, Fence and Complete gathered no evidence, only 32 links were sampled, and external
+stores and non-members did not count. A switch completed 12 s into a partition.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Expire confirmations after 1 s | Fence and Complete still have no evidence. With 0.5% of processes in 2 s pauses, a simulated step rose from 3.6 s to over 140 s |
+| Check every path | Not built: 2,100 sessions times 480 nodes is a million calls a check |
+| Check hops every 200 ms, dated by the leader's check IDs | Chosen. A relay checks a link once for all its applications, and a kernel's accept is the evidence for a paused process |
+
+Nodes watch the evicted sessions, and a process without a leader announces itself. Reporting every heard session would
+cost sessions times nodes. A heard non-member is written to the log, because a timer would release an idle one.
+
+## Wrong guess
+
+Freshness alone seemed enough. But a step that had waited for an eviction then committed on evidence from before it, which
+release 0.1 did not do; two existing tests failed. The end of a verdict now starts a new series of checks.
+
+## Cost
+
+The first check of a round travels with the round's push, so a switch still takes three pushes to each session. The switch
+delay has not been measured on real processes.
