@@ -46,7 +46,7 @@ public final class PhasegateCommand {
           QuarantineCommand.class,
           DeadLettersCommand.class,
           WorkerCommand.class,
-          JobCommand.class,
+          JobCommand.class, ResidualsCommand.class,
           PlanCommand.class,
           ManifestCommand.class,
           CanDeployCommand.class,

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 
 /** Blocking, read-only access to the records of one shard that lack {@code targetVersion}. */
 record ShardReader(
-    StoreKind kind, FencedStore store, int shard, Format<?> format, int targetVersion) {
+    StoreKind kind, FencedStore store, int shard, String format, List<Integer> readableVersions, int targetVersion) {
   private static final int SAMPLE_RANGE_COUNT = 16;
   private static final int MAX_BATCH_BYTES = 256 * 1024;
 
@@ -34,7 +34,7 @@ record ShardReader(
             .countVersions(
                 CountVersionsRequest.newBuilder()
                     .setShard(shard)
-                    .setFormat(format.getName())
+                    .setFormat(format)
                     .build())
             .join();
     return Stream.of(counts.getRecordCountsMap(), counts.getRecomputableCountsMap())
@@ -51,7 +51,7 @@ record ShardReader(
             .splitRange(
                 SplitRangeRequest.newBuilder()
                     .setShard(shard)
-                    .setFormat(format.getName())
+                    .setFormat(format)
                     .setMaxRangeCount(SAMPLE_RANGE_COUNT)
                     .build())
             .join()
@@ -60,10 +60,10 @@ record ShardReader(
         ScanRequest.newBuilder()
             .setHeader(RequestHeader.newBuilder().setEpoch(epoch))
             .setShard(shard)
-            .setFormat(format.getName())
+            .setFormat(format)
             .setTargetVersion(targetVersion)
             .setMaxBytes(MAX_BATCH_BYTES)
-            .addAllReadableVersions(format.getVersions());
+            .addAllReadableVersions(readableVersions);
     long remainingCount = maxRecordCount;
     for (int index = 0; index < ranges.size(); index++) {
       remainingCount -=
@@ -80,7 +80,7 @@ record ShardReader(
         .inspectRecord(
             InspectRecordRequest.newBuilder()
                 .setShard(shard)
-                .setFormat(format.getName())
+                .setFormat(format)
                 .setLocator(record.getLocator())
                 .build())
         .join()

@@ -1,0 +1,87 @@
+package io.phasegate.cli;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Set;
+import java.util.List;
+import io.phasegate.protocol.BuildStatus;
+import io.phasegate.coordinator.state.Builds;
+import java.util.HashSet;
+import io.phasegate.cli.plan.StoredResiduals;
+import io.phasegate.client.cache.CacheQuorum;
+import java.util.Optional;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.Stores;
+import io.phasegate.membership.AdminClient;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.phasegate.protocol.StoreKind;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.phasegate.protocol.ErrorCode;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "residuals", description = "Lists or removes the fields that records keep for other versions.",
+    footer = {"%nExample:", "  phasegate residuals list cart", "  phasegate residuals purge cart 2 --field coupon --confirm"},
+    subcommands = {ResidualsCommand.ListFields.class, ResidualsCommand.Purge.class})
+final class ResidualsCommand {
+  private ResidualsCommand() {}
+
+  abstract static class FormatCommand extends OperatorCommand {
+    @Parameters(index = "0", paramLabel = "FORMAT", description = "The name of the format.")
+    String format;
+
+    final StoredResiduals openResiduals(AdminClient admin, Stores stores) {
+      return new StoredResiduals(stores, format, () -> admin.getStatus(format).join().getCommittedState());
+    }
+  }
+
+  @Command(name = "list", description = "Scans all records, and counts the residual fields.")
+  static final class ListFields extends FormatCommand {
+    @Override
+    int runCommand(AdminClient admin) {
+      TextTable table = new TextTable("VERSION", "FIELD", "RECORDS");
+      ObjectNode result = JsonNodeFactory.instance.objectNode();
+      ArrayNode fields = result.putArray("fields");
+      callStores((environment, stores) -> openResiduals(admin, stores).countFields())
+          .forEach((version, counts) -> counts.forEach((field, count) -> {
+            table.addRow(version, field, count);
+            fields.addObject().put("version", version).put("field", field).put("recordCount", count);
+          }));
+      printResult(result, table.formatLines());
+      return ExitCode.SUCCESS;
+    }
+  }
+
+  @Command(name = "purge", description = "Removes the fields that a reverted build left for its version.")
+  static final class Purge extends FormatCommand {
+    @Parameters(index = "1", paramLabel = "VERSION", converter = Arguments.PositiveIntegerConverter.class, description = "The version of the reverted build.")
+    private int version;
+
+    @Option(names = "--field", paramLabel = "FIELD", description = "A field that `list` prints. Repeatable. Default: all.")
+    private Set<String> fields = new HashSet<>();
+
+    @Option(names = "--confirm", description = "Confirm that the values are lost permanently.")
+    private boolean confirmed;
+
+    @Override
+    int runCommand(AdminClient admin) {
+      if (!confirmed) {
+        throw new PhasegateException(ErrorCode.INVALID_ARGUMENT, "purging version=" + version + " cannot be undone; add --confirm");
+      }
+      admin.getStatus(format).join().getBuildsList().forEach(this::checkNotRunning);
+      long recordCount = callStores((environment, stores) -> {
+        Optional<CacheQuorum> cache = stores.getAll().containsKey(StoreKind.CACHE) ? Optional.of(new CacheQuorum(environment, stores.getCache())) : Optional.empty();
+        return openResiduals(admin, stores).purgeFields(version, fields, (state, keys) -> cache.ifPresent(quorum -> quorum.invalidate(state, keys).join()));
+      });
+      printResult(JsonNodeFactory.instance.objectNode().put("recordCount", recordCount), List.of("purged recordCount=" + recordCount));
+      return ExitCode.SUCCESS;
+    }
+
+    private void checkNotRunning(BuildStatus status) {
+      if (status.getSessionCount() > 0 && Builds.findLayout(status.getBuild(), format, version).isPresent()) {
+        throw new PhasegateException(ErrorCode.FAILED_PRECONDITION,
+            "build=%s of service=%s runs with version=%d; stop it first".formatted(status.getBuild().getBuild(), status.getBuild().getService(), version));
+      }
+    }
+  }
+}
