@@ -26,6 +26,6 @@ public final class ReleaseV1V2 implements Release {
 
   @Override
   public List<Dataset<?>> createDatasets(Map<String, String> parameters) {
-    return ModelsV2.MODELS.createDatasets(FORMATS, ReviewV2.STRICT_DATASET);
+    return ModelsV2.MODELS.createDatasets(FORMATS, ReviewV2.selectDataset(parameters));
   }
 }

@@ -27,6 +27,6 @@ public final class ReleaseV1V2V3 implements Release {
 
   @Override
   public List<Dataset<?>> createDatasets(Map<String, String> parameters) {
-    return ModelsV3.MODELS.createDatasets(FORMATS, ReviewV2.STRICT_DATASET);
+    return ModelsV3.MODELS.createDatasets(FORMATS, ReviewV2.selectDataset(parameters));
   }
 }

@@ -1,5 +1,6 @@
 package io.phasegate.marketplace.review;
 
+import java.util.Map;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.harness.workload.Dataset;
 import io.phasegate.harness.workload.RecordModel;
@@ -12,9 +13,12 @@ public record ReviewV2(long id, long editId, int stars, String comment) {
   public static final Dataset<ReviewV2> STRICT_DATASET = createDataset("/5$");
 
   /** Both versions, with the corrected converter. */
-  public static final Dataset<ReviewV2> CORRECTED_DATASET = createDataset("(/5| stars)$");
+  public static final Dataset<ReviewV2> CORRECTED_DATASET = createDataset("[/ ].*");
 
-  private static Dataset<ReviewV2> createDataset(String suffixPattern) {
+  /** Returns the corrected dataset if the parameter {@code reviews} is "corrected", and else the strict one. */
+public static Dataset<ReviewV2> selectDataset(Map<String, String> parameters) { return "corrected".equals(parameters.get("reviews")) ? CORRECTED_DATASET : STRICT_DATASET; }
+
+private static Dataset<ReviewV2> createDataset(String suffixPattern) {
     Function<ReviewV1, ReviewV2> up =
         review ->
             new ReviewV2(

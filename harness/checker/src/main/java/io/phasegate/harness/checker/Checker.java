@@ -1,5 +1,6 @@
 package io.phasegate.harness.checker;
 
+import java.util.Comparator;
 import io.phasegate.harness.checker.HostReport.Admission;
 import io.phasegate.harness.checker.HostReport.EpochSummary;
 import io.phasegate.harness.history.Event;
@@ -62,7 +63,7 @@ public final class Checker {
                         || event instanceof Event.StateReceived))
             .toList(),
         sessions.checkEpochs(timeline),
-        sessions.listAdmissions(),
+        sessions.listAdmissions(), sessions.listRevertMillis(),
         latencies.encodeHistograms(),
         hitRatios.getReadsBySecond());
   }
@@ -108,7 +109,7 @@ public final class Checker {
         faults.getFaultCount(),
         findings.getCount(OperationCheck.STALE_ATTEMPT_COUNT),
         findings.getCount(OperationCheck.STALE_ACCEPTED_COUNT),
-        attempts.stream().map(attempt -> attempt.summarizeChange(admissions)).toList(),
+        attempts.stream().map(attempt -> attempt.summarizeChange(admissions)).toList(), hosts.stream().flatMap(host -> host.revertMillis().stream()).sorted(Comparator.reverseOrder()).toList(),
         latencies,
         pairedLatencies,
         latencyStatistics.summarizeFaultLatencies(),

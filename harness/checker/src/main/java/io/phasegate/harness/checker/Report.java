@@ -15,7 +15,7 @@ public record Report(
     long faultCount,
     long staleWriteAttemptCount,
     long staleWriteAcceptedCount,
-    List<Change> changes,
+    List<Change> changes, List<Double> revertMillis,
     List<Latency> latencies,
     List<Latency> pairedLatencies,
     List<FaultLatency> faultLatencies,

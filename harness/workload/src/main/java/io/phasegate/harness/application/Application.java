@@ -53,7 +53,7 @@ final class Application implements Closeable {
     cluster = ClusterFile.load(spec.clusterFile());
     List<Dataset<?>> definitions = ReleaseLoader.loadDatasets(spec);
     definitions.stream()
-        .flatMap(Application::getFormats)
+        .flatMap(ReleaseLoader::streamFormats)
         .forEach(format -> formats.put(format.getName(), format));
     int threadCount = getThreadCount(spec.task());
     recorder =
@@ -152,15 +152,7 @@ final class Application implements Closeable {
         dataset.format().getName());
   }
 
-  private static Stream<Format<?>> getFormats(Dataset<?> dataset) {
-    if (dataset instanceof Dataset.Messages<?> messages) {
-      return Stream.of(messages.format(), messages.effect().format());
-    }
-    if (dataset instanceof Dataset.DerivedEntries<?, ?> derived) {
-      return Stream.of(derived.format(), derived.source().format());
-    }
-    return Stream.of(dataset.format());
-  }
+  
 
   private static int getThreadCount(Task task) {
     if (task instanceof Task.Serve serve) {

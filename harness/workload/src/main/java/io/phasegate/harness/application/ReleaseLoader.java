@@ -1,5 +1,7 @@
 package io.phasegate.harness.application;
 
+import io.phasegate.core.format.Format;
+import java.util.stream.Stream;
 import io.phasegate.harness.spec.ApplicationSpec;
 import io.phasegate.harness.workload.Dataset;
 import io.phasegate.harness.workload.Release;
@@ -30,7 +32,14 @@ public final class ReleaseLoader {
                     "releaseJar=" + jar + " has no META-INF/services/" + Release.class.getName()));
   }
 
-  /** Returns the datasets that {@code spec} names, in the release's order. */
+  /** Returns the formats that a process registers for {@code dataset}. */
+public static Stream<Format<?>> streamFormats(Dataset<?> dataset) {
+ if (dataset instanceof Dataset.Messages<?> messages) { return Stream.of(messages.format(), messages.effect().format()); }
+ if (dataset instanceof Dataset.DerivedEntries<?, ?> derived) { return Stream.of(derived.format(), derived.source().format()); }
+ return Stream.of(dataset.format());
+}
+
+/** Returns the datasets that {@code spec} names, in the release's order. */
   static List<Dataset<?>> loadDatasets(ApplicationSpec spec) throws IOException {
     List<Dataset<?>> datasets =
         loadRelease(spec.releaseJar(), ReleaseLoader.class.getClassLoader())
