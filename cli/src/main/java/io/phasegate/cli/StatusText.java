@@ -220,13 +220,14 @@ final class StatusText {
   }
 
   private static String formatQueue(QueueStatus queue) {
-    return "%s %s: %,d pending, %,d dead letters%s"
+    return "%s %s: %,d pending, %,d dead letters%s%s"
         .formatted(
             queue.getFormat(),
             queue.getQueue(),
             queue.getPendingCount(),
             queue.getDeadLetterCount(),
-            queue.getDecodable() ? "" : "; no running build can decode this format");
+            queue.getDecodable() ? "" : "; no running build can decode this format",
+            new TreeMap<>(queue.getWaitingCountsMap()).entrySet().stream().map(group -> "; %,d wait for %s".formatted(group.getValue(), group.getKey())).collect(Collectors.joining()));
   }
 
   private static String formatCapability(FormatCapability capability) {

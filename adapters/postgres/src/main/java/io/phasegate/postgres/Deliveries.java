@@ -3,28 +3,35 @@ package io.phasegate.postgres;
 import io.phasegate.core.Limits;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.protocol.AwaitMessagesRequest;
-import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ConsumerProfile;
+import io.phasegate.protocol.ConsumerRequirement;
 import io.phasegate.protocol.ReceiveRequest;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReceivedMessage;
 import io.phasegate.protocol.SettleRequest;
+import io.phasegate.protocol.SettleResponse;
 import io.phasegate.protocol.Settlement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 
 /** Leases and settles messages. */
 final class Deliveries {
   /**
    * A message gets its sequence in its first delivery. A sequence taken at the enqueue could commit
    * after a higher one, and the watermark would declare it settled before it became visible. The
-   * update of a delivered message is {@link QueueRules#recordDelivery} in SQL.
+   * update of a delivered message is {@link QueueRules#recordDelivery} in SQL, and the column
+   * suspect is {@link QueueRules#isSuspect}.
    */
   private static final String RECEIVE_TEMPLATE =
       """
       WITH ready AS (
         SELECT producer_id, producer_sequence, sequence, ready_at, insertion_index,
-          attempt_count >= $4 AS exhausted, $8 AS byte_count
+          attempt_count >= $4 AS exhausted, $8 AS byte_count,
+          unsettled_delivery_count >= CASE WHEN attempt_count + 1 < $4 THEN 2 ELSE 1 END AS suspect
         FROM phasegate.messages WHERE $1 AND ready_at <= now() AND phasegate_version = ANY($2)
         ORDER BY ready_at, insertion_index LIMIT $3 FOR UPDATE SKIP LOCKED),
       dead_letters AS (
@@ -35,10 +42,11 @@ final class Deliveries {
         SELECT * FROM (
           SELECT producer_id, producer_sequence, row_number() OVER delivery_order AS delivery_index,
             count(*) FILTER (WHERE sequence IS NULL) OVER delivery_order AS sequence_offset,
-            sum(byte_count) OVER delivery_order AS cumulative_bytes
+            sum(byte_count) OVER delivery_order AS cumulative_bytes,
+            count(*) FILTER (WHERE suspect) OVER delivery_order - suspect::integer AS earlier_suspect_count
           FROM ready WHERE NOT exhausted
           WINDOW delivery_order AS (ORDER BY ready_at, insertion_index)) numbered
-        WHERE cumulative_bytes <= $9),
+        WHERE cumulative_bytes <= $9 AND earlier_suspect_count = 0),
       counter AS (
         UPDATE phasegate.partitions SET last_sequence = last_sequence + assigned_count
         FROM (SELECT max(sequence_offset) AS assigned_count FROM selected) assigned
@@ -51,7 +59,10 @@ final class Deliveries {
           attempt_count = attempt_count + 1,
           delivery_count = delivery_count + 1,
           lease = delivery_count + 1,
-          step_fingerprints = CASE WHEN $7 @> step_fingerprints THEN $7 ELSE step_fingerprints END
+          requirement = '',
+          unsettled_delivery_count = unsettled_delivery_count + 1,
+          recorded_delivery_count =
+            recorded_delivery_count + ($7 AND recorded_delivery_count = delivery_count)::integer
         FROM selected s
         WHERE (t.producer_id, t.producer_sequence) = (s.producer_id, s.producer_sequence)
         RETURNING t.*, delivery_index)
@@ -62,26 +73,46 @@ final class Deliveries {
   static boolean hasReadyMessage(Pipeline pipeline, AwaitMessagesRequest request)
       throws SQLException {
     QueueRules.checkRequest(request);
+    List<ConsumerRequirement> requirements =
+        WaitingGroups.addRequirementQuery(pipeline, request.getPartition());
     Sql query =
         Sql.of(
-            "SELECT EXISTS (SELECT FROM phasegate.messages WHERE $1 AND ready_at <= now())",
-            Partitions.matchPartition(request.getPartition()));
-    return pipeline.commitQuery(query, row -> row.getBoolean(1)).get(0);
+            "SELECT EXISTS (SELECT FROM phasegate.messages WHERE $1 AND $2 AND ready_at <= now())",
+            Partitions.matchPartition(request.getPartition()),
+            WaitingGroups.NO_REQUIREMENT);
+    return pipeline.commitQuery(query, row -> row.getBoolean(1)).get(0)
+        || findMetRequirement(request.getConsumer(), requirements).isPresent();
+  }
+
+  private static Optional<ConsumerRequirement> findMetRequirement(
+      ConsumerProfile consumer, List<ConsumerRequirement> requirements) {
+    return requirements.stream()
+        .filter(requirement -> QueueRules.meetsRequirement(consumer, requirement))
+        .findFirst();
   }
 
   static ReceiveResponse receiveMessages(Pipeline pipeline, ReceiveRequest request)
       throws SQLException {
     QueueRules.checkRequest(request);
+    List<ConsumerRequirement> requirements =
+        WaitingGroups.addRequirementQuery(pipeline, request.getPartition());
+    pipeline.commit();
+    Optional<Sql> waitingGroup =
+        findMetRequirement(request.getConsumer(), requirements)
+            .map(WaitingGroups::matchRequirement);
     Sql delivery =
         Sql.of(
             RECEIVE_TEMPLATE,
-            Partitions.matchPartition(request.getPartition()),
+            Sql.of(
+                "$1 AND $2",
+                Partitions.matchPartition(request.getPartition()),
+                waitingGroup.orElse(WaitingGroups.NO_REQUIREMENT)),
             Sql.bindIntegers(request.getReadableVersionsList()),
             request.getMaxCount(),
             request.getMaxAttempts(),
             QueueRules.ATTEMPTS_EXHAUSTED_REASON,
             request.getVisibilityTimeoutMillis(),
-            Sql.bindIntegers(request.getStepFingerprintsList()),
+            request.getRecordsStepShards(),
             RecordTable.ENVELOPE_BYTES,
             Limits.MAX_BATCH_BYTES);
     List<ReceivedMessage> messages =
@@ -98,45 +129,92 @@ final class Deliveries {
                     .build());
     ReceiveResponse response = ReceiveResponse.newBuilder().addAllMessages(messages).build();
     boolean limitReached =
-        messages.size() == request.getMaxCount()
+        waitingGroup.isPresent()
+            || messages.stream()
+                .anyMatch(
+                    received ->
+                        QueueRules.isSuspect(received.getMessage(), request.getMaxAttempts()))
+            || messages.size() == request.getMaxCount()
             || response.getSerializedSize() > Limits.MAX_BATCH_BYTES - Limits.MAX_ENVELOPE_BYTES;
     return response.toBuilder().setHasMore(limitReached).build();
   }
 
-  static Empty settleMessages(Pipeline pipeline, SettleRequest request) throws SQLException {
+  static SettleResponse settleMessages(Pipeline pipeline, SettleRequest request)
+      throws SQLException {
     QueueRules.checkRequest(request);
     Sql partition = Partitions.matchPartition(request.getPartition());
-    List<Long> acknowledged = new ArrayList<>();
+    // An extension and an acknowledgement of the same messages would otherwise deadlock.
+    pipeline.addStatement(
+        Sql.of(
+            "SELECT FROM phasegate.messages WHERE $1 AND sequence = ANY($2) AND sequence IS NOT NULL ORDER BY sequence FOR UPDATE",
+            partition,
+            Sql.bindLongs(
+                request.getSettlementsList().stream().map(Settlement::getSequence).toList())));
+    List<Settlement> acknowledged = new ArrayList<>();
+    Map<Long, List<Boolean>> extendedRowsBySequence = new TreeMap<>();
     for (Settlement settlement : request.getSettlementsList()) {
       if (settlement.getAction() == Settlement.Action.ACKNOWLEDGE) {
-        acknowledged.add(settlement.getSequence());
-      } else {
-        pipeline.addStatement(
-            Sql.of(
-                "UPDATE phasegate.messages SET lease = NULL, $1 WHERE $2 AND sequence = $3 AND lease = $4",
-                createAssignments(settlement),
-                partition,
-                settlement.getSequence(),
-                settlement.getLease()));
+        acknowledged.add(settlement);
+        continue;
+      }
+      List<Boolean> updatedRows =
+          pipeline.addQuery(createUpdate(partition, settlement), row -> true);
+      if (settlement.getAction() == Settlement.Action.EXTEND) {
+        extendedRowsBySequence.put(settlement.getSequence(), updatedRows);
       }
     }
     pipeline.addStatement(
         Sql.of(
-            "DELETE FROM phasegate.messages WHERE $1 AND sequence = ANY($2) AND sequence IS NOT NULL",
+            """
+        DELETE FROM phasegate.messages WHERE $1 AND sequence = ANY($2) AND sequence IS NOT NULL
+          AND EXISTS (SELECT FROM unnest(array_positions($2, sequence)) found(index)
+            WHERE ($3)[index] IN (0, delivery_count))
+        """,
             partition,
-            Sql.bindLongs(acknowledged)));
+            Sql.bindLongs(acknowledged.stream().map(Settlement::getSequence).toList()),
+            Sql.bindIntegers(acknowledged.stream().map(Settlement::getDeliveryCount).toList())));
     pipeline.commit();
-    return Empty.getDefaultInstance();
+    extendedRowsBySequence.values().removeIf(rows -> !rows.isEmpty());
+    return SettleResponse.newBuilder().addAllLostSequences(extendedRowsBySequence.keySet()).build();
+  }
+
+  /** Returns {@link QueueRules#recordSettlement} in SQL. */
+  private static Sql createUpdate(Sql partition, Settlement settlement) {
+    return Sql.of(
+        """
+        UPDATE phasegate.messages SET $1,
+          step_shards = ARRAY(SELECT DISTINCT unnest(step_shards || $6) ORDER BY 1),
+          recorded_delivery_count = CASE WHEN $7 THEN $5 ELSE recorded_delivery_count END
+        WHERE $2 AND sequence = $3 AND lease = $4 AND $5 IN (0, delivery_count) RETURNING true
+        """,
+        createAssignments(settlement),
+        partition,
+        settlement.getSequence(),
+        settlement.getLease(),
+        settlement.getDeliveryCount(),
+        Sql.bindIntegers(settlement.getStepShardsList()),
+        settlement.getStepShardsComplete());
   }
 
   private static Sql createAssignments(Settlement settlement) {
-    if (settlement.getAction() == Settlement.Action.DEAD_LETTER) {
+    Sql delay =
+        Sql.of("ready_at = now() + $1 * interval '1 millisecond'", settlement.getDelayMillis());
+    return switch (settlement.getAction()) {
+      case EXTEND -> delay;
+      case RELEASE ->
+          Sql.of(
+              """
+              $1, lease = NULL, requirement = $2, attempt_count = attempt_count - 1,
+              unsettled_delivery_count = unsettled_delivery_count - 1
+              """,
+              delay,
+              settlement.getRequirement().toByteArray());
       // A text value cannot contain NUL.
-      return Sql.of("ready_at = NULL, reason = $1", settlement.getReason().replace('\0', ' '));
-    }
-    return Sql.of(
-        "ready_at = now() + $1 * interval '1 millisecond', attempt_count = attempt_count - $2",
-        settlement.getDelayMillis(),
-        settlement.getAction() == Settlement.Action.RELEASE ? 1 : 0);
+      case DEAD_LETTER ->
+          Sql.of(
+              "ready_at = NULL, lease = NULL, unsettled_delivery_count = 0, reason = $1",
+              settlement.getReason().replace('\0', ' '));
+      default -> Sql.of("$1, lease = NULL, unsettled_delivery_count = 0", delay);
+    };
   }
 }

@@ -2,11 +2,14 @@ package io.phasegate.postgres;
 
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.core.store.InboxWatermarks;
+import io.phasegate.core.store.TableRules;
 import io.phasegate.postgres.KeyColumns.KeyType;
 import io.phasegate.protocol.AdvanceWatermarksRequest;
 import io.phasegate.protocol.AdvanceWatermarksResponse;
-import io.phasegate.protocol.CacheKey;
-import io.phasegate.protocol.GetMarkerResponse;
+import io.phasegate.protocol.CommitRequest;
+import io.phasegate.protocol.CommitResponse;
+import io.phasegate.protocol.FenceDeliveriesRequest;
+import io.phasegate.protocol.FenceDeliveriesResponse;
 import io.phasegate.protocol.InboxMarker;
 import io.phasegate.protocol.InboxMarkerId;
 import io.phasegate.protocol.InboxWatermark;
@@ -17,8 +20,11 @@ import java.util.List;
 
 /** The markers of handled messages, and the watermarks behind which they are removed. */
 final class Inbox {
-  /** Fails if the marker exists or its message is settled. */
+  /** Fails if the marker exists, its message is settled or its delivery is fenced. */
   static final String MARKER_CONDITION = "marker";
+
+  /** The high 32 bits of lock IDs, which separate them from an application's advisory locks. */
+  private static final long MESSAGE_LOCK_PREFIX = 0x5047_4D53L << Integer.SIZE;
 
   private static final int MAX_REMOVED_MARKER_COUNT = 10_000;
   private static final KeyColumns KEYS =
@@ -38,12 +44,17 @@ final class Inbox {
                 "UPDATE phasegate.markers t SET format = NULL, payload = '', phasegate_residuals = NULL"));
   }
 
-  static void addMarker(Pipeline pipeline, InboxMarker marker, List<CacheKey> invalidations) {
+  static void addMarker(Pipeline pipeline, CommitRequest request) {
+    InboxMarker marker = request.getMarker();
     InboxMarkerId id = marker.getId();
+    pipeline.addStatement(
+        Sql.of(
+            "SELECT pg_advisory_xact_lock_shared($1)",
+            computeLockId(id.getSource(), id.getSequence())));
     StoredMarker stored =
         StoredMarker.newBuilder()
             .setMarker(marker.toBuilder().clearResult())
-            .addAllInvalidations(invalidations)
+            .addAllInvalidations(request.getInvalidationsList())
             .build();
     pipeline.addStatement(
         Sql.of(
@@ -67,38 +78,96 @@ final class Inbox {
     pipeline.addCondition(
         MARKER_CONDITION,
         Sql.of(
-            """
-        NOT EXISTS (SELECT FROM phasegate.watermarks
-          WHERE source = $1 AND $2 < settled_below AND $2 <> ALL(unsettled_sequences))
-        """,
-            id.getSource(),
-            id.getSequence()));
+            "NOT $1",
+            createSupersededCondition(
+                id.getSource(), id.getSequence(), request.getDeliveryCount())));
   }
 
-  static GetMarkerResponse getMarker(
-      Pipeline pipeline, InboxMarkerId id, List<Integer> readableVersions) throws SQLException {
-    // The marker is read first, for the same reason as in addMarker.
-    List<StoredMarker> markers =
+  /** A delivery fence is the marker of the empty step name, so it is removed like any marker. */
+  static FenceDeliveriesResponse fenceDeliveries(Pipeline pipeline, FenceDeliveriesRequest request)
+      throws SQLException {
+    TableRules.checkRequest(request);
+    String source = request.getSource();
+    long sequence = request.getSequence();
+    // The lock waits for the message's commits in progress, and later ones see the fence.
+    pipeline.addStatement(
+        Sql.of("SELECT pg_advisory_xact_lock($1)", computeLockId(source, sequence)));
+    pipeline.addStatement(
+        Sql.of(
+            """
+        INSERT INTO phasegate.markers AS t
+          (source, sequence, step, marker, payload, phasegate_version, min_delivery_count)
+        VALUES ($1, $2, '', '', '', 0, $3) ON CONFLICT (source, sequence, step)
+        DO UPDATE SET min_delivery_count = greatest(t.min_delivery_count, $3)
+        """,
+            source,
+            sequence,
+            request.getDeliveryCount()));
+    List<String> steps =
         pipeline.addQuery(
+            Sql.of(
+                "SELECT step FROM phasegate.markers WHERE source = $1 AND sequence = $2 AND step <> ''",
+                source,
+                sequence),
+            row -> row.getString(1));
+    pipeline.addCondition(
+        MARKER_CONDITION,
+        Sql.of("NOT $1", createSupersededCondition(source, sequence, request.getDeliveryCount())));
+    try {
+      pipeline.commit();
+    } catch (SQLException e) {
+      SqlErrors.findFailedCondition(e).filter(MARKER_CONDITION::equals).orElseThrow(() -> e);
+      return FenceDeliveriesResponse.newBuilder().setSuperseded(true).build();
+    }
+    return FenceDeliveriesResponse.newBuilder().addAllCommittedSteps(steps).build();
+  }
+
+  /** Returns DUPLICATE or SETTLED, for a {@code request} whose {@link #MARKER_CONDITION} failed. */
+  static CommitResponse describeRefusedMarker(Pipeline pipeline, CommitRequest request)
+      throws SQLException {
+    InboxMarkerId id = request.getMarker().getId();
+    List<StoredMarker> markers =
+        pipeline.commitQuery(
             Sql.of(
                 """
         SELECT marker, format IS NOT NULL, phasegate_version, payload, phasegate_residuals
-        FROM phasegate.markers WHERE (source, sequence, step) = ($1)
+        FROM phasegate.markers WHERE (source, sequence, step) = ($1) AND NOT $2
         """,
-                bindId(id)),
+                bindId(id),
+                createSupersededCondition(
+                    id.getSource(), id.getSequence(), request.getDeliveryCount())),
             Inbox::readMarker);
-    if (InboxWatermarks.isSettled(loadWatermark(pipeline, id.getSource()), id.getSequence())) {
-      return GetMarkerResponse.newBuilder().setSettled(true).build();
-    }
     if (markers.isEmpty()) {
-      return GetMarkerResponse.getDefaultInstance();
+      return CommitResponse.newBuilder().setOutcome(CommitResponse.Outcome.SETTLED).build();
     }
     InboxMarker marker = markers.get(0).getMarker();
     if (marker.hasResult()) {
       FenceRules.checkReadable(
-          marker.getResultFormat(), marker.getResult().getVersion(), readableVersions);
+          marker.getResultFormat(),
+          marker.getResult().getVersion(),
+          request.getReadableResultVersionsList());
     }
-    return GetMarkerResponse.newBuilder().setStoredMarker(markers.get(0)).build();
+    return CommitResponse.newBuilder()
+        .setOutcome(CommitResponse.Outcome.DUPLICATE)
+        .setStoredMarker(markers.get(0))
+        .build();
+  }
+
+  private static Sql createSupersededCondition(String source, long sequence, int deliveryCount) {
+    return Sql.of(
+        """
+        (EXISTS (SELECT FROM phasegate.watermarks
+          WHERE source = $1 AND $2 < settled_below AND $2 <> ALL(unsettled_sequences))
+        OR EXISTS (SELECT FROM phasegate.markers
+          WHERE source = $1 AND sequence = $2 AND step = '' AND min_delivery_count > $3))
+        """,
+        source,
+        sequence,
+        deliveryCount);
+  }
+
+  private static long computeLockId(String source, long sequence) {
+    return MESSAGE_LOCK_PREFIX | Integer.toUnsignedLong((source + "/" + sequence).hashCode());
   }
 
   static AdvanceWatermarksResponse advanceWatermarks(

@@ -19,7 +19,7 @@ final class Partitions {
   /** The columns that {@link #readMessage} needs. */
   static final Sql MESSAGE_COLUMNS =
       Sql.of(
-          "sequence, producer_id, producer_sequence, attempt_count, delivery_count, step_fingerprints");
+          "sequence, producer_id, producer_sequence, attempt_count, delivery_count, step_shards, recorded_delivery_count, unsettled_delivery_count");
 
   private Partitions() {}
 
@@ -34,8 +34,10 @@ final class Partitions {
         .setProducerSequence(row.getLong("producer_sequence"))
         .setAttemptCount(row.getInt("attempt_count"))
         .setDeliveryCount(row.getInt("delivery_count"))
-        .addAllStepFingerprints(
-            ResultColumns.readList(row, row.findColumn("step_fingerprints"), Integer[].class))
+        .setRecordedDeliveryCount(row.getInt("recorded_delivery_count"))
+        .setUnsettledDeliveryCount(row.getInt("unsettled_delivery_count"))
+        .addAllStepShards(
+            ResultColumns.readList(row, row.findColumn("step_shards"), Integer[].class))
         .build();
   }
 
@@ -90,9 +92,16 @@ final class Partitions {
         """,
             messages,
             QueueRules.MAX_UNSETTLED_COUNT + 1);
-    return DescribeQueuesResponse.newBuilder()
-        .addAllPartitions(pipeline.commitQuery(query, Partitions::readStatus))
-        .build();
+    List<PartitionStatus> groups = WaitingGroups.addCountQuery(pipeline);
+    DescribeQueuesResponse.Builder response =
+        DescribeQueuesResponse.newBuilder()
+            .addAllPartitions(pipeline.commitQuery(query, Partitions::readStatus));
+    for (PartitionStatus.Builder status : response.getPartitionsBuilderList()) {
+      groups.stream()
+          .filter(group -> group.getPartition().equals(status.getPartition()))
+          .forEach(status::mergeFrom);
+    }
+    return response.build();
   }
 
   private static PartitionStatus readStatus(ResultSet row) throws SQLException {

@@ -21,6 +21,7 @@ import io.phasegate.protocol.ReceiveRequest;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
 import io.phasegate.protocol.SettleRequest;
+import io.phasegate.protocol.SettleResponse;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.List;
@@ -112,7 +113,7 @@ final class PostgresQueue extends PostgresStore implements QueueStore {
   }
 
   @Override
-  public CompletableFuture<Empty> settleMessages(SettleRequest request) {
+  public CompletableFuture<SettleResponse> settleMessages(SettleRequest request) {
     return callFenced(
         CallClass.FOREGROUND,
         request.getHeader(),

@@ -11,9 +11,9 @@ import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.FenceDeliveriesRequest;
+import io.phasegate.protocol.FenceDeliveriesResponse;
 import io.phasegate.protocol.FleetState;
-import io.phasegate.protocol.GetMarkerRequest;
-import io.phasegate.protocol.GetMarkerResponse;
 import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.GetRowResponse;
 import io.phasegate.protocol.ListOutboxRequest;
@@ -163,15 +163,14 @@ public final class PostgresTable extends PostgresStore implements TableStore, Sc
   }
 
   @Override
-  public CompletableFuture<GetMarkerResponse> getMarker(GetMarkerRequest request) {
+  public CompletableFuture<FenceDeliveriesResponse> fenceDeliveries(
+      FenceDeliveriesRequest request) {
     return callFenced(
         CallClass.FOREGROUND,
         request.getHeader(),
         session -> {
-          GetMarkerResponse response =
-              Inbox.getMarker(
-                  session.pipeline(), request.getId(), request.getReadableResultVersionsList());
-          if (response.hasStoredMarker()) {
+          FenceDeliveriesResponse response = Inbox.fenceDeliveries(session.pipeline(), request);
+          if (response.getCommittedStepsCount() > 0) {
             session.pipeline().awaitReplication();
           }
           return response;

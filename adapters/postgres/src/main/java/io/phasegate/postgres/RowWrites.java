@@ -7,7 +7,6 @@ import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
-import io.phasegate.protocol.GetMarkerResponse;
 import io.phasegate.protocol.LoadRowsRequest;
 import io.phasegate.protocol.LoadRowsResponse;
 import io.phasegate.protocol.Row;
@@ -82,7 +81,7 @@ record RowWrites(FencedSession session) {
       pipeline.addSetting("phasegate.rows_locked", "on");
     }
     if (request.hasMarker()) {
-      Inbox.addMarker(pipeline, request.getMarker(), request.getInvalidationsList());
+      Inbox.addMarker(pipeline, request);
     }
     for (int index = 0; index < request.getWritesCount(); index++) {
       addWrite(request.getWrites(index), Integer.toString(index), existenceByIndex.get(index));
@@ -294,16 +293,6 @@ record RowWrites(FencedSession session) {
           .setConflictIndex(Integer.parseInt(conditionName))
           .build();
     }
-    GetMarkerResponse existing =
-        Inbox.getMarker(
-            session.pipeline(),
-            request.getMarker().getId(),
-            request.getReadableResultVersionsList());
-    return existing.getSettled()
-        ? response.setOutcome(CommitResponse.Outcome.SETTLED).build()
-        : response
-            .setOutcome(CommitResponse.Outcome.DUPLICATE)
-            .setStoredMarker(existing.getStoredMarker())
-            .build();
+    return Inbox.describeRefusedMarker(session.pipeline(), request);
   }
 }

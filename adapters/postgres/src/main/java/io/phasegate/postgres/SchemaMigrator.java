@@ -28,7 +28,8 @@ record SchemaMigrator(List<String> scripts) {
                   "server-check.sql",
                   "row-triggers.sql",
                   "column-types.sql",
-                  "announced-sessions.sql")
+                  "announced-sessions.sql",
+                  "deliveries.sql")
               .map(SchemaMigrator::readScript)
               .toList());
 

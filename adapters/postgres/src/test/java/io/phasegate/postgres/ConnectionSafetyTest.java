@@ -13,8 +13,8 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
-import io.phasegate.protocol.GetMarkerRequest;
-import io.phasegate.protocol.GetMarkerResponse;
+import io.phasegate.protocol.FenceDeliveriesRequest;
+import io.phasegate.protocol.FenceDeliveriesResponse;
 import io.phasegate.protocol.InboxMarker;
 import io.phasegate.protocol.InboxMarkerId;
 import io.phasegate.protocol.OpenProducerRequest;
@@ -77,12 +77,13 @@ class ConnectionSafetyTest extends TableFixture {
   @Test
   void reportsNeitherUnreplicatedCommitNorItsMarkerAsDone() throws Exception {
     raiseFence(1, 1, 1);
-    InboxMarkerId markerId = InboxMarkerId.newBuilder().setSource("jobs").setSequence(1).build();
+    InboxMarkerId markerId =
+        InboxMarkerId.newBuilder().setSource("jobs").setSequence(1).setStep("main").build();
     CommitRequest step =
         createCommit(getStore(), 1, createPut("a", OLD_RECORD))
             .setMarker(InboxMarker.newBuilder().setId(markerId))
             .build();
-    CompletableFuture<GetMarkerResponse> marker;
+    CompletableFuture<FenceDeliveriesResponse> marker;
     setStandbyNames("absent");
     try (QueueStore localQueue =
         openQueue(POSTGRES.database.server.getUri() + "&options=--synchronous_commit%3Dlocal")) {
@@ -96,10 +97,12 @@ class ConnectionSafetyTest extends TableFixture {
       }
       marker =
           getStore()
-              .getMarker(
-                  GetMarkerRequest.newBuilder()
+              .fenceDeliveries(
+                  FenceDeliveriesRequest.newBuilder()
                       .setHeader(step.getHeader())
-                      .setId(markerId)
+                      .setSource("jobs")
+                      .setSequence(1)
+                      .setDeliveryCount(2)
                       .build());
       cancelReplicationWait();
 
@@ -109,7 +112,7 @@ class ConnectionSafetyTest extends TableFixture {
     } finally {
       setStandbyNames("");
     }
-    assertThat(awaitResult(marker).hasStoredMarker()).isTrue();
+    assertThat(awaitResult(marker).getCommittedStepsList()).containsExactly("main");
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
+import io.phasegate.client.table.ValueSnapshot;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.protocol.CacheBinding;
@@ -110,11 +111,12 @@ public final class Cache<T> {
   }
 
   private CompletableFuture<WriteResult> writeEntry(String key, T value, long ttlMillis) {
+    ValueSnapshot<T> snapshot = ValueSnapshot.capture(format, value, runner.getState());
     return runner.runWithRetries(
         Destination.forKey(OperationType.CACHE_WRITE, format, key, quorum.getGroupCount()),
         attempt -> {
           checkCacheOnly(key);
-          return quorum.writeEntry(attempt, format, key, value, ttlMillis);
+          return quorum.writeEntry(attempt, format, key, snapshot, ttlMillis);
         },
         WriteResult::fromError);
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.operation.RetryPolicy;
 import io.phasegate.client.result.WriteResult;
+import io.phasegate.client.table.ValueSnapshot;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
@@ -127,13 +128,13 @@ public final class CacheQuorum {
   }
 
   <T> CompletableFuture<WriteResult> writeEntry(
-      Attempt attempt, Format<T> format, String key, T value, long ttlMillis) {
+      Attempt attempt, Format<T> format, String key, ValueSnapshot<T> value, long ttlMillis) {
     FormatState state = attempt.getFormatState(format.getName());
     EntryCommand.Builder reservation =
         createCommand(EntryCommand.Kind.RESERVE, attempt, format, key)
             .setWriterVersion(format.getNewestVersion())
             .setMergeBelowVersion(format.isReadRequired(state) ? format.getNewestVersion() : 1);
-    Envelope unmerged = format.encode(value, state, null);
+    Envelope unmerged = value.encodeRecord(state, null);
     return runWrite(
         attempt,
         key,
@@ -143,7 +144,7 @@ public final class CacheQuorum {
                 .setWriterVersion(format.getNewestVersion())
                 .setTtlMillis(ttlMillis)
                 .setRevision(lastRevision.incrementAndGet())
-                .setEnvelope(previous == null ? unmerged : format.encode(value, state, previous)),
+                .setEnvelope(previous == null ? unmerged : value.encodeRecord(state, previous)),
         state.getWriteVersion());
   }
 

@@ -58,7 +58,8 @@ public final class ClientMetrics {
     return runConversion(format, () -> format.encode(value, state, previous));
   }
 
-  private <R> R runConversion(Format<?> format, Supplier<R> conversion) {
+  /** Runs {@code conversion}, and counts its failure. */
+  public <R> R runConversion(Format<?> format, Supplier<R> conversion) {
     try {
       return conversion.get();
     } catch (PhasegateException e) {

@@ -2,11 +2,9 @@ package io.phasegate.client.queue;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.QueueRules;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,10 +12,11 @@ import org.slf4j.LoggerFactory;
  * The settings of a consumer. Start from {@link #DEFAULT}.
  *
  * @param concurrency the limit of messages being handled at once
- * @param visibilityTimeout how long after its delivery an unfinished message is delivered again
+ * @param visibilityTimeout how long after its consumer stops a message is delivered again
  * @param maxAttempts the number of deliveries after which a message becomes a dead letter
  * @param retryDelay the delay after the first failed attempt; it doubles with each further one
  * @param steps the names of the steps that the handler may run
+ * @param maxSearchedShardCount see {@link #withMaxSearchedShardCount}
  * @param errorListener receives the failures of handlers, decoding, receiving and acknowledging; it
  *     must not block
  */
@@ -27,6 +26,7 @@ public record ConsumerOptions(
     int maxAttempts,
     Duration retryDelay,
     List<String> steps,
+    int maxSearchedShardCount,
     Consumer<PhasegateException> errorListener) {
   private static final Logger logger = LoggerFactory.getLogger(QueueConsumer.class);
   private static final int MAX_CONCURRENCY = 100_000;
@@ -42,6 +42,7 @@ public record ConsumerOptions(
           10,
           Duration.ofSeconds(1),
           List.of(MAIN_STEP),
+          64,
           failure -> logger.warn("A queue consumer failed and will retry", failure));
 
   public ConsumerOptions {
@@ -53,55 +54,87 @@ public record ConsumerOptions(
     QueueRules.checkRange(
         "retryDelayMillis", retryDelay.toMillis(), 0, QueueRules.MAX_DELAY_MILLIS);
     QueueRules.checkRange("stepCount", steps.size(), 1, QueueRules.MAX_STEP_COUNT);
+    QueueRules.checkRange("maxSearchedShardCount", maxSearchedShardCount, 0, Integer.MAX_VALUE);
     steps.forEach(step -> QueueRules.checkName("step", step));
   }
 
   public ConsumerOptions withConcurrency(int value) {
     return new ConsumerOptions(
-        value, visibilityTimeout, maxAttempts, retryDelay, steps, errorListener);
+        value,
+        visibilityTimeout,
+        maxAttempts,
+        retryDelay,
+        steps,
+        maxSearchedShardCount,
+        errorListener);
   }
 
   public ConsumerOptions withVisibilityTimeout(Duration value) {
-    return new ConsumerOptions(concurrency, value, maxAttempts, retryDelay, steps, errorListener);
+    return new ConsumerOptions(
+        concurrency, value, maxAttempts, retryDelay, steps, maxSearchedShardCount, errorListener);
   }
 
   public ConsumerOptions withMaxAttempts(int value) {
     return new ConsumerOptions(
-        concurrency, visibilityTimeout, value, retryDelay, steps, errorListener);
+        concurrency,
+        visibilityTimeout,
+        value,
+        retryDelay,
+        steps,
+        maxSearchedShardCount,
+        errorListener);
   }
 
   public ConsumerOptions withRetryDelay(Duration value) {
     return new ConsumerOptions(
-        concurrency, visibilityTimeout, maxAttempts, value, steps, errorListener);
+        concurrency,
+        visibilityTimeout,
+        maxAttempts,
+        value,
+        steps,
+        maxSearchedShardCount,
+        errorListener);
   }
 
   /**
-   * Declares the handler's steps. A message that was delivered to a handler with a step that is not
-   * in {@code names} fails with FINGERPRINT_MISMATCH, because a renamed step would run twice.
+   * Declares the handler's steps. A message with a committed step that is not in {@code names}
+   * waits for another consumer, because a renamed step would run twice.
    */
   public ConsumerOptions withSteps(String... names) {
     return new ConsumerOptions(
-        concurrency, visibilityTimeout, maxAttempts, retryDelay, List.of(names), errorListener);
+        concurrency,
+        visibilityTimeout,
+        maxAttempts,
+        retryDelay,
+        List.of(names),
+        maxSearchedShardCount,
+        errorListener);
+  }
+
+  /**
+   * Sets the largest table in which the delivery after a crash searches every shard for committed
+   * steps. In a larger table, each step first records its shard in the queue. That costs one more
+   * durable write per step, and limits the search to the recorded shards.
+   */
+  public ConsumerOptions withMaxSearchedShardCount(int value) {
+    return new ConsumerOptions(
+        concurrency, visibilityTimeout, maxAttempts, retryDelay, steps, value, errorListener);
   }
 
   public ConsumerOptions withErrorListener(Consumer<PhasegateException> value) {
     return new ConsumerOptions(
-        concurrency, visibilityTimeout, maxAttempts, retryDelay, steps, value);
-  }
-
-  List<Integer> computeStepFingerprints() {
-    return steps.stream().map(ConsumerOptions::computeFingerprint).toList();
+        concurrency,
+        visibilityTimeout,
+        maxAttempts,
+        retryDelay,
+        steps,
+        maxSearchedShardCount,
+        value);
   }
 
   long computeRetryDelayMillis(int attemptCount) {
     return Math.min(
         QueueRules.MAX_DELAY_MILLIS,
         retryDelay.toMillis() << Math.min(attemptCount - 1, MAX_RETRY_DOUBLINGS));
-  }
-
-  private static int computeFingerprint(String step) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(step.getBytes(StandardCharsets.UTF_8));
-    return (int) checksum.getValue();
   }
 }

@@ -2,26 +2,59 @@ package io.phasegate.client.queue;
 
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.QueueRules;
+import io.phasegate.core.store.TableStore;
+import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FenceDeliveriesRequest;
+import io.phasegate.protocol.FenceDeliveriesResponse;
 import io.phasegate.protocol.InboxMarkerId;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.QueuedMessage;
+import io.phasegate.protocol.ReceivedMessage;
+import io.phasegate.protocol.Settlement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
-/** The identity of one delivery, and the steps that it has started. Thread-safe. */
+/**
+ * One delivery of a message, and where its steps are. Thread-safe.
+ *
+ * <p>Before its handler runs, a redelivery fences the earlier deliveries in every table shard in
+ * which they could commit, and so learns the final set of their committed steps. The settlement of
+ * a failed delivery lists those shards. After a delivery without a settlement, they are the shards
+ * that it recorded in advance, or else all shards.
+ */
 final class Delivery {
+  private final QueueClient client;
   private final QueuePartition partition;
+  private final ReceivedMessage received;
   private final QueuedMessage message;
-  private final List<String> declaredSteps;
+  private final ConsumerOptions options;
   private final Map<String, String> keysByStep = new HashMap<>();
+  private final Map<String, Integer> shardsByCommittedStep = new TreeMap<>();
+  private final Set<Integer> stepShards = new TreeSet<>();
+  private boolean earlierShardsKnown;
+  private boolean ended;
 
-  Delivery(QueuePartition partition, QueuedMessage message, List<String> declaredSteps) {
+  Delivery(
+      QueueClient client,
+      QueuePartition partition,
+      ReceivedMessage received,
+      ConsumerOptions options) {
+    this.client = client;
     this.partition = partition;
-    this.message = message;
-    this.declaredSteps = declaredSteps;
+    this.received = received;
+    this.message = received.getMessage();
+    this.options = options;
+    this.earlierShardsKnown = message.getRecordedDeliveryCount() >= message.getDeliveryCount() - 1;
   }
 
   String getMessageId() {
@@ -29,12 +62,38 @@ final class Delivery {
         partition.getShard(), message.getProducer(), message.getProducerSequence());
   }
 
+  Envelope getEnvelope() {
+    return received.getEnvelope();
+  }
+
   int getAttemptCount() {
     return message.getAttemptCount();
   }
 
-  boolean isRedelivery() {
-    return message.getDeliveryCount() > 1;
+  int getDeliveryCount() {
+    return message.getDeliveryCount();
+  }
+
+  boolean isSuspect() {
+    return QueueRules.isSuspect(message, options.maxAttempts());
+  }
+
+  /** Completes when {@link #getCommittedSteps} has all the steps of earlier deliveries. */
+  CompletableFuture<Void> fenceEarlierDeliveries() {
+    return Futures.whenAllComplete(
+            listEarlierShards().stream()
+                .map(shard -> client.getFenceLimiter().runTask(() -> fenceShard(shard)))
+                .toList())
+        .thenRun(this::markEarlierShardsKnown);
+  }
+
+  synchronized List<String> getCommittedSteps() {
+    return List.copyOf(shardsByCommittedStep.keySet());
+  }
+
+  /** Returns the table shard in which an earlier delivery has committed {@code step}. */
+  synchronized Optional<Integer> findCommittedShard(String step) {
+    return Optional.ofNullable(shardsByCommittedStep.get(step));
   }
 
   /**
@@ -43,11 +102,11 @@ final class Delivery {
    */
   synchronized InboxMarkerId startStep(String step, String key) {
     Limits.checkKey(key);
-    if (!declaredSteps.contains(step)) {
+    if (!options.steps().contains(step)) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT,
           "step=%s is not in steps=%s; declare it with ConsumerOptions.withSteps"
-              .formatted(step, declaredSteps));
+              .formatted(step, options.steps()));
     }
     String previousKey = keysByStep.putIfAbsent(step, key);
     if (previousKey != null && !previousKey.equals(key)) {
@@ -60,5 +119,88 @@ final class Delivery {
         .setSequence(message.getSequence())
         .setStep(step)
         .build();
+  }
+
+  /** Completes when every later delivery will fence {@code shard}. Must precede a commit in it. */
+  CompletableFuture<Void> recordStepShard(int shard) {
+    if (!client.recordsStepShards(options) || hasStepShard(shard)) {
+      return CompletableFuture.allOf().thenRun(() -> addStepShard(shard));
+    }
+    return client
+        .sendSettlements(partition, List.of(createExtension().addStepShards(shard).build()))
+        .thenAccept(
+            response -> {
+              if (response.getLostSequencesCount() > 0) {
+                throw new MessageSettledException(getMessageId());
+              }
+              addStepShard(shard);
+            });
+  }
+
+  Settlement.Builder createExtension() {
+    return createSettlement(Settlement.Action.EXTEND)
+        .setDelayMillis(options.visibilityTimeout().toMillis());
+  }
+
+  /** Refuses later commits, and returns the settlement. */
+  synchronized Settlement.Builder endDelivery(Settlement.Action action) {
+    ended = true;
+    Settlement.Builder settlement = createSettlement(action);
+    return action == Settlement.Action.ACKNOWLEDGE
+        ? settlement
+        : settlement
+            .addAllStepShards(shardsByCommittedStep.values())
+            .addAllStepShards(stepShards)
+            .setStepShardsComplete(earlierShardsKnown);
+  }
+
+  private Settlement.Builder createSettlement(Settlement.Action action) {
+    return Settlement.newBuilder()
+        .setSequence(message.getSequence())
+        .setLease(received.getLease())
+        .setDeliveryCount(message.getDeliveryCount())
+        .setAction(action);
+  }
+
+  private synchronized boolean hasStepShard(int shard) {
+    return stepShards.contains(shard);
+  }
+
+  private synchronized void addStepShard(int shard) {
+    if (ended) {
+      throw new MessageSettledException(getMessageId());
+    }
+    stepShards.add(shard);
+  }
+
+  private synchronized List<Integer> listEarlierShards() {
+    return earlierShardsKnown
+        ? message.getStepShardsList()
+        : IntStream.range(0, client.getTableShardCount()).boxed().toList();
+  }
+
+  private synchronized void markEarlierShardsKnown() {
+    earlierShardsKnown = true;
+  }
+
+  private CompletableFuture<Void> fenceShard(int shard) {
+    FenceDeliveriesRequest.Builder request =
+        FenceDeliveriesRequest.newBuilder()
+            .setShard(shard)
+            .setSource(QueueRules.formatInboxSource(partition))
+            .setSequence(message.getSequence())
+            .setDeliveryCount(message.getDeliveryCount());
+    TableStore table = client.getStores().getTable();
+    return client
+        .getRunner()
+        .run(attempt -> table.fenceDeliveries(request.setHeader(attempt.header()).build()))
+        .thenAccept(response -> addCommittedSteps(shard, response));
+  }
+
+  private synchronized void addCommittedSteps(int shard, FenceDeliveriesResponse response) {
+    if (response.getSuperseded()) {
+      throw new MessageSettledException(getMessageId());
+    }
+    response.getCommittedStepsList().forEach(step -> shardsByCommittedStep.put(step, shard));
   }
 }

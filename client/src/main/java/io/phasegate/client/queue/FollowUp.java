@@ -1,14 +1,14 @@
 package io.phasegate.client.queue;
 
 import io.phasegate.client.operation.Attempt;
+import io.phasegate.client.table.ValueSnapshot;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.protocol.OutboxMessage;
-import java.time.Duration;
 
 /** A message that a transaction enqueues through the outbox. */
-record FollowUp<T>(Queue<T> queue, T value, Duration delay) {
+record FollowUp<T>(Queue<T> queue, ValueSnapshot<T> value, long delayMillis) {
   FollowUp {
-    QueueRules.checkDelay(delay.toMillis());
+    QueueRules.checkDelay(delayMillis);
   }
 
   OutboxMessage encodeMessage(Attempt attempt) {
@@ -16,7 +16,7 @@ record FollowUp<T>(Queue<T> queue, T value, Duration delay) {
         .setFormat(queue.getFormat().getName())
         .setQueue(queue.getName())
         .setEnvelope(queue.encodeValue(attempt, value))
-        .setDelayMillis(delay.toMillis())
+        .setDelayMillis(delayMillis)
         .build();
   }
 }

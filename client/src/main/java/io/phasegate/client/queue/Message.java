@@ -11,9 +11,9 @@ import java.util.function.Function;
  * effect exactly once.
  *
  * <p>A step commits its {@link Transaction} together with an inbox marker in the table shard of the
- * step's {@code key}. That key must be the same in every delivery, so derive it only from the
- * message and the results of earlier steps. A step's body runs again after a conflict with another
- * writer, so it must have no effect outside its transaction.
+ * step's {@code key}. The key may differ between deliveries: only the name identifies the step. A
+ * step's body runs again after a conflict with another writer, so it must have no effect outside
+ * its transaction.
  *
  * <p>A step throws, or its future fails with, the body's exception, a {@code PhasegateException} or
  * a {@link MessageSettledException}.

@@ -7,6 +7,7 @@ import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.queue.MessageIdAllocator.IdRange;
 import io.phasegate.client.result.WriteResult;
+import io.phasegate.client.table.ValueSnapshot;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.core.store.QueueStore;
@@ -29,7 +30,7 @@ public final class MessageBatch<T> {
   private final OperationRunner runner;
   private final QueueStore store;
   private final MessageIdAllocator allocator;
-  private final List<T> values;
+  private final List<ValueSnapshot<T>> values;
   private final long delayMillis;
   private @Nullable CompletableFuture<IdRange> allocation;
   private volatile @Nullable IdRange ids;
@@ -47,8 +48,8 @@ public final class MessageBatch<T> {
     this.runner = client.getRunner();
     this.store = client.getStore();
     this.allocator = allocator;
-    this.values = List.copyOf(values);
-    this.delayMillis = delay.toMillis();
+    this.values = values.stream().map(queue::captureValue).toList();
+    this.delayMillis = Queue.toDelayMillis(delay);
   }
 
   /** Enqueues the messages, unless an earlier call did. */

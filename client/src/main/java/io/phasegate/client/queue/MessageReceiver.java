@@ -3,26 +3,30 @@ package io.phasegate.client.queue;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.store.QueueRules;
-import io.phasegate.protocol.Empty;
-import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.ConsumerProfile;
+import io.phasegate.protocol.ConsumerRequirement;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.ReceiveRequest;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReceivedMessage;
-import io.phasegate.protocol.SettleRequest;
+import io.phasegate.protocol.SettleResponse;
 import io.phasegate.protocol.Settlement;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Receives messages, runs the handler on each, and settles each with its outcome. Thread-safe. */
 final class MessageReceiver<T> {
+  private static final long POSTPONEMENT_MILLIS = 500;
+
   private final QueueClient client;
   private final Format<T> format;
   private final ConsumerOptions options;
-  private final List<Integer> stepFingerprints;
+  private final SuspectIsolation isolation;
   private final Permits permits;
   private final AsyncMessageHandler<T> handler;
   private final SettlementBatcher settlements;
+  private volatile ConsumerProfile profile;
 
   MessageReceiver(
       QueueClient client,
@@ -33,7 +37,13 @@ final class MessageReceiver<T> {
     this.client = client;
     this.format = format;
     this.options = options;
-    this.stepFingerprints = options.computeStepFingerprints();
+    this.profile = ConsumerProfile.newBuilder().addAllSteps(options.steps()).build();
+    this.isolation =
+        new SuspectIsolation(
+            client.getRunner().getEnvironment(),
+            permits,
+            client.getSuspectRunning(),
+            options.visibilityTimeout());
     this.permits = permits;
     this.handler = handler;
     this.settlements = new SettlementBatcher(this::sendSettlements);
@@ -51,7 +61,8 @@ final class MessageReceiver<T> {
             .setMaxCount(permitCount)
             .setVisibilityTimeoutMillis(options.visibilityTimeout().toMillis())
             .setMaxAttempts(options.maxAttempts())
-            .addAllStepFingerprints(stepFingerprints);
+            .setConsumer(profile)
+            .setRecordsStepShards(client.recordsStepShards(options));
     return client
         .getRunner()
         .run(
@@ -62,84 +73,138 @@ final class MessageReceiver<T> {
               List<ReceivedMessage> messages =
                   error == null ? response.getMessagesList() : List.of();
               permits.release(permitCount - messages.size());
-              SettlementGroup group =
-                  SettlementGroup.start(
-                      client.getRunner().getEnvironment(),
-                      messages.size(),
-                      options.visibilityTimeout(),
-                      batch -> settlements.addSettlements(partition, batch));
-              for (ReceivedMessage received : messages) {
-                handleMessage(partition, received).thenAccept(group::addSettlement);
-              }
+              startDeliveries(partition, messages);
             });
   }
 
-  void reportFailure(Throwable error) {
-    // The future absorbs an exception from the listener, which must not end the consumer.
-    CompletableFuture.completedFuture(PhasegateException.from(error))
-        .thenAccept(options.errorListener());
+  ConsumerProfile getProfile() {
+    return profile;
   }
 
-  private CompletableFuture<Settlement> handleMessage(
-      QueuePartition partition, ReceivedMessage received) {
-    Settlement.Builder settlement =
-        Settlement.newBuilder()
-            .setSequence(received.getMessage().getSequence())
-            .setLease(received.getLease());
+  void reportFailure(Throwable error) {
+    PhasegateException failure = PhasegateException.from(error);
+    if (!(failure.getCause() instanceof MessageSettledException)) {
+      // The future absorbs an exception from the listener, which must not end the consumer.
+      CompletableFuture.completedFuture(failure).thenAccept(options.errorListener());
+    }
+  }
+
+  private void startDeliveries(QueuePartition partition, List<ReceivedMessage> messages) {
+    List<Delivery> deliveries =
+        messages.stream()
+            .map(received -> new Delivery(client, partition, received, options))
+            .toList();
+    LeaseRenewal renewal =
+        LeaseRenewal.start(client, partition, deliveries, options.visibilityTimeout());
+    SettlementGroup group =
+        SettlementGroup.start(
+            client.getRunner().getEnvironment(),
+            messages.size(),
+            options.visibilityTimeout(),
+            batch -> settlements.addSettlements(partition, batch));
+    for (Delivery delivery : deliveries) {
+      startDelivery(delivery)
+          .thenAccept(
+              settlement -> {
+                renewal.removeDelivery(delivery);
+                group.addSettlement(settlement);
+              });
+    }
+  }
+
+  private CompletableFuture<Settlement> startDelivery(Delivery delivery) {
+    return delivery.isSuspect()
+        ? isolation
+            .tryRunAlone(() -> handleDelivery(delivery))
+            .orElseGet(() -> CompletableFuture.completedFuture(postponeMessage(delivery)))
+        : handleDelivery(delivery);
+  }
+
+  private CompletableFuture<Settlement> handleDelivery(Delivery delivery) {
     if (permits.isClosed()) {
       return CompletableFuture.completedFuture(
-          settlement.setAction(Settlement.Action.RELEASE).build());
+          delivery.endDelivery(Settlement.Action.RELEASE).build());
     }
-    return CompletableFuture.completedFuture(received)
-        .thenCompose(unused -> handler.handleMessage(decodeMessage(partition, received)))
+    return delivery
+        .fenceEarlierDeliveries()
+        .thenCompose(unused -> runHandler(delivery))
+        .exceptionally(
+            fenceError -> {
+              reportFailure(fenceError);
+              return postponeMessage(delivery);
+            });
+  }
+
+  private CompletableFuture<Settlement> runHandler(Delivery delivery) {
+    if (!options.steps().containsAll(delivery.getCommittedSteps())) {
+      return CompletableFuture.completedFuture(
+          leaveToOtherConsumer(delivery, ConsumerRequirement.newBuilder()));
+    }
+    return CompletableFuture.completedFuture(delivery)
+        .thenApply(this::decodeMessage)
+        .thenCompose(handler::handleMessage)
         .handle(
             (result, error) ->
                 error == null
-                    ? settlement.setAction(Settlement.Action.ACKNOWLEDGE).build()
-                    : settleFailure(settlement, received.getMessage().getAttemptCount(), error));
+                    ? delivery.endDelivery(Settlement.Action.ACKNOWLEDGE).build()
+                    : settleFailure(delivery, error));
   }
 
-  private Message<T> decodeMessage(QueuePartition partition, ReceivedMessage received) {
-    Delivery delivery = new Delivery(partition, received.getMessage(), options.steps());
-    if (!stepFingerprints.containsAll(received.getMessage().getStepFingerprintsList())) {
-      throw new PhasegateException(
-          ErrorCode.FINGERPRINT_MISMATCH,
-          "messageId=%s was delivered to a handler with a step that is not in steps=%s"
-              .formatted(delivery.getMessageId(), options.steps()));
+  private Message<T> decodeMessage(Delivery delivery) {
+    T value = client.getRunner().getMetrics().decodeRecord(format, delivery.getEnvelope());
+    return new Message<>(client, delivery, value, delivery.getEnvelope().getVersion());
+  }
+
+  /** Returns a message whose handler has not run, with no attempt used. */
+  private Settlement postponeMessage(Delivery delivery) {
+    return delivery
+        .endDelivery(Settlement.Action.RELEASE)
+        .setDelayMillis(POSTPONEMENT_MILLIS)
+        .build();
+  }
+
+  private Settlement leaveToOtherConsumer(
+      Delivery delivery, ConsumerRequirement.Builder requirement) {
+    return delivery
+        .endDelivery(Settlement.Action.RELEASE)
+        .setRequirement(requirement.addAllSteps(delivery.getCommittedSteps()))
+        .build();
+  }
+
+  private synchronized void addNeededResult(String resultName) {
+    if (!profile.getNeededResultsList().contains(resultName)) {
+      profile = profile.toBuilder().addNeededResults(resultName).build();
     }
-    T value = client.getRunner().getMetrics().decodeRecord(format, received.getEnvelope());
-    return new Message<>(client, delivery, value, received.getEnvelope().getVersion());
   }
 
-  private Settlement settleFailure(
-      Settlement.Builder settlement, int attemptCount, Throwable error) {
+  private Settlement settleFailure(Delivery delivery, Throwable error) {
+    Optional<String> missingResult = MissingResultException.findResultName(error);
+    if (missingResult.isPresent()) {
+      addNeededResult(missingResult.get());
+      return leaveToOtherConsumer(
+          delivery, ConsumerRequirement.newBuilder().setMissingResult(missingResult.get()));
+    }
     PhasegateException failure = PhasegateException.from(error);
-    if (!(failure.getCause() instanceof MessageSettledException)) {
-      reportFailure(failure);
-    }
+    reportFailure(failure);
+    int attemptCount = delivery.getAttemptCount();
     if (attemptCount < options.maxAttempts()) {
-      return settlement
-          .setAction(Settlement.Action.RETRY)
+      return delivery
+          .endDelivery(Settlement.Action.RETRY)
           .setDelayMillis(options.computeRetryDelayMillis(attemptCount))
           .build();
     }
     String reason = failure.getFailure().getMessage();
-    return settlement
-        .setAction(Settlement.Action.DEAD_LETTER)
+    return delivery
+        .endDelivery(Settlement.Action.DEAD_LETTER)
         .setReason(reason.substring(0, Math.min(reason.length(), QueueRules.MAX_REASON_LENGTH)))
         .build();
   }
 
-  private CompletableFuture<Empty> sendSettlements(
+  private CompletableFuture<SettleResponse> sendSettlements(
       QueuePartition partition, List<Settlement> batch) {
-    SettleRequest.Builder request =
-        SettleRequest.newBuilder().setPartition(partition).addAllSettlements(batch);
-    CompletableFuture<Empty> settlement =
+    CompletableFuture<SettleResponse> settlement =
         client
-            .getRunner()
-            .run(
-                attempt ->
-                    client.getStore().settleMessages(request.setHeader(attempt.header()).build()))
+            .sendSettlements(partition, batch)
             .whenComplete(
                 (response, error) -> {
                   if (error != null) {

@@ -72,6 +72,7 @@ final class PartitionPoller {
             AwaitMessagesRequest.newBuilder()
                 .setPartition(partitions.get(index))
                 .setTimeoutMillis(timeoutMillis)
+                .setConsumer(receiver.getProfile())
                 .build())
         .whenComplete(
             (response, error) -> {

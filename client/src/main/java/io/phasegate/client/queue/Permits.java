@@ -26,6 +26,7 @@ final class Permits {
   private int overtakeCount;
   private int openSettlementCount;
   private boolean closed;
+  private @Nullable CompletableFuture<Void> pause;
 
   Permits(int totalCount, int maxGrantCount) {
     this.totalCount = totalCount;
@@ -76,6 +77,29 @@ final class Permits {
     return drained;
   }
 
+  /**
+   * Grants nothing until {@link #resumeGrants}. The future completes when the caller has the only
+   * permit in use and no settlement is open.
+   */
+  CompletableFuture<Void> pauseGrants() {
+    CompletableFuture<Void> started = new CompletableFuture<>();
+    synchronized (this) {
+      pause = started;
+    }
+    serveWaiters();
+    return started;
+  }
+
+  /** Ends the pause for which {@link #pauseGrants} returned {@code started}. Idempotent. */
+  void resumeGrants(CompletableFuture<Void> started) {
+    synchronized (this) {
+      if (started.equals(pause)) {
+        pause = null;
+      }
+    }
+    serveWaiters();
+  }
+
   synchronized boolean isClosed() {
     return closed;
   }
@@ -101,6 +125,12 @@ final class Permits {
 
   /** Returns the next future to complete as a task, so that its callbacks run outside the lock. */
   private synchronized @Nullable Runnable takeCompletion(@Nullable QueuePartition preferred) {
+    CompletableFuture<Void> started = pause;
+    if (started != null) {
+      return freeCount == totalCount - 1 && openSettlementCount == 0 && !started.isDone()
+          ? () -> started.complete(null)
+          : null;
+    }
     if (closed) {
       return freeCount == totalCount && openSettlementCount == 0 && !drained.isDone()
           ? () -> drained.complete(null)

@@ -2,6 +2,7 @@ package io.phasegate.client.queue;
 
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.result.WriteResult;
+import io.phasegate.client.table.ValueSnapshot;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.core.store.QueueRules;
@@ -10,6 +11,7 @@ import io.phasegate.protocol.QueuePartition;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A durable named queue of one format, in the application's type whatever version is stored.
@@ -39,7 +41,7 @@ public final class Queue<T> {
     return enqueue(value, Duration.ZERO);
   }
 
-  /** Adds one message that is delivered after {@code delay}. */
+  /** Adds one message that is delivered after {@code delay}, or at once if that is negative. */
   public WriteResult enqueue(T value, Duration delay) {
     return createBatch(List.of(value), delay).send();
   }
@@ -105,10 +107,17 @@ public final class Queue<T> {
         .build();
   }
 
-  Envelope encodeValue(Attempt attempt, T value) {
-    return client
-        .getRunner()
-        .getMetrics()
-        .encodeRecord(format, value, attempt.getFormatState(format.getName()), null);
+  ValueSnapshot<T> captureValue(T value) {
+    return ValueSnapshot.capture(format, value, client.getRunner().getState());
+  }
+
+  Envelope encodeValue(Attempt attempt, ValueSnapshot<T> value) {
+    return value.encodeRecord(
+        attempt.getFormatState(format.getName()), null, client.getRunner().getMetrics());
+  }
+
+  /** A negative delay comes from a due time that has passed, so the message is due at once. */
+  static long toDelayMillis(Duration delay) {
+    return Math.max(0, TimeUnit.MILLISECONDS.convert(delay));
   }
 }

@@ -5,20 +5,34 @@ import io.phasegate.client.table.RowCommitter;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.core.store.Stores;
+import io.phasegate.protocol.QueuePartition;
+import io.phasegate.protocol.SettleRequest;
+import io.phasegate.protocol.SettleResponse;
+import io.phasegate.protocol.Settlement;
+import io.phasegate.protocol.StoreKind;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** What the queues of one session share. Not for applications. Thread-safe. */
 public final class QueueClient {
+  /** Keeps the redeliveries of a large consumer's crash from overloading the table. */
+  private static final int MAX_CONCURRENT_FENCE_COUNT = 512;
+
   private final OperationRunner runner;
+  private final ConcurrencyLimiter fenceLimiter;
+  private final AtomicBoolean suspectRunning = new AtomicBoolean();
   private final Stores stores;
   private final Supplier<RowCommitter> committer;
   private final Consumer<Format<?>> formatCheck;
   private final Set<QueueConsumer> consumers = Collections.synchronizedSet(new LinkedHashSet<>());
+  private volatile boolean stopped;
 
   /**
    * Creates a client.
@@ -32,6 +46,10 @@ public final class QueueClient {
       Supplier<RowCommitter> committer,
       Consumer<Format<?>> formatCheck) {
     this.runner = runner;
+    this.fenceLimiter =
+        new ConcurrencyLimiter(
+            MAX_CONCURRENT_FENCE_COUNT,
+            task -> runner.getEnvironment().schedule(Duration.ZERO, task));
     this.stores = stores;
     this.committer = committer;
     this.formatCheck = formatCheck;
@@ -43,7 +61,12 @@ public final class QueueClient {
 
   /** Stops the consumers that the application has not closed, without waiting for handlers. */
   public void stopConsumers() {
+    stopped = true;
     List.copyOf(consumers).forEach(QueueConsumer::closeAsync);
+  }
+
+  boolean isStopped() {
+    return stopped;
   }
 
   void addConsumer(QueueConsumer consumer) {
@@ -70,5 +93,31 @@ public final class QueueClient {
 
   RowCommitter getCommitter() {
     return committer.get();
+  }
+
+  ConcurrencyLimiter getFenceLimiter() {
+    return fenceLimiter;
+  }
+
+  /** Returns the flag that is set while a consumer of this session has a suspect message. */
+  AtomicBoolean getSuspectRunning() {
+    return suspectRunning;
+  }
+
+  /** Returns 0 if the cluster has no table. */
+  int getTableShardCount() {
+    return stores.getAll().containsKey(StoreKind.TABLE) ? stores.getTable().getShardCount() : 0;
+  }
+
+  boolean recordsStepShards(ConsumerOptions options) {
+    return getTableShardCount() > options.maxSearchedShardCount();
+  }
+
+  CompletableFuture<SettleResponse> sendSettlements(
+      QueuePartition partition, List<Settlement> settlements) {
+    SettleRequest.Builder request =
+        SettleRequest.newBuilder().setPartition(partition).addAllSettlements(settlements);
+    return runner.run(
+        attempt -> getStore().settleMessages(request.setHeader(attempt.header()).build()));
   }
 }

@@ -1,17 +1,17 @@
 package io.phasegate.client.queue;
 
-import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
+import io.phasegate.client.table.RowMutation;
+import io.phasegate.client.table.ValueSnapshot;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Futures;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FormatState;
-import io.phasegate.protocol.GetMarkerRequest;
-import io.phasegate.protocol.GetMarkerResponse;
 import io.phasegate.protocol.InboxMarker;
 import io.phasegate.protocol.InboxMarkerId;
 import java.util.ArrayList;
@@ -44,7 +44,10 @@ final class Step<R> {
     this.runner = client.getRunner();
     this.delivery = delivery;
     this.markerId = delivery.startStep(name, key);
-    this.shard = client.getStores().getTable().getShard(key);
+    this.shard =
+        delivery
+            .findCommittedShard(name)
+            .orElseGet(() -> client.getStores().getTable().getShard(key));
     this.resultFormat = resultFormat;
   }
 
@@ -57,35 +60,10 @@ final class Step<R> {
 
   private CompletableFuture<Optional<R>> runUnlessCommitted(
       Function<Transaction, CompletableFuture<R>> body) {
-    if (!delivery.isRedelivery()) {
-      return runBody(body);
-    }
-    // The commit would also find the marker, but a body that sees its own effect may fail first.
-    return runner
-        .run(this::readMarker)
-        .thenCompose(
-            response -> {
-              if (response.getSettled()) {
-                throw new MessageSettledException(delivery.getMessageId());
-              }
-              // An empty commit is a duplicate, which invalidates the first commit's keys again.
-              return response.hasStoredMarker()
-                  ? commitTransaction(new Transaction(), null).thenApply(this::decodeStoredResult)
-                  : runBody(body);
-            });
-  }
-
-  private CompletableFuture<GetMarkerResponse> readMarker(Attempt attempt) {
-    return client
-        .getStores()
-        .getTable()
-        .getMarker(
-            GetMarkerRequest.newBuilder()
-                .setHeader(attempt.header())
-                .setShard(shard)
-                .setId(markerId)
-                .addAllReadableResultVersions(getResultVersions())
-                .build());
+    // An empty commit is a duplicate, which invalidates the first commit's keys again.
+    return delivery.findCommittedShard(markerId.getStep()).isPresent()
+        ? commitTransaction(new Transaction(), null).thenApply(this::decodeStoredResult)
+        : runBody(body);
   }
 
   private CompletableFuture<Optional<R>> runBody(Function<Transaction, CompletableFuture<R>> body) {
@@ -112,23 +90,37 @@ final class Step<R> {
 
   private CompletableFuture<CommitResponse> commitTransaction(
       Transaction transaction, @Nullable R result) {
+    List<RowMutation> mutations = transaction.sealMutations();
+    ValueSnapshot<R> snapshot =
+        resultFormat == null || result == null
+            ? null
+            : ValueSnapshot.capture(resultFormat, result, runner.getState());
+    return delivery
+        .recordStepShard(shard)
+        .thenCompose(unused -> sendCommit(mutations, transaction.getFollowUps(), snapshot));
+  }
+
+  private CompletableFuture<CommitResponse> sendCommit(
+      List<RowMutation> mutations, List<FollowUp<?>> followUps, @Nullable ValueSnapshot<R> result) {
     return client
         .getCommitter()
         .commit(
             shard,
-            transaction.sealMutations(),
+            mutations,
             (attempt, request) -> {
               InboxMarker.Builder marker = InboxMarker.newBuilder().setId(markerId);
               if (resultFormat != null && result != null) {
                 FormatState state = attempt.getFormatState(resultFormat.getName());
                 marker
                     .setResultFormat(resultFormat.getName())
-                    .setResult(runner.getMetrics().encodeRecord(resultFormat, result, state, null));
+                    .setResult(result.encodeRecord(state, null, runner.getMetrics()));
               }
-              request.setMarker(marker).addAllReadableResultVersions(getResultVersions());
-              transaction
-                  .getFollowUps()
-                  .forEach(followUp -> request.addOutboxMessages(followUp.encodeMessage(attempt)));
+              request
+                  .setMarker(marker)
+                  .setDeliveryCount(delivery.getDeliveryCount())
+                  .addAllReadableResultVersions(getResultVersions());
+              followUps.forEach(
+                  followUp -> request.addOutboxMessages(followUp.encodeMessage(attempt)));
             });
   }
 
@@ -137,9 +129,21 @@ final class Step<R> {
       throw new MessageSettledException(delivery.getMessageId());
     }
     InboxMarker marker = response.getStoredMarker().getMarker();
-    if (resultFormat == null
-        || !marker.hasResult()
-        || !marker.getResultFormat().equals(resultFormat.getName())) {
+    if (resultFormat != null && !marker.getResultFormat().equals(resultFormat.getName())) {
+      MissingResultException cause =
+          new MissingResultException(markerId.getStep(), resultFormat.getName());
+      throw new PhasegateException(
+          Failure.newBuilder()
+              .setCode(ErrorCode.FAILED_PRECONDITION)
+              .setMessage(
+                  "in messageId="
+                      + delivery.getMessageId()
+                      + ", the committed "
+                      + cause.getMessage())
+              .build(),
+          cause);
+    }
+    if (resultFormat == null || !marker.hasResult()) {
       return Optional.empty();
     }
     return Optional.of(runner.getMetrics().decodeRecord(resultFormat, marker.getResult()));

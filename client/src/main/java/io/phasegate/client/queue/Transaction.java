@@ -75,7 +75,7 @@ public final class Transaction {
   public synchronized <T> void enqueue(Queue<T> queue, T value, Duration delay) {
     checkOpen();
     Limits.checkSize("followUpCount", followUps.size() + 1, MAX_FOLLOW_UP_COUNT);
-    followUps.add(new FollowUp<>(queue, value, delay));
+    followUps.add(new FollowUp<>(queue, queue.captureValue(value), Queue.toDelayMillis(delay)));
   }
 
   /** Ends the transaction, and returns its writes with a revision condition for each read. */

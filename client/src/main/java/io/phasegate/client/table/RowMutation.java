@@ -49,7 +49,9 @@ public final class RowMutation {
   /** Stores {@code value}, and keeps the stored fields that its type cannot represent. */
   public static <T> RowMutation put(Format<T> format, String key, T value) {
     return new RowMutation(
-        format, key, new Write(createPutEncoder(format, value), /* readsValue= */ false));
+        format,
+        key,
+        new Write(ValueSnapshot.capture(format, value)::encodeRecord, /* readsValue= */ false));
   }
 
   /**
@@ -85,11 +87,6 @@ public final class RowMutation {
 
   public String getKey() {
     return key;
-  }
-
-  static <T> Encoder createPutEncoder(Format<T> format, T value) {
-    Objects.requireNonNull(value, "value is null");
-    return (state, previous, metrics) -> metrics.encodeRecord(format, value, state, previous);
   }
 
   static <T> Encoder createUpdateEncoder(Format<T> format, Function<Optional<T>, T> function) {

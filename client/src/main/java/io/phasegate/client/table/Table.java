@@ -11,6 +11,7 @@ import io.phasegate.core.format.Format;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.protocol.GetRowResponse;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -75,7 +76,8 @@ public final class Table<T> {
   }
 
   public CompletableFuture<WriteResult> putAsync(String key, T value) {
-    return submitWrite(puts, key, RowMutation.createPutEncoder(format, value));
+    return submitWrite(
+        puts, key, ValueSnapshot.capture(format, value, runner.getState())::encodeRecord);
   }
 
   /**
@@ -108,6 +110,7 @@ public final class Table<T> {
 
   private CompletableFuture<WriteResult> submitWrite(
       UpdateCombiner combiner, String key, RowMutation.Encoder encoder) {
+    Objects.requireNonNull(key, "key is null");
     return committer.runForegroundWrite(
         Destination.forKey(OperationType.TABLE_WRITE, format, key, store.getShardCount()),
         deadline -> combiner.submitUpdate(key, encoder, deadline));

@@ -41,7 +41,7 @@ final class UpdateCombiner {
 
   CompletableFuture<WriteResult> submitUpdate(
       String key, RowMutation.Encoder encoder, Deadline deadline) {
-    Objects.requireNonNull(key, "key is null");
+
     Update update = new Update(encoder, deadline);
     synchronized (this) {
       Queue<Update> waiting = waitingUpdates.get(key);

@@ -1,6 +1,7 @@
 package io.phasegate.coordinator.status;
 
 import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.core.store.QueueRules;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.protocol.DescribeQueuesRequest;
@@ -8,6 +9,7 @@ import io.phasegate.protocol.PartitionStatus;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.QueueStatus;
 import io.phasegate.protocol.StoreKind;
+import io.phasegate.protocol.WaitingMessages;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -45,6 +47,11 @@ public final class QueueMonitor {
             totalsByQueue.computeIfAbsent(status.getPartition(), this::describeQueue);
         total.setPendingCount(total.getPendingCount() + status.getPendingCount());
         total.setDeadLetterCount(total.getDeadLetterCount() + status.getDeadLetterCount());
+        for (WaitingMessages waiting : status.getWaitingList()) {
+          String consumer = QueueRules.describeRequirement(waiting.getRequirement());
+          total.putWaitingCounts(
+              consumer, total.getWaitingCountsOrDefault(consumer, 0) + waiting.getMessageCount());
+        }
       }
     }
     return totalsByQueue.values().stream()

@@ -3,6 +3,8 @@ package io.phasegate.core.store;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.AwaitMessagesRequest;
+import io.phasegate.protocol.ConsumerProfile;
+import io.phasegate.protocol.ConsumerRequirement;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
@@ -15,6 +17,10 @@ import io.phasegate.protocol.ReplayDeadLettersRequest;
 import io.phasegate.protocol.SettleRequest;
 import io.phasegate.protocol.Settlement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /** The limits, argument checks and message ID syntax that every {@link QueueStore} shares. */
@@ -49,20 +55,66 @@ public final class QueueRules {
     return shard + "-" + source + "-" + producerSequence;
   }
 
-  /**
-   * Returns the state of {@code message} after its delivery to {@code request}. The request's steps
-   * replace the message's only if they include them all, because otherwise its handler will not
-   * run.
-   */
+  /** Returns the state of {@code message} after its delivery to {@code request}. */
   public static QueuedMessage recordDelivery(QueuedMessage message, ReceiveRequest request) {
     QueuedMessage.Builder delivered =
         message.toBuilder()
             .setAttemptCount(message.getAttemptCount() + 1)
             .setDeliveryCount(message.getDeliveryCount() + 1);
-    if (request.getStepFingerprintsList().containsAll(message.getStepFingerprintsList())) {
-      delivered.clearStepFingerprints().addAllStepFingerprints(request.getStepFingerprintsList());
+    if (request.hasConsumer()) {
+      delivered.setUnsettledDeliveryCount(message.getUnsettledDeliveryCount() + 1);
+    }
+    if (request.getRecordsStepShards()
+        && message.getRecordedDeliveryCount() == message.getDeliveryCount()) {
+      delivered.setRecordedDeliveryCount(delivered.getDeliveryCount());
     }
     return delivered.build();
+  }
+
+  /** Returns the state of the delivered {@code message} after a settlement that keeps it. */
+  public static QueuedMessage recordSettlement(QueuedMessage message, Settlement settlement) {
+    Set<Integer> stepShards = new TreeSet<>(message.getStepShardsList());
+    stepShards.addAll(settlement.getStepShardsList());
+    QueuedMessage.Builder settled =
+        message.toBuilder().clearStepShards().addAllStepShards(stepShards);
+    if (settlement.getStepShardsComplete()) {
+      settled.setRecordedDeliveryCount(settlement.getDeliveryCount());
+    }
+    if (settlement.getAction() == Settlement.Action.RELEASE) {
+      settled
+          .setAttemptCount(Math.max(0, message.getAttemptCount() - 1))
+          .setUnsettledDeliveryCount(Math.max(0, message.getUnsettledDeliveryCount() - 1));
+    } else if (settlement.getAction() != Settlement.Action.EXTEND) {
+      settled.clearUnsettledDeliveryCount();
+    }
+    return settled.build();
+  }
+
+  /**
+   * Returns whether the {@code delivered} message may be what terminates its consumers: two earlier
+   * deliveries had no settlement, or one had none and this is the last attempt.
+   */
+  public static boolean isSuspect(QueuedMessage delivered, int maxAttempts) {
+    return delivered.getUnsettledDeliveryCount()
+        > (delivered.getAttemptCount() < maxAttempts ? 2 : 1);
+  }
+
+  public static boolean meetsRequirement(
+      ConsumerProfile consumer, ConsumerRequirement requirement) {
+    return consumer.getStepsList().containsAll(requirement.getStepsList())
+        && !consumer.getNeededResultsList().contains(requirement.getMissingResult());
+  }
+
+  /** Returns a noun phrase for the consumers that meet {@code requirement}. */
+  public static String describeRequirement(ConsumerRequirement requirement) {
+    List<String> conditions = new ArrayList<>();
+    if (requirement.getStepsCount() > 0) {
+      conditions.add("declares steps=" + requirement.getStepsList());
+    }
+    if (!requirement.getMissingResult().isEmpty()) {
+      conditions.add("needs no stored result=" + requirement.getMissingResult());
+    }
+    return "a consumer that " + String.join(" and ", conditions);
   }
 
   /** Returns the name under which a table keeps the markers and watermark of {@code partition}. */
@@ -106,7 +158,7 @@ public final class QueueRules {
 
   public static void checkRequest(ReceiveRequest request) {
     checkRange("maxCount", request.getMaxCount(), 1, MAX_PAGE_COUNT);
-    checkRange("stepCount", request.getStepFingerprintsCount(), 0, MAX_STEP_COUNT);
+    checkRange("stepCount", request.getConsumer().getStepsCount(), 0, MAX_STEP_COUNT);
     checkRange("maxAttempts", request.getMaxAttempts(), 1, Integer.MAX_VALUE);
     checkRange(
         "visibilityTimeoutMillis", request.getVisibilityTimeoutMillis(), 1, MAX_DELAY_MILLIS);
@@ -115,11 +167,13 @@ public final class QueueRules {
   public static void checkRequest(SettleRequest request) {
     checkRange("settlementCount", request.getSettlementsCount(), 1, MAX_PAGE_COUNT);
     for (Settlement settlement : request.getSettlementsList()) {
-      checkRange(
-          "action",
-          settlement.getActionValue(),
-          Settlement.Action.ACKNOWLEDGE_VALUE,
-          Settlement.Action.DEAD_LETTER_VALUE);
+      if (settlement.getAction() != Settlement.Action.EXTEND) {
+        checkRange(
+            "action",
+            settlement.getActionValue(),
+            Settlement.Action.ACKNOWLEDGE_VALUE,
+            Settlement.Action.DEAD_LETTER_VALUE);
+      }
       checkDelay(settlement.getDelayMillis());
       Limits.checkSize("reasonLength", settlement.getReason().length(), MAX_REASON_LENGTH);
     }

@@ -14,6 +14,7 @@ import io.phasegate.protocol.ReceiveRequest;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
 import io.phasegate.protocol.SettleRequest;
+import io.phasegate.protocol.SettleResponse;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -47,13 +48,15 @@ public interface QueueStore extends FencedStore {
 
   /**
    * Leases ready messages, in the order in which they became ready, until the visibility timeout.
-   * Fenced. A message whose version is not readable uses no attempt and blocks no other message.
-   * The messages of a lost response are delivered again after the visibility timeout.
+   * Fenced. A message whose version is not readable, or whose requirement the consumer does not
+   * meet, uses no attempt and blocks no other message. A response ends at its first {@linkplain
+   * QueueRules#isSuspect suspect} message. The messages of a lost response are delivered again
+   * after the visibility timeout.
    */
   CompletableFuture<ReceiveResponse> receiveMessages(ReceiveRequest request);
 
-  /** Ends deliveries. Fenced. Ignores a message that no longer exists. */
-  CompletableFuture<Empty> settleMessages(SettleRequest request);
+  /** Ends or extends deliveries. Fenced. Ignores a message that no longer exists. */
+  CompletableFuture<SettleResponse> settleMessages(SettleRequest request);
 
   /** Lists dead letters without their payloads, so the caller needs no codec. */
   CompletableFuture<ListDeadLettersResponse> listDeadLetters(ListDeadLettersRequest request);

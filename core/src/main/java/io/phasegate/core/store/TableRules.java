@@ -8,6 +8,7 @@ import io.phasegate.protocol.ChangedRows;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FenceDeliveriesRequest;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.LoadRowsRequest;
 import io.phasegate.protocol.OutboxMessage;
@@ -64,6 +65,12 @@ public final class TableRules {
         throw createRepeatedKeyError(request.getFormat(), row.getKey());
       }
     }
+  }
+
+  public static void checkRequest(FenceDeliveriesRequest request) {
+    Limits.checkKey(request.getSource());
+    QueueRules.checkRange("sequence", request.getSequence(), 0, Long.MAX_VALUE - 1);
+    QueueRules.checkRange("deliveryCount", request.getDeliveryCount(), 1, Integer.MAX_VALUE);
   }
 
   private static void checkKeptResiduals(RowWrite write) {

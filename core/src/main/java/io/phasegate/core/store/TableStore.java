@@ -6,8 +6,8 @@ import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.Empty;
-import io.phasegate.protocol.GetMarkerRequest;
-import io.phasegate.protocol.GetMarkerResponse;
+import io.phasegate.protocol.FenceDeliveriesRequest;
+import io.phasegate.protocol.FenceDeliveriesResponse;
 import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.GetRowResponse;
 import io.phasegate.protocol.ListOutboxRequest;
@@ -64,8 +64,11 @@ public interface TableStore extends FencedStore {
     return false;
   }
 
-  /** Returns what a step stored, so that a redelivery need not run the step again. */
-  CompletableFuture<GetMarkerResponse> getMarker(GetMarkerRequest request);
+  /**
+   * Durably stops the earlier deliveries of a message from committing in a shard, and returns the
+   * steps that have committed there.
+   */
+  CompletableFuture<FenceDeliveriesResponse> fenceDeliveries(FenceDeliveriesRequest request);
 
   /**
    * Adds the messages that the watermarks declare settled to those already known, and removes their

@@ -4,7 +4,6 @@ import com.google.protobuf.MessageLite;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.Envelope;
-import io.phasegate.protocol.GetMarkerResponse;
 import io.phasegate.protocol.GetRowResponse;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReceivedMessage;
@@ -44,8 +43,7 @@ record DecodabilityChecker(RunContext run, FleetObserver fleet) implements Check
       return batch.getRepliesList().stream()
           .map(reply -> Messages.parseMessage(Envelope.parser(), reply.getEnvelope()))
           .toList();
-    } else if (response instanceof GetMarkerResponse marker) {
-      return List.of(marker.getStoredMarker().getMarker().getResult());
+    
     } else if (response instanceof CommitResponse commit) {
       return List.of(commit.getStoredMarker().getMarker().getResult());
     } else if (response instanceof ReceiveResponse receive) {

@@ -1,5 +1,6 @@
 package io.phasegate.simulator.random;
 
+import java.util.TreeMap;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.protocol.ErrorCode;
@@ -18,8 +19,9 @@ final class ExactlyOnceChecker {
   private final RunContext run;
   private final Map<List<String>, CompletableFuture<WriteResult>> requests = new LinkedHashMap<>();
   private final Set<String> committedEffects = new TreeSet<>();
-  private final Set<String> storedEffects = new HashSet<>();
-  private final Map<Long, Long> stepResultIds = new HashMap<>();
+  private final Map<String, String> keysByStoredEffect = new TreeMap<>();
+  private final Map<String, Set<String>> attemptedKeysByEffect = new HashMap<>();
+ private final Map<Long, Long> stepResultIds = new HashMap<>();
 
   ExactlyOnceChecker(RunContext run) {
     this.run = run;
@@ -28,6 +30,10 @@ final class ExactlyOnceChecker {
   /** Records a request that has all of {@code effects} or none. */
   void recordRequest(List<String> effects, CompletableFuture<WriteResult> result) {
     requests.put(effects, result);
+  }
+
+  void recordAttempt(String effect, String key) {
+    attemptedKeysByEffect.computeIfAbsent(effect, unused -> new HashSet<>()).add(key);
   }
 
   void recordCommit(String effect) {
@@ -47,12 +53,12 @@ final class ExactlyOnceChecker {
   /** Returns the check of a ledger read that begins now. */
   Consumer<ReadResult<Ledger>> startLedgerRead(String key) {
     List<String> expectedEffects =
-        committedEffects.stream().filter(effect -> Ledger.getKey(effect).equals(key)).toList();
+        committedEffects.stream().filter(effect -> key.equals(keysByStoredEffect.get(effect)) || Set.of(key).equals(attemptedKeysByEffect.get(effect))).toList();
     return result -> {
       Set<String> effects = new HashSet<>();
       for (String effect : Ledger.getEffects(result.getOrThrow())) {
         run.checkProperty(
-            Property.P3, effects.add(effect), () -> "effect=" + effect + " was applied twice");
+            Property.P3, effects.add(effect) && key.equals(keysByStoredEffect.computeIfAbsent(effect, unused -> key)), () -> "effect=" + effect + " was applied twice");
       }
       for (String effect : expectedEffects) {
         run.checkProperty(
@@ -61,17 +67,19 @@ final class ExactlyOnceChecker {
             () -> "the committed effect=" + effect + " is lost");
       }
       committedEffects.addAll(effects);
-      storedEffects.addAll(effects);
     };
   }
 
   /** Call this after the queues are empty and every ledger has been read. */
   void checkFinalEffects() {
+    for (String effect : committedEffects) {
+      run.checkProperty(Property.P2, keysByStoredEffect.containsKey(effect), () -> "the committed effect=" + effect + " is in no ledger");
+    }
     requests.forEach(
         (effects, future) -> {
           WriteResult result =
               future.getNow(new WriteResult.Unknown(ErrorCode.TIMEOUT, "the caller was killed"));
-          List<String> stored = effects.stream().filter(storedEffects::contains).toList();
+          List<String> stored = effects.stream().filter(keysByStoredEffect::containsKey).toList();
           boolean isConsistent =
               stored.isEmpty()
                   ? !(result instanceof WriteResult.Acknowledged)

@@ -16,8 +16,9 @@ record Ledger(List<String> effects) {
   static final List<String> KEYS =
       IntStream.range(0, 6).mapToObj(index -> "ledger-" + index).toList();
 
-  static String getKey(String effect) {
-    return KEYS.get(Math.floorMod(effect.hashCode(), KEYS.size()));
+  /** Each release keeps an effect in another row. */
+  static String getKey(String effect, Build build) {
+    return KEYS.get(Math.floorMod(effect.hashCode() + build.oldestVersion() + build.newestVersion(), KEYS.size()));
   }
 
   static List<String> getEffects(Optional<Ledger> row) {

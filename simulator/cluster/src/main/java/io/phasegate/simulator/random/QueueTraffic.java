@@ -14,12 +14,13 @@ import java.util.stream.Stream;
 
 /**
  * Orders whose handler has two steps, a stored result and a follow-up receipt, each with an effect
- * on a {@link Ledger}. Handlers fail at random, and direct updates compete for the same rows.
+ * on a {@link Ledger}. Handlers fail at random, and direct updates compete for the same rows. The handlers of builds differ in their keys and steps.
  */
 final class QueueTraffic {
   private static final String DEBIT = "debit";
   private static final String CREDIT = "credit";
   private static final String RECEIPT = "receipt";
+ private static final String AUDIT = "audit";
   private static final double HANDLER_FAILURE_PROBABILITY = 0.1;
   private static final ConsumerOptions OPTIONS =
       ConsumerOptions.DEFAULT
@@ -40,11 +41,15 @@ final class QueueTraffic {
   }
 
   void startConsumers(Application application) {
+    ConsumerOptions options = OPTIONS.withMaxSearchedShardCount(run.drawBoolean(0.5) ? 0 : 64);
+    // Version 2 adds the step AUDIT. Version 3 no longer runs it, and still declares it.
     application.orders.consumeAsync(
-        OPTIONS.withSteps(DEBIT, CREDIT), message -> handleOrder(application, message));
-    application.receipts.consumeAsync(
-        OPTIONS.withSteps(RECEIPT), message -> handleReceipt(application, message));
+        application.build.newestVersion() == 1 ? options.withSteps(DEBIT, CREDIT) : options.withSteps(DEBIT, AUDIT, CREDIT),
+        message -> handleOrder(application, message));
+    application.receipts.consumeAsync(options.withSteps(RECEIPT), message -> handleReceipt(application, message));
   }
+
+  
 
   void stopFailingHandlers() {
     failingHandlers = false;
@@ -77,7 +82,7 @@ final class QueueTraffic {
             application,
             "ledgerUpdate",
             application.ledgers.updateAsync(
-                Ledger.getKey(effect), row -> Ledger.appendEffect(row, effect)));
+                Ledger.getKey(effect, application.build), row -> Ledger.appendEffect(row, effect)));
     checkers.exactlyOnce.recordRequest(List.of(effect), update);
   }
 
@@ -95,7 +100,7 @@ final class QueueTraffic {
     CompletableFuture<Payload> debit =
         message.runStepAsync(
             DEBIT,
-            Ledger.getKey(effect),
+            Ledger.getKey(effect, application.build),
             application.orders.getFormat(),
             transaction -> {
               Payload receipt = createPayload(application);
@@ -111,7 +116,7 @@ final class QueueTraffic {
               checkers.exactlyOnce.checkStepResult(orderId, receipt.id());
               endStep(effect);
             })
-        .thenCompose(unused -> runStep(application, message, CREDIT, orderId));
+        .thenCompose(unused -> application.build.newestVersion() == 2 ? runStep(application, message, AUDIT, orderId) : CompletableFuture.allOf()).thenCompose(unused -> runStep(application, message, CREDIT, orderId));
   }
 
   private CompletableFuture<?> handleReceipt(Application application, Message<Payload> message) {
@@ -130,15 +135,16 @@ final class QueueTraffic {
             application,
             message.runStepAsync(
                 step,
-                Ledger.getKey(effect),
+                Ledger.getKey(effect, application.build),
                 transaction -> appendEffect(application, transaction, effect)))
         .thenRun(() -> endStep(effect));
   }
 
-  private static CompletableFuture<Void> appendEffect(
+  private CompletableFuture<Void> appendEffect(
       Application application, Transaction transaction, String effect) {
-    String key = Ledger.getKey(effect);
-    return transaction
+    String key = Ledger.getKey(effect, application.build);
+    checkers.exactlyOnce.recordAttempt(effect, key);
+ return transaction
         .getAsync(application.ledgers, key)
         .thenAccept(
             row -> transaction.put(application.ledgers, key, Ledger.appendEffect(row, effect)));

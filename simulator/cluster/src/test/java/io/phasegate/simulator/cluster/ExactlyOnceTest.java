@@ -261,24 +261,7 @@ class ExactlyOnceTest extends QueueFixture {
     assertThat(countPendingMessages("receipts")).isZero();
   }
 
-  @Test
-  void deadLettersMessageInsteadOfRunningRenamedStep() {
-    worker.enqueuePayments(List.of(PAYMENT));
-    Message<Payment> first = creditAndFail(worker, OPTIONS);
-
-    worker.payments.consumeAsync(
-        OPTIONS.withSteps("renamed").withMaxAttempts(2),
-        message ->
-            message.runStepAsync(
-                "renamed", "alice", transaction -> worker.addToBalance(transaction, "alice", 100)));
-    waitUntil(() -> countPendingMessages("payments") == 0);
-
-    assertThat(worker.getBalance("alice")).isEqualTo(100);
-    List<DeadLetter> deadLetters =
-        simulation.awaitResult(worker.payments.getDeadLetters().listAsync(10));
-    assertThat(deadLetters).extracting(DeadLetter::messageId).containsExactly(first.getId());
-    assertThat(deadLetters.get(0).reason()).contains("steps=[renamed]");
-  }
+  
 
   @Test
   void refusesStepOfDeliveryResumedAfterItsMarkerWasRemoved() {

@@ -1,5 +1,8 @@
 package io.phasegate.simulator.cluster;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import io.phasegate.core.runtime.Futures;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -157,12 +160,64 @@ class QueueConsumerTest extends QueueFixture {
 
   @Test
   void refusesInvalidArgumentsByName() {
-    assertThat(simulation.awaitResult(worker.payments.enqueueAsync(PAYMENT, Duration.ofMillis(-1))))
+    assertThat(simulation.awaitResult(worker.payments.enqueueAsync(PAYMENT, Duration.ofDays(4_000))))
         .isInstanceOfSatisfying(
             WriteResult.Refused.class,
-            refused -> assertThat(refused.message()).contains("delayMillis=-1"));
+            refused -> assertThat(refused.message()).contains("delayMillis=345600000000"));
     assertThatThrownBy(() -> worker.client.getQueue(DUAL_BUILD, "a/b"))
         .hasMessageContaining("queue=\"a/b\"");
     assertThatThrownBy(() -> OPTIONS.withConcurrency(0)).hasMessageContaining("concurrency=0");
+  }
+
+
+  @Test
+  void deliversOverdueMessageAtOnce() {
+    simulation.awaitResult(worker.payments.enqueueAsync(PAYMENT, Duration.ofMillis(-5))).getOrThrow();
+    assertThat(worker.handleNextMessage(worker.payments, OPTIONS, QueueFixture::acknowledgeMessage).getValue()).isEqualTo(PAYMENT);
+  }
+
+  @Test
+  void deliversSlowJobOnceAndKeepsHandlingOthers() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    CompletableFuture<Void> slowJob = new CompletableFuture<>();
+    List<String> accounts = new ArrayList<>();
+    worker.payments.consumeAsync(
+        OPTIONS.withConcurrency(2).withMaxAttempts(2),
+        message -> {
+          accounts.add(message.getValue().account());
+          return message.getValue().equals(PAYMENT) ? slowJob : acknowledgeMessage(message);
+        });
+    simulation.runFor(OPTIONS.visibilityTimeout().multipliedBy(10));
+    worker.enqueuePayments(List.of(new Payment("bob", 1, "")));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(accounts).containsExactly("alice", "bob");
+    assertThat(countPendingMessages("payments")).isEqualTo(1);
+    slowJob.complete(null);
+    waitUntil(() -> countRecords(StoreKind.QUEUE, FORMAT).isEmpty());
+    assertThat(accounts).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void deadLettersOnlyTheMessageThatTerminatesItsConsumers(int maxAttempts) {
+    Payment poison = new Payment("poison", 0, "");
+    worker.enqueuePayments(List.of(PAYMENT, PAYMENT, poison, PAYMENT, PAYMENT, PAYMENT));
+    AtomicInteger handledCount = new AtomicInteger();
+    for (int startCount = 0; startCount <= maxAttempts; startCount++) {
+      Worker<Payment> started = new Worker<>(DUAL_BUILD);
+      started.payments.consumeAsync(
+          OPTIONS.withMaxAttempts(maxAttempts),
+          message -> {
+            if (message.getValue().equals(poison)) {
+              started.process.schedule(Duration.ofMillis(200), started.process::kill);
+            }
+            return Futures.createDelay(started.process, Duration.ofMillis(600)).thenRun(handledCount::incrementAndGet);
+          });
+      simulation.runFor(Duration.ofSeconds(12));
+    }
+
+    assertThat(handledCount).hasValue(5);
+    assertThat(simulation.awaitResult(worker.payments.getDeadLetters().listAsync(10))).hasSize(1);
   }
 }

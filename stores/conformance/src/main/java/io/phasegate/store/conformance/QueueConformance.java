@@ -12,6 +12,8 @@ import static io.phasegate.store.conformance.StoreFixtures.createHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.core.store.QueueStore;
+import io.phasegate.protocol.ConsumerProfile;
+import io.phasegate.protocol.ConsumerRequirement;
 import io.phasegate.protocol.DeadLetterEntry;
 import io.phasegate.protocol.DescribeQueuesRequest;
 import io.phasegate.protocol.EnqueueRequest;
@@ -25,7 +27,11 @@ import io.phasegate.protocol.QueuedMessage;
 import io.phasegate.protocol.ReceiveRequest;
 import io.phasegate.protocol.ReceivedMessage;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
+import io.phasegate.protocol.SettleRequest;
+import io.phasegate.protocol.SettleResponse;
+import io.phasegate.protocol.Settlement;
 import io.phasegate.protocol.Settlement.Action;
+import io.phasegate.protocol.WaitingMessages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -183,7 +190,7 @@ public abstract class QueueConformance extends FencedStoreConformance {
   }
 
   @Test
-  void acceptsOnlyAcknowledgementUnderExpiredLease() {
+  void ignoresSettlementsOfEarlierDelivery() {
     enqueuePayloads("1");
     List<ReceivedMessage> expired = receiveMessages(createReceive(1).setVisibilityTimeoutMillis(1));
     advanceTime(SHORT_WAIT);
@@ -196,8 +203,10 @@ public abstract class QueueConformance extends FencedStoreConformance {
     assertThat(listDeadLetters(0)).isEmpty();
 
     settleMessages(Action.ACKNOWLEDGE, expired);
-    settleMessages(Action.RETRY, current);
-    assertThat(receiveMessages(createReceive(1))).isEmpty();
+    assertThat(sendSettlement(Action.EXTEND, expired, settlement -> {}).getLostSequencesList())
+        .containsExactly(expired.get(0).getMessage().getSequence());
+    assertThat(getStatus().getPendingCount()).isEqualTo(1);
+    settleMessages(Action.ACKNOWLEDGE, current);
     assertThat(countRecords()).isEmpty();
   }
 
@@ -211,7 +220,8 @@ public abstract class QueueConformance extends FencedStoreConformance {
     assertThat(receiveMessages(createReceive(1).setMaxAttempts(1))).isEmpty();
     assertThat(listDeadLetters(0))
         .extracting(DeadLetterEntry::getMessage)
-        .containsExactly(second.get(0).getMessage());
+        .containsExactly(
+            second.get(0).getMessage().toBuilder().clearUnsettledDeliveryCount().build());
 
     settleMessages(Action.ACKNOWLEDGE, second);
     assertThat(listDeadLetters(0)).isEmpty();
@@ -219,10 +229,11 @@ public abstract class QueueConformance extends FencedStoreConformance {
   }
 
   @Test
-  void replaysDeadLetterOnceWithItsIdentityAndSteps() {
+  void replaysDeadLetterOnceWithItsIdentity() {
     enqueuePayloads("1", "2");
-    List<ReceivedMessage> received = receiveMessages(createReceive(1).addStepFingerprints(7));
-    QueuedMessage original = received.get(1).getMessage();
+    List<ReceivedMessage> received = receiveMessages(createReceive(1));
+    QueuedMessage original =
+        received.get(1).getMessage().toBuilder().clearUnsettledDeliveryCount().build();
     settleMessages(Action.DEAD_LETTER, received);
     assertThat(listDeadLetters(received.get(0).getMessage().getSequence()))
         .containsExactly(
@@ -231,9 +242,10 @@ public abstract class QueueConformance extends FencedStoreConformance {
     replayDeadLetter(original);
     replayDeadLetter(original);
 
-    assertThat(receiveMessages(createReceive(1).addStepFingerprints(8)))
+    assertThat(receiveMessages(createReceive(1)))
         .extracting(ReceivedMessage::getMessage)
-        .containsExactly(original.toBuilder().setDeliveryCount(2).build());
+        .containsExactly(
+            original.toBuilder().setDeliveryCount(2).setUnsettledDeliveryCount(1).build());
     assertThat(getStatus().getDeadLetterCount()).isEqualTo(1);
   }
 
@@ -313,6 +325,100 @@ public abstract class QueueConformance extends FencedStoreConformance {
                 .filter(sequence -> !status.getUnsettledSequencesList().contains(sequence)))
         .containsExactly(
             received.get(1).getMessage().getSequence(), received.get(3).getMessage().getSequence());
+  }
+
+  @Test
+  void keepsExtendedLeaseAndAcceptsItsSettlement() {
+    enqueuePayloads("1", "2", "3");
+    List<ReceivedMessage> received =
+        receiveMessages(createReceive(1).setVisibilityTimeoutMillis(1));
+    for (int count = 0; count < 2; count++) {
+      assertThat(
+              sendSettlement(
+                      Action.EXTEND,
+                      received.subList(0, 2),
+                      settlement -> settlement.setDelayMillis(VISIBILITY_TIMEOUT.toMillis()))
+                  .getLostSequencesList())
+          .isEmpty();
+      advanceTime(SHORT_WAIT);
+    }
+    assertThat(getPayloads(receiveMessages(createReceive(1)))).containsExactly("3");
+
+    settleMessages(Action.ACKNOWLEDGE, received.subList(0, 1));
+    settleMessages(Action.RETRY, received.subList(1, 2));
+    assertThat(getPayloads(receiveMessages(createReceive(1)))).containsExactly("2");
+    assertThat(getStatus().getPendingCount()).isEqualTo(2);
+  }
+
+  @Test
+  void recordsStepShardsOnlyWhileEveryDeliveryReportsThem() {
+    enqueuePayloads("1");
+    sendSettlement(
+        Action.RETRY,
+        receiveMessages(createReceive(1)),
+        settlement -> settlement.addStepShards(7).setStepShardsComplete(true));
+    sendSettlement(
+        Action.EXTEND,
+        receiveMessages(createReceive(1).setRecordsStepShards(true)),
+        settlement -> settlement.addStepShards(4));
+    settleMessages(Action.RETRY, receiveMessages(createReceive(1)));
+
+    QueuedMessage fourth =
+        receiveMessages(createReceive(1).setRecordsStepShards(true)).get(0).getMessage();
+    assertThat(fourth.getStepShardsList()).containsExactly(4, 7);
+    assertThat(fourth.getRecordedDeliveryCount()).isEqualTo(2);
+  }
+
+  @Test
+  void deliversWaitingMessageOnlyToConsumerThatMeetsItsRequirement() {
+    enqueuePayloads("1", "2", "3");
+    List<ReceivedMessage> received = receiveMessages(createReceive(1));
+    ConsumerRequirement welcome = ConsumerRequirement.newBuilder().addSteps("welcome").build();
+    ConsumerRequirement audit = ConsumerRequirement.newBuilder().addSteps("audit").build();
+    sendSettlement(
+        Action.RELEASE, received.subList(0, 2), settlement -> settlement.setRequirement(welcome));
+    sendSettlement(
+        Action.RELEASE, received.subList(2, 3), settlement -> settlement.setRequirement(audit));
+    enqueuePayloads("4");
+
+    assertThat(getPayloads(receiveMessages(createReceive(1)))).containsExactly("4");
+    assertThat(awaitResult(getStore().awaitMessages(createAwait(0))).getReady()).isFalse();
+    assertThat(getStatus().getWaitingList())
+        .containsExactlyInAnyOrder(
+            WaitingMessages.newBuilder().setRequirement(welcome).setMessageCount(2).build(),
+            WaitingMessages.newBuilder().setRequirement(audit).setMessageCount(1).build());
+    List<ReceivedMessage> redelivered = new ArrayList<>();
+    for (String step : List.of("audit", "welcome")) {
+      ConsumerProfile consumer = ConsumerProfile.newBuilder().addSteps(step).build();
+      assertThat(
+              awaitResult(
+                      getStore()
+                          .awaitMessages(createAwait(0).toBuilder().setConsumer(consumer).build()))
+                  .getReady())
+          .isTrue();
+      redelivered.addAll(receiveMessages(createReceive(1).setConsumer(consumer)));
+    }
+    assertThat(getPayloads(redelivered)).containsExactly("3", "1", "2");
+    assertThat(redelivered).allMatch(message -> message.getMessage().getAttemptCount() == 1);
+    assertThat(getStatus().getWaitingList()).isEmpty();
+  }
+
+  @Test
+  void deliversOneSuspectMessageAtATime() {
+    enqueuePayloads("1", "2", "3");
+    for (int count = 0; count < 2; count++) {
+      assertThat(receiveMessages(createReceive(1).setVisibilityTimeoutMillis(1))).hasSize(3);
+      advanceTime(SHORT_WAIT);
+    }
+    assertThat(getPayloads(receiveMessages(createReceive(1)))).containsExactly("1");
+    assertThat(getPayloads(receiveMessages(createReceive(1)))).containsExactly("2");
+  }
+
+  private SettleResponse sendSettlement(
+      Action action, List<ReceivedMessage> messages, Consumer<Settlement.Builder> customizer) {
+    SettleRequest.Builder request = createSettlement(1, action, messages).toBuilder();
+    request.getSettlementsBuilderList().forEach(customizer);
+    return awaitResult(getStore().settleMessages(request.build()));
   }
 
   protected final ProducerId openProducer() {

@@ -6,6 +6,7 @@ import static io.phasegate.store.conformance.StoreFixtures.createHeader;
 
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.protocol.AwaitMessagesRequest;
+import io.phasegate.protocol.ConsumerProfile;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.ProducerId;
 import io.phasegate.protocol.QueuePartition;
@@ -47,6 +48,7 @@ public final class QueueFixtures {
         .addAllReadableVersions(List.of(1, 2))
         .setMaxCount(QueueRules.MAX_PAGE_COUNT)
         .setVisibilityTimeoutMillis(VISIBILITY_TIMEOUT.toMillis())
+        .setConsumer(ConsumerProfile.newBuilder().addSteps("main"))
         .setMaxAttempts(5);
   }
 
@@ -59,6 +61,7 @@ public final class QueueFixtures {
           Settlement.newBuilder()
               .setSequence(received.getMessage().getSequence())
               .setLease(received.getLease())
+              .setDeliveryCount(received.getMessage().getDeliveryCount())
               .setAction(action)
               .setReason("handler failed"));
     }

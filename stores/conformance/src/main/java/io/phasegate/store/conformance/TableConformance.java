@@ -17,8 +17,8 @@ import io.phasegate.protocol.CommitResponse.Outcome;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.GetMarkerRequest;
-import io.phasegate.protocol.GetMarkerResponse;
+import io.phasegate.protocol.FenceDeliveriesRequest;
+import io.phasegate.protocol.FenceDeliveriesResponse;
 import io.phasegate.protocol.InboxMarker;
 import io.phasegate.protocol.InboxMarkerId;
 import io.phasegate.protocol.InboxWatermark;
@@ -58,13 +58,30 @@ public abstract class TableConformance extends TableRowConformance {
         StoredMarker.newBuilder().setMarker(marker).addInvalidations(CACHE_KEY).build();
     assertThat(duplicate.getOutcome()).isEqualTo(Outcome.DUPLICATE);
     assertThat(duplicate.getStoredMarker()).isEqualTo(expected);
-    assertThat(awaitResult(getMarker(1, 5, 1)).getStoredMarker()).isEqualTo(expected);
+
     assertThat(getRow(1, KEY).getEnvelope()).isEqualTo(FIRST_VALUE);
     assertThat(listPendingWork().getOutboxFormatsList()).isEmpty();
 
     CommitRequest.Builder secondStep = createStep(5);
     secondStep.getMarkerBuilder().getIdBuilder().setStep("credit");
     assertThat(commit(secondStep).getOutcome()).isEqualTo(Outcome.COMMITTED);
+  }
+
+  @Test
+  void refusesStepsOfFencedDeliveryAndListsItsCommittedSteps() {
+    raiseFence(1, 1, 1);
+    commit(createStep(5).setDeliveryCount(1));
+    CommitRequest.Builder credit = createStep(5);
+    credit.getMarkerBuilder().getIdBuilder().setStep("credit");
+
+    assertThat(fenceDeliveries(5, 3).getCommittedStepsList()).containsExactly("debit");
+    assertThat(fenceDeliveries(5, 3).getCommittedStepsList()).containsExactly("debit");
+    assertThat(fenceDeliveries(5, 2).getSuperseded()).isTrue();
+    assertThat(commit(credit.setDeliveryCount(2)).getOutcome()).isEqualTo(Outcome.SETTLED);
+    assertThat(commit(credit.setDeliveryCount(3)).getOutcome()).isEqualTo(Outcome.COMMITTED);
+    assertThat(commit(createStep(6).setDeliveryCount(1)).getOutcome()).isEqualTo(Outcome.COMMITTED);
+    advanceWatermark(7);
+    assertThat(listPendingWork().getInboxSourcesList()).isEmpty();
   }
 
   @Test
@@ -77,7 +94,7 @@ public abstract class TableConformance extends TableRowConformance {
                         .addInvalidations(CACHE_KEY))
                 .getOutcome())
         .isEqualTo(Outcome.CONFLICT);
-    assertThat(awaitResult(getMarker(1, 5, 1))).isEqualTo(GetMarkerResponse.getDefaultInstance());
+    assertThat(fenceDeliveries(5, 2)).isEqualTo(FenceDeliveriesResponse.getDefaultInstance());
     assertThat(listPendingWork().getInvalidationsList()).isEmpty();
   }
 
@@ -95,7 +112,7 @@ public abstract class TableConformance extends TableRowConformance {
     assertThat(listPendingWork().getInboxSourcesList()).containsExactly(SOURCE);
     assertThat(commit(createStep(3)).getOutcome()).isEqualTo(Outcome.DUPLICATE);
     assertThat(commit(createStep(4)).getOutcome()).isEqualTo(Outcome.SETTLED);
-    assertThat(awaitResult(getMarker(1, 599, 1)).getSettled()).isTrue();
+    assertThat(fenceDeliveries(599, 2).getSuperseded()).isTrue();
 
     assertThat(advanceWatermark(600)).isEqualTo(1);
     assertThat(countRecords()).isEmpty();
@@ -110,13 +127,13 @@ public abstract class TableConformance extends TableRowConformance {
     commit(createStep(5).clearWrites().addOutboxMessages(createMessage(FORMAT)));
     raiseFence(3, 2, 1, 2);
     assertThat(countRecords()).containsOnlyKeys(1);
-    assertFailure(getMarker(3, 5, 2), ErrorCode.UNREADABLE_VERSION);
+    assertFailure(repeatStep(3, 5, 2), ErrorCode.UNREADABLE_VERSION);
     assertFailure(listOutbox(3, 2), ErrorCode.UNREADABLE_VERSION);
 
     assertThat(sendConversions(prepareConversions(3, 2))).isEqualTo(2);
     Envelope converted = FIRST_VALUE.toBuilder().setVersion(2).build();
     assertThat(countRecords()).containsOnlyKeys(2);
-    assertThat(awaitResult(getMarker(3, 5, 2)).getStoredMarker().getMarker().getResult())
+    assertThat(awaitResult(repeatStep(3, 5, 2)).getStoredMarker().getMarker().getResult())
         .isEqualTo(converted);
     assertThat(awaitResult(listOutbox(3, 2)).getEntriesList())
         .extracting(OutboxEntry::getMessage)
@@ -199,14 +216,27 @@ public abstract class TableConformance extends TableRowConformance {
         .setMarker(createMarker(sequence));
   }
 
-  private CompletableFuture<GetMarkerResponse> getMarker(
+  private FenceDeliveriesResponse fenceDeliveries(long sequence, int deliveryCount) {
+    return awaitResult(
+        getStore()
+            .fenceDeliveries(
+                FenceDeliveriesRequest.newBuilder()
+                    .setHeader(createHeader(1))
+                    .setShard(getStore().getShard(KEY))
+                    .setSource(SOURCE)
+                    .setSequence(sequence)
+                    .setDeliveryCount(deliveryCount)
+                    .build()));
+  }
+
+  private CompletableFuture<CommitResponse> repeatStep(
       long epoch, long sequence, int readableVersion) {
     return getStore()
-        .getMarker(
-            GetMarkerRequest.newBuilder()
+        .commit(
+            CommitRequest.newBuilder()
                 .setHeader(createHeader(epoch))
                 .setShard(getStore().getShard(KEY))
-                .setId(createMarker(sequence).getId())
+                .setMarker(InboxMarker.newBuilder().setId(createMarker(sequence).getId()))
                 .addReadableResultVersions(readableVersion)
                 .build());
   }

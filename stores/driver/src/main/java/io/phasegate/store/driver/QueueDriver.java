@@ -17,6 +17,7 @@ import io.phasegate.protocol.ReceiveRequest;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
 import io.phasegate.protocol.SettleRequest;
+import io.phasegate.protocol.SettleResponse;
 import io.phasegate.rpc.ChannelPool;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -64,7 +65,7 @@ public final class QueueDriver extends ReplicatedStoreDriver implements QueueSto
   }
 
   @Override
-  public CompletableFuture<Empty> settleMessages(SettleRequest request) {
+  public CompletableFuture<SettleResponse> settleMessages(SettleRequest request) {
     return call(request.getPartition().getShard(), QueueMethods.SETTLE, request);
   }
 

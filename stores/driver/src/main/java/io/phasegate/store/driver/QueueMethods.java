@@ -14,6 +14,7 @@ import io.phasegate.protocol.ReceiveRequest;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
 import io.phasegate.protocol.SettleRequest;
+import io.phasegate.protocol.SettleResponse;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.RpcMethod;
 
@@ -65,12 +66,12 @@ public final class QueueMethods {
           Priority.FOREGROUND,
           StoreMethods.DATA_ROLES);
 
-  public static final RpcMethod<SettleRequest, Empty> SETTLE =
+  public static final RpcMethod<SettleRequest, SettleResponse> SETTLE =
       new RpcMethod<>(
           505,
           "queue.settleMessages",
           SettleRequest.parser(),
-          Empty.parser(),
+          SettleResponse.parser(),
           Priority.FOREGROUND,
           StoreMethods.DATA_ROLES);
 

@@ -9,8 +9,8 @@ import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.Empty;
-import io.phasegate.protocol.GetMarkerRequest;
-import io.phasegate.protocol.GetMarkerResponse;
+import io.phasegate.protocol.FenceDeliveriesRequest;
+import io.phasegate.protocol.FenceDeliveriesResponse;
 import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.GetRowResponse;
 import io.phasegate.protocol.ListOutboxRequest;
@@ -51,8 +51,9 @@ public final class TableDriver extends ReplicatedStoreDriver implements TableSto
   }
 
   @Override
-  public CompletableFuture<GetMarkerResponse> getMarker(GetMarkerRequest request) {
-    return call(request.getShard(), TableMethods.GET_MARKER, request);
+  public CompletableFuture<FenceDeliveriesResponse> fenceDeliveries(
+      FenceDeliveriesRequest request) {
+    return call(request.getShard(), TableMethods.FENCE_DELIVERIES, request);
   }
 
   @Override

@@ -6,8 +6,8 @@ import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.Empty;
-import io.phasegate.protocol.GetMarkerRequest;
-import io.phasegate.protocol.GetMarkerResponse;
+import io.phasegate.protocol.FenceDeliveriesRequest;
+import io.phasegate.protocol.FenceDeliveriesResponse;
 import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.GetRowResponse;
 import io.phasegate.protocol.ListOutboxRequest;
@@ -41,12 +41,12 @@ public final class TableMethods {
           CommitResponse.parser(),
           Priority.FOREGROUND,
           StoreMethods.DATA_ROLES);
-  public static final RpcMethod<GetMarkerRequest, GetMarkerResponse> GET_MARKER =
+  public static final RpcMethod<FenceDeliveriesRequest, FenceDeliveriesResponse> FENCE_DELIVERIES =
       new RpcMethod<>(
-          452,
-          "table.getMarker",
-          GetMarkerRequest.parser(),
-          GetMarkerResponse.parser(),
+          480,
+          "table.fenceDeliveries",
+          FenceDeliveriesRequest.parser(),
+          FenceDeliveriesResponse.parser(),
           Priority.FOREGROUND,
           StoreMethods.DATA_ROLES);
   public static final RpcMethod<AdvanceWatermarksRequest, AdvanceWatermarksResponse>

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.phasegate.core.Limits;
 import io.phasegate.core.store.QueueRules;
+import io.phasegate.protocol.ConsumerProfile;
 import io.phasegate.protocol.DeadLetterEntry;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.Envelope;
@@ -13,7 +14,9 @@ import io.phasegate.protocol.PartitionStatus;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.QueuedMessage;
 import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.protocol.SettleResponse;
 import io.phasegate.protocol.Settlement;
+import io.phasegate.protocol.WaitingMessages;
 import io.phasegate.store.driver.Messages;
 import io.phasegate.store.queue.layout.PartitionState;
 import io.phasegate.store.replicated.Keys;
@@ -21,17 +24,18 @@ import io.phasegate.store.replicated.RecordCursor;
 import io.phasegate.store.replicated.ShardTransaction;
 import io.phasegate.store.replicated.VersionedRecords;
 import io.phasegate.store.replicated.storage.Cursor;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
  * One transaction's view of a partition. Each message has a payload, which is a versioned record,
- * and either a schedule entry or a dead letter entry. A change of state never touches the payload,
- * so conversion treats all states alike.
+ * and an entry in the schedule, a waiting group or the dead letters. A change of state never
+ * touches the payload, so conversion treats all states alike.
  */
 final class Partition {
   /** The number of neighbouring payloads from which a scan is cheaper than point reads. */
@@ -47,6 +51,8 @@ final class Partition {
   private final PartitionState.Builder state;
   private final Schedule schedule;
   private final UnsettledSequences unsettled;
+  private final LeaseExtensions extensions;
+  private final WaitingGroups waiting;
 
   Partition(ShardTransaction transaction, QueuePartition id) {
     this.transaction = transaction;
@@ -61,6 +67,8 @@ final class Partition {
             .orElseGet(() -> PartitionState.newBuilder().setPartition(id));
     this.schedule = new Schedule(transaction, id, state.getScheduleBuilder());
     this.unsettled = new UnsettledSequences(transaction, id);
+    this.extensions = new LeaseExtensions(transaction, state);
+    this.waiting = new WaitingGroups(transaction, state);
   }
 
   /** Writes the changes to the transaction. A partition that never had a message is not stored. */
@@ -75,8 +83,22 @@ final class Partition {
     return schedule;
   }
 
-  boolean isReceiveDue() {
-    return state.getPendingCount() > 0 && schedule.isReceiveDue();
+  LeaseExtensions getExtensions() {
+    return extensions;
+  }
+
+  WaitingGroups getWaitingGroups() {
+    return waiting;
+  }
+
+  /** Returns which consumers should receive now. The result does not use the transaction. */
+  Predicate<ConsumerProfile> computeReadiness() {
+    boolean receiveDue = state.getPendingCount() > 0 && schedule.isReceiveDue();
+    List<WaitingMessages> groups = waiting.listGroups();
+    return consumer ->
+        receiveDue
+            || groups.stream()
+                .anyMatch(group -> QueueRules.meetsRequirement(consumer, group.getRequirement()));
   }
 
   /** Adds the messages of {@code request} that have the producer sequences in {@code range}. */
@@ -134,38 +156,68 @@ final class Partition {
     }
   }
 
-  void settleMessages(List<Settlement> settlements) {
-    Map<Schedule.Lease, QueuedMessage> leased = schedule.removeLeases(settlements);
+  SettleResponse settleMessages(List<Settlement> settlements) {
     // In sequence order, the payloads of one page are adjacent.
-    Map<Boolean, List<Settlement>> byAcknowledgement =
+    List<Settlement> sorted =
         settlements.stream()
             .sorted(Comparator.comparing(Settlement::getSequence, Long::compareUnsigned))
-            .collect(
-                Collectors.partitioningBy(
-                    settlement -> settlement.getAction() == Settlement.Action.ACKNOWLEDGE));
-    for (Settlement settlement : Objects.requireNonNull(byAcknowledgement.get(false))) {
-      QueuedMessage message =
-          leased.remove(new Schedule.Lease(settlement.getLease(), settlement.getSequence()));
-      if (message != null && findPayload(message.getSequence()).isPresent()) {
-        settleFailure(settlement, message);
+            .toList();
+    List<Schedule.Lease> leases = sorted.stream().map(extensions::resolveLease).toList();
+    Map<Schedule.Lease, QueuedMessage> leased = schedule.removeLeases(leases);
+    SettleResponse.Builder response = SettleResponse.newBuilder();
+    List<Long> acknowledged = new ArrayList<>();
+    for (int index = 0; index < sorted.size(); index++) {
+      Settlement settlement = sorted.get(index);
+      long sequence = settlement.getSequence();
+      QueuedMessage message = leased.remove(leases.get(index));
+      if (message != null && !matchesDelivery(settlement, message)) {
+        // Two deliveries within one millisecond of queue time have the same lease.
+        schedule.restoreLease(leases.get(index), message);
+        message = null;
+      }
+      if (message != null) {
+        extensions.removeExtension(sequence);
+      }
+      if (settlement.getAction() == Settlement.Action.ACKNOWLEDGE) {
+        if (message != null || isAcknowledgeableWithoutLease(settlement)) {
+          acknowledged.add(sequence);
+        }
+      } else if (message != null && findPayload(sequence).isPresent()) {
+        keepMessage(settlement, QueueRules.recordSettlement(message, settlement));
+      } else if (settlement.getAction() == Settlement.Action.EXTEND) {
+        response.addLostSequences(sequence);
       }
     }
-    acknowledgeMessages(
-        Objects.requireNonNull(byAcknowledgement.get(true)).stream()
-            .map(Settlement::getSequence)
-            .toList());
+    acknowledgeMessages(acknowledged);
+    return response.build();
   }
 
-  private void settleFailure(Settlement settlement, QueuedMessage leased) {
+  private static boolean matchesDelivery(Settlement settlement, QueuedMessage message) {
+    return settlement.getDeliveryCount() == 0
+        || settlement.getDeliveryCount() == message.getDeliveryCount();
+  }
+
+  /** A later delivery may have committed steps that only it can finish, so it keeps the message. */
+  private boolean isAcknowledgeableWithoutLease(Settlement settlement) {
+    return settlement.getDeliveryCount() == 0
+        || transaction
+            .findMessage(
+                QueueKeys.appendLong(deadLetterPrefix, settlement.getSequence()),
+                DeadLetterEntry.parser())
+            .filter(entry -> matchesDelivery(settlement, entry.getMessage()))
+            .isPresent();
+  }
+
+  private void keepMessage(Settlement settlement, QueuedMessage message) {
     if (settlement.getAction() == Settlement.Action.DEAD_LETTER) {
-      addDeadLetter(leased, settlement.getReason());
-      return;
+      addDeadLetter(message, settlement.getReason());
+    } else if (settlement.getAction() == Settlement.Action.EXTEND) {
+      extensions.addExtension(settlement, schedule.addRun(message, 1, settlement.getDelayMillis()));
+    } else if (settlement.hasRequirement()) {
+      waiting.addMessage(message, settlement.getRequirement());
+    } else {
+      schedule.addRun(message, 1, settlement.getDelayMillis());
     }
-    QueuedMessage.Builder message = leased.toBuilder();
-    if (settlement.getAction() == Settlement.Action.RELEASE) {
-      message.setAttemptCount(Math.max(0, message.getAttemptCount() - 1));
-    }
-    schedule.addRun(message.build(), 1, settlement.getDelayMillis());
   }
 
   /** Removes the messages at the ascending {@code sequences}. */
@@ -248,6 +300,7 @@ final class Partition {
         .setPartition(state.getPartition())
         .setPendingCount(state.getPendingCount())
         .setDeadLetterCount(state.getDeadLetterCount())
+        .addAllWaiting(waiting.listGroups())
         .setSettledBelow(settledBelow)
         .addAllUnsettledSequences(sequences.subList(0, exceptionCount))
         .build();

@@ -8,12 +8,14 @@ import java.nio.ByteBuffer;
 final class QueueKeys {
   static final char CLOCK = 'c';
   static final char DEAD_LETTER = 'd';
+  static final char LEASE_EXTENSION = 'e';
   static final char LAST_PRODUCER_ID = 'i';
   static final char PARTITION_COUNT = 'n';
   static final char PRODUCER = 'p';
   static final char PARTITION = 'q';
   static final char SCHEDULE = 's';
   static final char UNSETTLED_BLOCK = 'u';
+  static final char WAITING_MESSAGE = 'w';
 
   private QueueKeys() {}
 

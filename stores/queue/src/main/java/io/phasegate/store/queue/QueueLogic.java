@@ -32,7 +32,8 @@ final class QueueLogic implements ShardLogic {
     WaitingConsumers consumers =
         new WaitingConsumers(
             environment,
-            partition -> operations.runRead(partition.getShard(), partition, queue::isReceiveDue));
+            partition ->
+                operations.runRead(partition.getShard(), partition, queue::computeReadiness));
     operations.addHandler(QueueMethods.AWAIT_MESSAGES, consumers::awaitMessages);
     operations.addWrite(
         QueueMethods.OPEN_PRODUCER,
@@ -94,7 +95,9 @@ final class QueueLogic implements ShardLogic {
             .setQueue(Keys.readName(parts))
             .build();
     Partition partition = new Partition(transaction, id);
-    partition.recordRemoval(parts.getLong());
+    long sequence = parts.getLong();
+    partition.getWaitingGroups().removeMessage(sequence);
+    partition.recordRemoval(sequence);
     partition.saveChanges();
   }
 }

@@ -1,6 +1,7 @@
 package io.phasegate.store.queue;
 
 import io.phasegate.core.store.QueueRules;
+import io.phasegate.protocol.ConsumerProfile;
 import io.phasegate.protocol.DescribeQueuesResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
@@ -12,11 +13,13 @@ import io.phasegate.protocol.ReceiveRequest;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
 import io.phasegate.protocol.SettleRequest;
+import io.phasegate.protocol.SettleResponse;
 import io.phasegate.store.driver.Messages;
 import io.phasegate.store.queue.layout.PartitionState;
 import io.phasegate.store.replicated.Keys;
 import io.phasegate.store.replicated.ShardTransaction;
 import io.phasegate.store.replicated.storage.Cursor;
+import java.util.function.Predicate;
 
 /** Applies each {@code QueueStore} request to a shard. Deterministic; holds no state of a shard. */
 final class QueueOperations {
@@ -44,9 +47,11 @@ final class QueueOperations {
     return Empty.getDefaultInstance();
   }
 
-  boolean isReceiveDue(ShardTransaction transaction, QueuePartition partition) {
+  Predicate<ConsumerProfile> computeReadiness(
+      ShardTransaction transaction, QueuePartition partition) {
     return QueueClock.isStopped(transaction)
-        || new Partition(transaction, partition).isReceiveDue();
+        ? consumer -> true
+        : new Partition(transaction, partition).computeReadiness();
   }
 
   ReceiveResponse receiveMessages(ShardTransaction transaction, ReceiveRequest request) {
@@ -57,12 +62,12 @@ final class QueueOperations {
     return response;
   }
 
-  Empty settleMessages(ShardTransaction transaction, SettleRequest request) {
+  SettleResponse settleMessages(ShardTransaction transaction, SettleRequest request) {
     QueueRules.checkRequest(request);
     Partition partition = new Partition(transaction, request.getPartition());
-    partition.settleMessages(request.getSettlementsList());
+    SettleResponse response = partition.settleMessages(request.getSettlementsList());
     partition.saveChanges();
-    return Empty.getDefaultInstance();
+    return response;
   }
 
   ListDeadLettersResponse listDeadLetters(

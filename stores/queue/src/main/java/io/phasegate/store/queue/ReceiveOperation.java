@@ -36,6 +36,7 @@ final class ReceiveOperation {
   private int consecutiveCount;
   private int examinedCount;
   private int examinedBytes;
+  private boolean hasSuspect;
 
   ReceiveOperation(Partition partition, ReceiveRequest request) {
     this.partition = partition;
@@ -44,7 +45,10 @@ final class ReceiveOperation {
 
   ReceiveResponse leaseMessages() {
     Schedule schedule = partition.getSchedule();
-    schedule.removeReadyMessages(this::examineMessage);
+    partition.getWaitingGroups().removeMessages(request.getConsumer(), this::examineMessage);
+    if (!isFull()) {
+      schedule.removeReadyMessages(this::examineMessage);
+    }
     // An unreadable message stays ready, behind the messages that are ready now.
     schedule.addMessages(unreadable, 0);
     long lease =
@@ -65,6 +69,9 @@ final class ReceiveOperation {
   /** Classifies a ready message, and returns whether the receive takes another. */
   private boolean examineMessage(QueuedMessage message) {
     examinedCount++;
+    if (message.getDeliveryCount() > 0) {
+      partition.getExtensions().removeExtension(message.getSequence());
+    }
     Optional<ScannedRecord> payload = findPayload(message.getSequence());
     if (payload.isPresent()) {
       Envelope envelope = payload.get().getEnvelope();
@@ -74,7 +81,9 @@ final class ReceiveOperation {
       } else if (message.getAttemptCount() >= request.getMaxAttempts()) {
         partition.addDeadLetter(message, QueueRules.ATTEMPTS_EXHAUSTED_REASON);
       } else {
-        deliverable.add(new Candidate(QueueRules.recordDelivery(message, request), envelope));
+        QueuedMessage delivered = QueueRules.recordDelivery(message, request);
+        deliverable.add(new Candidate(delivered, envelope));
+        hasSuspect = QueueRules.isSuspect(delivered, request.getMaxAttempts());
       }
     }
     return !isFull();
@@ -100,7 +109,8 @@ final class ReceiveOperation {
   }
 
   private boolean isFull() {
-    return deliverable.size() == request.getMaxCount()
+    return hasSuspect
+        || deliverable.size() == request.getMaxCount()
         || examinedCount == MAX_EXAMINED_COUNT
         || examinedBytes >= MAX_EXAMINED_BYTES;
   }

@@ -2,7 +2,6 @@ package io.phasegate.store.queue;
 
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.QueuedMessage;
-import io.phasegate.protocol.Settlement;
 import io.phasegate.store.driver.Messages;
 import io.phasegate.store.queue.layout.ScheduleBounds;
 import io.phasegate.store.queue.layout.ScheduledRun;
@@ -11,6 +10,7 @@ import io.phasegate.store.replicated.ShardTransaction;
 import io.phasegate.store.replicated.storage.Cursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +62,11 @@ final class Schedule {
     return readyMillis;
   }
 
+  /** Reverts {@link #removeLeases} for one message. */
+  void restoreLease(Lease lease, QueuedMessage message) {
+    putRun(lease.readyMillis(), message, 1);
+  }
+
   /** Schedules {@code messages} in few runs, and returns the time at which they are ready. */
   long addMessages(List<QueuedMessage> messages, long delayMillis) {
     int startIndex = 0;
@@ -75,13 +80,13 @@ final class Schedule {
     return nowMillis + delayMillis;
   }
 
-  /** Removes and returns the delivered messages that still have the lease of their settlement. */
-  Map<Lease, QueuedMessage> removeLeases(List<Settlement> settlements) {
+  /** Removes and returns the delivered messages that are at the positions of {@code leases}. */
+  Map<Lease, QueuedMessage> removeLeases(Collection<Lease> leases) {
     Map<Long, NavigableSet<Long>> sequencesByTime = new TreeMap<>();
-    for (Settlement settlement : settlements) {
+    for (Lease lease : leases) {
       sequencesByTime
-          .computeIfAbsent(settlement.getLease(), unused -> new TreeSet<>(Long::compareUnsigned))
-          .add(settlement.getSequence());
+          .computeIfAbsent(lease.readyMillis(), unused -> new TreeSet<>(Long::compareUnsigned))
+          .add(lease.sequence());
     }
     Map<Lease, QueuedMessage> removed = new HashMap<>();
     sequencesByTime.forEach(

@@ -4,6 +4,7 @@ import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.protocol.AwaitMessagesRequest;
 import io.phasegate.protocol.AwaitMessagesResponse;
+import io.phasegate.protocol.ConsumerProfile;
 import io.phasegate.protocol.QueuePartition;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -27,10 +29,12 @@ final class WaitingConsumers {
   /** The delay with which an expired lease or delay, or a lost wake-up, is noticed. */
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
-  private record Waiter(long deadlineNanos, CompletableFuture<Boolean> ready) {}
+  private record Waiter(
+      ConsumerProfile consumer, long deadlineNanos, CompletableFuture<Boolean> ready) {}
 
   private final Environment environment;
-  private final Function<QueuePartition, CompletableFuture<Boolean>> readinessCheck;
+  private final Function<QueuePartition, CompletableFuture<Predicate<ConsumerProfile>>>
+      readinessCheck;
 
   /** Has an entry for each partition whose periodic check is running. */
   private final Map<QueuePartition, Deque<Waiter>> waitersByPartition = new HashMap<>();
@@ -42,7 +46,7 @@ final class WaitingConsumers {
    */
   WaitingConsumers(
       Environment environment,
-      Function<QueuePartition, CompletableFuture<Boolean>> readinessCheck) {
+      Function<QueuePartition, CompletableFuture<Predicate<ConsumerProfile>>> readinessCheck) {
     this.environment = environment;
     this.readinessCheck = readinessCheck;
   }
@@ -51,18 +55,27 @@ final class WaitingConsumers {
     QueueRules.checkRequest(request);
     return readinessCheck
         .apply(request.getPartition())
-        .thenCompose(ready -> addWaiter(request, ready));
+        .thenCompose(readiness -> addWaiter(request, readiness.test(request.getConsumer())));
   }
 
   void wakeWaiter(QueuePartition partition) {
-    Waiter waiter;
-    synchronized (this) {
-      Deque<Waiter> waiters = waitersByPartition.get(partition);
-      waiter = waiters == null ? null : waiters.poll();
+    wakeWaiter(partition, consumer -> true);
+  }
+
+  private void wakeWaiter(QueuePartition partition, Predicate<ConsumerProfile> readiness) {
+    removeWaiter(partition, readiness).ifPresent(waiter -> waiter.ready().complete(true));
+  }
+
+  private synchronized Optional<Waiter> removeWaiter(
+      QueuePartition partition, Predicate<ConsumerProfile> readiness) {
+    Deque<Waiter> waiters = waitersByPartition.get(partition);
+    if (waiters == null) {
+      return Optional.empty();
     }
-    if (waiter != null) {
-      waiter.ready().complete(true);
-    }
+    Optional<Waiter> oldest =
+        waiters.stream().filter(waiter -> readiness.test(waiter.consumer())).findFirst();
+    oldest.ifPresent(waiters::remove);
+    return oldest;
   }
 
   private synchronized CompletableFuture<AwaitMessagesResponse> addWaiter(
@@ -75,7 +88,8 @@ final class WaitingConsumers {
       ready.complete(readyNow);
     } else {
       long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(request.getTimeoutMillis());
-      waiters.add(new Waiter(environment.getMonotonicNanos() + timeoutNanos, ready));
+      waiters.add(
+          new Waiter(request.getConsumer(), environment.getMonotonicNanos() + timeoutNanos, ready));
       if (waitersByPartition.put(partition, waiters) == null) {
         scheduleCheck(partition);
       }
@@ -93,15 +107,13 @@ final class WaitingConsumers {
     readinessCheck
         .apply(partition)
         .whenComplete(
-            (ready, error) -> {
+            (readiness, error) -> {
               if (error != null) {
                 finishCheck(partition, waiter -> true)
                     .forEach(waiter -> waiter.ready().completeExceptionally(error));
                 return;
               }
-              if (ready) {
-                wakeWaiter(partition);
-              }
+              wakeWaiter(partition, readiness);
               long nextCheckNanos = environment.getMonotonicNanos() + CHECK_INTERVAL.toNanos();
               finishCheck(partition, waiter -> waiter.deadlineNanos() - nextCheckNanos < 0)
                   .forEach(waiter -> waiter.ready().complete(false));

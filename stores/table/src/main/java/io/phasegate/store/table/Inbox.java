@@ -3,10 +3,12 @@ package io.phasegate.store.table;
 import com.google.protobuf.ByteString;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.core.store.InboxWatermarks;
+import io.phasegate.core.store.TableRules;
 import io.phasegate.protocol.AdvanceWatermarksRequest;
 import io.phasegate.protocol.AdvanceWatermarksResponse;
 import io.phasegate.protocol.CacheKey;
-import io.phasegate.protocol.GetMarkerResponse;
+import io.phasegate.protocol.FenceDeliveriesRequest;
+import io.phasegate.protocol.FenceDeliveriesResponse;
 import io.phasegate.protocol.InboxMarker;
 import io.phasegate.protocol.InboxMarkerId;
 import io.phasegate.protocol.InboxWatermark;
@@ -17,6 +19,7 @@ import io.phasegate.store.replicated.ShardTransaction;
 import io.phasegate.store.replicated.storage.Cursor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The markers of handled message steps, and the watermarks behind which they are removed. */
 final class Inbox {
@@ -27,19 +30,74 @@ final class Inbox {
 
   private Inbox() {}
 
-  static GetMarkerResponse getMarker(
-      ShardTransaction transaction, InboxMarkerId id, List<Integer> readableVersions) {
-    GetMarkerResponse.Builder response = GetMarkerResponse.newBuilder();
+  /**
+   * Returns whether the message is settled, or a later delivery has fenced {@code deliveryCount}.
+   */
+  static boolean isSuperseded(
+      ShardTransaction transaction, String source, long sequence, int deliveryCount) {
+    return isSettled(transaction, source, sequence)
+        || deliveryCount < getFencedDeliveryCount(transaction, createFenceKey(source, sequence));
+  }
+
+  private static boolean isSettled(ShardTransaction transaction, String source, long sequence) {
     // Most messages are above the watermark, and need not parse its thousands of exceptions.
-    if (id.getSequence() < transaction.getLong(createBoundKey(id.getSource()))
+    return sequence < transaction.getLong(createBoundKey(source))
         && InboxWatermarks.isSettled(
-            getWatermark(transaction, TableKeys.WATERMARK, id.getSource()), id.getSequence())) {
-      return response.setSettled(true).build();
+            getWatermark(transaction, TableKeys.WATERMARK, source), sequence);
+  }
+
+  static FenceDeliveriesResponse fenceDeliveries(
+      ShardTransaction transaction, FenceDeliveriesRequest request) {
+    TableRules.checkRequest(request);
+    String source = request.getSource();
+    long sequence = request.getSequence();
+    FenceDeliveriesResponse.Builder response = FenceDeliveriesResponse.newBuilder();
+    if (isSuperseded(transaction, source, sequence, request.getDeliveryCount())) {
+      return response.setSuperseded(true).build();
     }
+    byte[] fenceKey = createFenceKey(source, sequence);
+    if (transaction.get(fenceKey) == null) {
+      getMarkerCounts(transaction).addToCount(source, 1);
+    }
+    transaction.put(
+        fenceKey,
+        StoredMarker.newBuilder()
+            .setMinDeliveryCount(request.getDeliveryCount())
+            .build()
+            .toByteArray());
+    try (Cursor cursor =
+        transaction.openCursor(
+            TableKeys.createMarkerPrefix(source, sequence),
+            TableKeys.createMarkerPrefix(source, sequence + 1))) {
+      while (cursor.advance()) {
+        String step = TableKeys.parseMarkerKey(cursor.getKey()).getStep();
+        if (!step.isEmpty()) {
+          response.addCommittedSteps(step);
+        }
+      }
+    }
+    return response.build();
+  }
+
+  /** A delivery fence is the marker of the empty step name, so it is removed like any marker. */
+  private static byte[] createFenceKey(String source, long sequence) {
+    return TableKeys.createMarkerKey(
+        InboxMarkerId.newBuilder().setSource(source).setSequence(sequence).build());
+  }
+
+  private static int getFencedDeliveryCount(ShardTransaction transaction, byte[] fenceKey) {
+    return transaction
+        .findMessage(fenceKey, StoredMarker.parser())
+        .map(StoredMarker::getMinDeliveryCount)
+        .orElse(0);
+  }
+
+  static Optional<StoredMarker> findMarker(
+      ShardTransaction transaction, InboxMarkerId id, List<Integer> readableVersions) {
     byte[] key = TableKeys.createMarkerKey(id);
-    transaction
+    return transaction
         .findMessage(key, StoredMarker.parser())
-        .ifPresent(
+        .map(
             stored -> {
               InboxMarker.Builder marker = stored.getMarker().toBuilder().setId(id);
               transaction
@@ -53,9 +111,8 @@ final class Inbox {
                             readableVersions);
                         marker.setResult(result.getEnvelope());
                       });
-              response.setStoredMarker(stored.toBuilder().setMarker(marker));
+              return stored.toBuilder().setMarker(marker).build();
             });
-    return response.build();
   }
 
   /** Stores {@code marker}, which is neither present nor settled. */

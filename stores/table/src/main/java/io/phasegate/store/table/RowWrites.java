@@ -5,10 +5,11 @@ import io.phasegate.core.store.TableRules;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.Envelope;
-import io.phasegate.protocol.GetMarkerResponse;
+import io.phasegate.protocol.InboxMarkerId;
 import io.phasegate.protocol.Residual;
 import io.phasegate.protocol.RowWrite;
 import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.protocol.StoredMarker;
 import io.phasegate.store.replicated.ShardTransaction;
 import io.phasegate.store.replicated.VersionedRecords;
 import java.util.ArrayList;
@@ -32,16 +33,17 @@ final class RowWrites {
             transaction.getRecords().checkWrite(request.getHeader(), format, envelope));
     CommitResponse.Builder response = CommitResponse.newBuilder();
     if (request.hasMarker()) {
-      GetMarkerResponse existing =
-          Inbox.getMarker(
-              transaction, request.getMarker().getId(), request.getReadableResultVersionsList());
-      if (existing.getSettled()) {
+      InboxMarkerId id = request.getMarker().getId();
+      if (Inbox.isSuperseded(
+          transaction, id.getSource(), id.getSequence(), request.getDeliveryCount())) {
         return response.setOutcome(CommitResponse.Outcome.SETTLED).build();
       }
-      if (existing.hasStoredMarker()) {
+      Optional<StoredMarker> existing =
+          Inbox.findMarker(transaction, id, request.getReadableResultVersionsList());
+      if (existing.isPresent()) {
         return response
             .setOutcome(CommitResponse.Outcome.DUPLICATE)
-            .setStoredMarker(existing.getStoredMarker())
+            .setStoredMarker(existing.get())
             .build();
       }
     }

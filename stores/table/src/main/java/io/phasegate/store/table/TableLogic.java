@@ -7,7 +7,7 @@ import io.phasegate.protocol.AdvanceWatermarksRequest;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.Empty;
-import io.phasegate.protocol.GetMarkerRequest;
+import io.phasegate.protocol.FenceDeliveriesRequest;
 import io.phasegate.protocol.ListOutboxRequest;
 import io.phasegate.protocol.ListPendingWorkRequest;
 import io.phasegate.protocol.ListPendingWorkResponse;
@@ -65,11 +65,8 @@ final class TableLogic implements ShardLogic {
         request -> RowLoads.packRequest(request, shardCount),
         PackedLoad.parser(),
         RowLoads::applyLoad);
-    operations.addRead(
-        TableMethods.GET_MARKER,
-        GetMarkerRequest::getShard,
-        (transaction, request) ->
-            Inbox.getMarker(transaction, request.getId(), request.getReadableResultVersionsList()));
+    operations.addWrite(
+        TableMethods.FENCE_DELIVERIES, FenceDeliveriesRequest::getShard, Inbox::fenceDeliveries);
     operations.addWrite(
         TableMethods.ADVANCE_WATERMARKS,
         AdvanceWatermarksRequest::getShard,

@@ -1,0 +1,69 @@
+package io.phasegate.client.table;
+
+import io.phasegate.client.operation.ClientMetrics;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatState;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A value as it was when the application passed it, which later changes of the object do not
+ * affect. It holds the encoded record, so the common write encodes only once. Not for applications.
+ * Immutable.
+ */
+public final class ValueSnapshot<T> {
+  private final Format<T> format;
+  private final FormatState capturedState;
+  private final @Nullable Envelope captured;
+  private final @Nullable PhasegateException failure;
+
+  private ValueSnapshot(
+      Format<T> format,
+      FormatState capturedState,
+      @Nullable Envelope captured,
+      @Nullable PhasegateException failure) {
+    this.format = format;
+    this.capturedState = capturedState;
+    this.captured = captured;
+    this.failure = failure;
+  }
+
+  /** Encodes {@code value} for {@code fleetState}. {@link #encodeRecord} reports a failure. */
+  public static <T> ValueSnapshot<T> capture(Format<T> format, T value, FleetState fleetState) {
+    Objects.requireNonNull(value, "value is null");
+    FormatState state = fleetState.getFormatsMap().get(format.getName());
+    if (state == null) {
+      int version = format.getNewestVersion();
+      state = FormatState.newBuilder().addLiveVersions(version).setWriteVersion(version).build();
+    }
+    try {
+      return new ValueSnapshot<>(format, state, format.encode(value, state, null), null);
+    } catch (PhasegateException failure) {
+      return new ValueSnapshot<>(format, state, null, failure);
+    }
+  }
+
+  /** Encodes {@code value} in its own version, which runs no converter. */
+  public static <T> ValueSnapshot<T> capture(Format<T> format, T value) {
+    return capture(format, value, FleetState.getDefaultInstance());
+  }
+
+  /** Returns what {@link Format#encode} would have returned for the value at its capture. */
+  public Envelope encodeRecord(FormatState state, @Nullable Envelope previous) {
+    if (captured == null) {
+      throw Objects.requireNonNull(failure);
+    }
+    return previous == null && state.equals(capturedState)
+        ? captured
+        : format.encode(format.decode(captured), state, previous);
+  }
+
+  /** Encodes the value, and counts a failure in {@code metrics}. */
+  public Envelope encodeRecord(
+      FormatState state, @Nullable Envelope previous, ClientMetrics metrics) {
+    return metrics.runConversion(format, () -> encodeRecord(state, previous));
+  }
+}
