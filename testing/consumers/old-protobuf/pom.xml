@@ -30,6 +30,12 @@
 
   <build>
     <plugins>
+      <!-- Declared so that `mvn spotless:apply` runs from the root. -->
+      <plugin>
+        <groupId>com.diffplug.spotless</groupId>
+        <artifactId>spotless-maven-plugin</artifactId>
+        <version>3.11.0</version>
+      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.11.0</version>

@@ -1,27 +1,33 @@
 package io.phasegate.cli;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Set;
-import java.util.List;
-import io.phasegate.protocol.BuildStatus;
-import io.phasegate.coordinator.state.Builds;
-import java.util.HashSet;
 import io.phasegate.cli.plan.StoredResiduals;
 import io.phasegate.client.cache.CacheQuorum;
-import java.util.Optional;
+import io.phasegate.coordinator.state.Builds;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.Stores;
 import io.phasegate.membership.AdminClient;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import io.phasegate.protocol.StoreKind;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.phasegate.protocol.BuildStatus;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.StoreKind;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "residuals", description = "Lists or removes the fields that records keep for other versions.",
-    footer = {"%nExample:", "  phasegate residuals list cart", "  phasegate residuals purge cart 2 --field coupon --confirm"},
+@Command(
+    name = "residuals",
+    description = "Lists or removes the fields that records keep for other versions.",
+    footer = {
+      "%nExample:",
+      "  phasegate residuals list cart",
+      "  phasegate residuals purge cart 2 --field coupon --confirm"
+    },
     subcommands = {ResidualsCommand.ListFields.class, ResidualsCommand.Purge.class})
 final class ResidualsCommand {
   private ResidualsCommand() {}
@@ -31,7 +37,8 @@ final class ResidualsCommand {
     String format;
 
     final StoredResiduals openResiduals(AdminClient admin, Stores stores) {
-      return new StoredResiduals(stores, format, () -> admin.getStatus(format).join().getCommittedState());
+      return new StoredResiduals(
+          stores, format, () -> admin.getStatus(format).join().getCommittedState());
     }
   }
 
@@ -43,21 +50,37 @@ final class ResidualsCommand {
       ObjectNode result = JsonNodeFactory.instance.objectNode();
       ArrayNode fields = result.putArray("fields");
       callStores((environment, stores) -> openResiduals(admin, stores).countFields())
-          .forEach((version, counts) -> counts.forEach((field, count) -> {
-            table.addRow(version, field, count);
-            fields.addObject().put("version", version).put("field", field).put("recordCount", count);
-          }));
+          .forEach(
+              (version, counts) ->
+                  counts.forEach(
+                      (field, count) -> {
+                        table.addRow(version, field, count);
+                        fields
+                            .addObject()
+                            .put("version", version)
+                            .put("field", field)
+                            .put("recordCount", count);
+                      }));
       printResult(result, table.formatLines());
       return ExitCode.SUCCESS;
     }
   }
 
-  @Command(name = "purge", description = "Removes the fields that a reverted build left for its version.")
+  @Command(
+      name = "purge",
+      description = "Removes the fields that a reverted build left for its version.")
   static final class Purge extends FormatCommand {
-    @Parameters(index = "1", paramLabel = "VERSION", converter = Arguments.PositiveIntegerConverter.class, description = "The version of the reverted build.")
+    @Parameters(
+        index = "1",
+        paramLabel = "VERSION",
+        converter = Arguments.PositiveIntegerConverter.class,
+        description = "The version of the reverted build.")
     private int version;
 
-    @Option(names = "--field", paramLabel = "FIELD", description = "A field that `list` prints. Repeatable. Default: all.")
+    @Option(
+        names = "--field",
+        paramLabel = "FIELD",
+        description = "A field that `list` prints. Repeatable. Default: all.")
     private Set<String> fields = new HashSet<>();
 
     @Option(names = "--confirm", description = "Confirm that the values are lost permanently.")
@@ -66,21 +89,38 @@ final class ResidualsCommand {
     @Override
     int runCommand(AdminClient admin) {
       if (!confirmed) {
-        throw new PhasegateException(ErrorCode.INVALID_ARGUMENT, "purging version=" + version + " cannot be undone; add --confirm");
+        throw new PhasegateException(
+            ErrorCode.INVALID_ARGUMENT,
+            "purging version=" + version + " cannot be undone; add --confirm");
       }
       admin.getStatus(format).join().getBuildsList().forEach(this::checkNotRunning);
-      long recordCount = callStores((environment, stores) -> {
-        Optional<CacheQuorum> cache = stores.getAll().containsKey(StoreKind.CACHE) ? Optional.of(new CacheQuorum(environment, stores.getCache())) : Optional.empty();
-        return openResiduals(admin, stores).purgeFields(version, fields, (state, keys) -> cache.ifPresent(quorum -> quorum.invalidate(state, keys).join()));
-      });
-      printResult(JsonNodeFactory.instance.objectNode().put("recordCount", recordCount), List.of("purged recordCount=" + recordCount));
+      long recordCount =
+          callStores(
+              (environment, stores) -> {
+                Optional<CacheQuorum> cache =
+                    stores.getAll().containsKey(StoreKind.CACHE)
+                        ? Optional.of(new CacheQuorum(environment, stores.getCache()))
+                        : Optional.empty();
+                return openResiduals(admin, stores)
+                    .purgeFields(
+                        version,
+                        fields,
+                        (state, keys) ->
+                            cache.ifPresent(quorum -> quorum.invalidate(state, keys).join()));
+              });
+      printResult(
+          JsonNodeFactory.instance.objectNode().put("recordCount", recordCount),
+          List.of("purged recordCount=" + recordCount));
       return ExitCode.SUCCESS;
     }
 
     private void checkNotRunning(BuildStatus status) {
-      if (status.getSessionCount() > 0 && Builds.findLayout(status.getBuild(), format, version).isPresent()) {
-        throw new PhasegateException(ErrorCode.FAILED_PRECONDITION,
-            "build=%s of service=%s runs with version=%d; stop it first".formatted(status.getBuild().getBuild(), status.getBuild().getService(), version));
+      if (status.getSessionCount() > 0
+          && Builds.findLayout(status.getBuild(), format, version).isPresent()) {
+        throw new PhasegateException(
+            ErrorCode.FAILED_PRECONDITION,
+            "build=%s of service=%s runs with version=%d; stop it first"
+                .formatted(status.getBuild().getBuild(), status.getBuild().getService(), version));
       }
     }
   }

@@ -227,7 +227,10 @@ final class StatusText {
             queue.getPendingCount(),
             queue.getDeadLetterCount(),
             queue.getDecodable() ? "" : "; no running build can decode this format",
-            new TreeMap<>(queue.getWaitingCountsMap()).entrySet().stream().map(group -> "; %,d wait for %s".formatted(group.getValue(), group.getKey())).collect(Collectors.joining()));
+            new TreeMap<>(queue.getWaitingCountsMap())
+                .entrySet().stream()
+                    .map(group -> "; %,d wait for %s".formatted(group.getValue(), group.getKey()))
+                    .collect(Collectors.joining()));
   }
 
   private static String formatCapability(FormatCapability capability) {

@@ -116,7 +116,9 @@ final class Inbox {
     try {
       pipeline.commit();
     } catch (SQLException e) {
-      SqlErrors.findFailedCondition(e).filter(MARKER_CONDITION::equals).orElseThrow(() -> e);
+      if (SqlErrors.findFailedCondition(e).filter(MARKER_CONDITION::equals).isEmpty()) {
+        throw e;
+      }
       return FenceDeliveriesResponse.newBuilder().setSuperseded(true).build();
     }
     return FenceDeliveriesResponse.newBuilder().addAllCommittedSteps(steps).build();

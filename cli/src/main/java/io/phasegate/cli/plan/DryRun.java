@@ -116,7 +116,9 @@ public record DryRun(
         .forEach(
             (kind, store) -> {
               for (int shard = 0; shard < store.getShardCount(); shard++) {
-                ShardReader reader = new ShardReader(kind, store, shard, format.getName(), format.getVersions(), targetVersion);
+                ShardReader reader =
+                    new ShardReader(
+                        kind, store, shard, format.getName(), format.getVersions(), targetVersion);
                 recordCounts.put(reader, reader.countRecords());
               }
             });

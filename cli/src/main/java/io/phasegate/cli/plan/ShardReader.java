@@ -1,7 +1,6 @@
 package io.phasegate.cli.plan;
 
 import io.phasegate.core.PhasegateException;
-import io.phasegate.core.format.Format;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.ErrorCode;
@@ -24,7 +23,12 @@ import java.util.stream.Stream;
 
 /** Blocking, read-only access to the records of one shard that lack {@code targetVersion}. */
 record ShardReader(
-    StoreKind kind, FencedStore store, int shard, String format, List<Integer> readableVersions, int targetVersion) {
+    StoreKind kind,
+    FencedStore store,
+    int shard,
+    String format,
+    List<Integer> readableVersions,
+    int targetVersion) {
   private static final int SAMPLE_RANGE_COUNT = 16;
   private static final int MAX_BATCH_BYTES = 256 * 1024;
 
@@ -32,10 +36,7 @@ record ShardReader(
     VersionCounts counts =
         store
             .countVersions(
-                CountVersionsRequest.newBuilder()
-                    .setShard(shard)
-                    .setFormat(format)
-                    .build())
+                CountVersionsRequest.newBuilder().setShard(shard).setFormat(format).build())
             .join();
     return Stream.of(counts.getRecordCountsMap(), counts.getRecomputableCountsMap())
         .flatMap(countsByVersion -> countsByVersion.entrySet().stream())

@@ -1,72 +1,90 @@
 package io.phasegate.cli.plan;
 
-import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.List;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.Stores;
+import io.phasegate.protocol.CacheKey;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
-import java.util.concurrent.CompletionException;
-import java.util.ArrayList;
+import io.phasegate.protocol.RepairRecordRequest;
+import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.Residual;
+import io.phasegate.protocol.ResidualData;
+import io.phasegate.protocol.ResidualField;
+import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.protocol.StoreKind;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import java.util.Collections;
-import io.phasegate.protocol.RequestHeader;
-import java.util.TreeMap;
-import java.io.UncheckedIOException;
-import java.util.Map;
-import io.phasegate.core.PhasegateException;
-import io.phasegate.protocol.ResidualField;
-import io.phasegate.core.store.Stores;
-import io.phasegate.protocol.FleetState;
-import io.phasegate.protocol.Envelope;
-import io.phasegate.protocol.ScannedRecord;
-import io.phasegate.protocol.RepairRecordRequest;
-import io.phasegate.protocol.StoreKind;
-import io.phasegate.protocol.CacheKey;
-import io.phasegate.protocol.ResidualData;
-import io.phasegate.protocol.ErrorCode;
+
 /** Blocking access to the residuals of one format in all stores. It needs no codec. */
 public record StoredResiduals(Stores stores, String format, Supplier<FleetState> stateReader) {
   private static final String WHOLE_VALUE = "<value>";
 
-  /** Returns the number of records with each top-level field, by residual version. Cache replicas count separately. */
+  /**
+   * Returns the number of records with each top-level field, by residual version. Cache replicas
+   * count separately.
+   */
   public Map<Integer, Map<String, Long>> countFields() {
     Map<Integer, Map<String, Long>> counts = new TreeMap<>();
     FleetState state = stateReader.get();
     for (ShardReader reader : listReaders(state)) {
-      reader.readRecords(state.getEpoch(), Long.MAX_VALUE, record -> {
-        for (Residual residual : record.getEnvelope().getResidualsList()) {
-          parseResidual(residual).getFieldsList().stream().map(StoredResiduals::getFieldName).distinct()
-              .forEach(field -> counts.computeIfAbsent(residual.getVersion(), version -> new TreeMap<>()).merge(field, 1L, Long::sum));
-        }
-      });
+      reader.readRecords(
+          state.getEpoch(),
+          Long.MAX_VALUE,
+          record -> {
+            for (Residual residual : record.getEnvelope().getResidualsList()) {
+              parseResidual(residual).getFieldsList().stream()
+                  .map(StoredResiduals::getFieldName)
+                  .distinct()
+                  .forEach(
+                      field ->
+                          counts
+                              .computeIfAbsent(residual.getVersion(), version -> new TreeMap<>())
+                              .merge(field, 1L, Long::sum));
+            }
+          });
     }
     return counts;
   }
 
   /**
-   * Removes {@code fields}, or all fields if it is empty, from the residuals of {@code version}, and
-   * returns the number of replaced records. It repeats until a scan finds none, because a concurrent
-   * write carries a residual over.
+   * Removes {@code fields}, or all fields if it is empty, from the residuals of {@code version},
+   * and returns the number of replaced records. It repeats until a scan finds none, because a
+   * concurrent write carries a residual over.
    *
    * @param invalidator removes the cache entries of a replaced row
    */
-  public long purgeFields(int version, Set<String> fields, BiConsumer<FleetState, List<CacheKey>> invalidator) {
+  public long purgeFields(
+      int version, Set<String> fields, BiConsumer<FleetState, List<CacheKey>> invalidator) {
     AtomicLong replacedCount = new AtomicLong();
     AtomicBoolean found = new AtomicBoolean(true);
     while (found.getAndSet(false)) {
       FleetState state = stateReader.get();
       checkPurgeable(state.getFormatsOrThrow(format), version);
       for (ShardReader reader : listReaders(state)) {
-        reader.readRecords(state.getEpoch(), Long.MAX_VALUE, record -> {
-          Envelope purged = removeFields(record.getEnvelope(), version, fields);
-          if (!purged.getResidualsList().equals(record.getEnvelope().getResidualsList())) {
-            found.set(true);
-            replacedCount.addAndGet(replaceRecord(reader, state, record, purged, invalidator) ? 1 : 0);
-          }
-        });
+        reader.readRecords(
+            state.getEpoch(),
+            Long.MAX_VALUE,
+            record -> {
+              Envelope purged = removeFields(record.getEnvelope(), version, fields);
+              if (!purged.getResidualsList().equals(record.getEnvelope().getResidualsList())) {
+                found.set(true);
+                replacedCount.addAndGet(
+                    replaceRecord(reader, state, record, purged, invalidator) ? 1 : 0);
+              }
+            });
       }
     }
     return replacedCount.get();
@@ -74,20 +92,46 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
 
   private void checkPurgeable(FormatState state, int version) {
     if (state.getLiveVersionsCount() > 1 || version <= state.getWriteVersion()) {
-      throw new PhasegateException(ErrorCode.FAILED_PRECONDITION,
-          "format=%s has liveVersions=%s; a purge needs a single live version below version=%d".formatted(format, state.getLiveVersionsList(), version));
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "format=%s has liveVersions=%s; a purge needs a single live version below version=%d"
+              .formatted(format, state.getLiveVersionsList(), version));
     }
   }
 
   /** Returns false if the record or the epoch has changed since the scan. */
-  private boolean replaceRecord(ShardReader reader, FleetState state, ScannedRecord record, Envelope replacement, BiConsumer<FleetState, List<CacheKey>> invalidator) {
-    List<CacheKey> cacheKeys = state.getCacheBindingsList().stream()
-        .filter(binding -> reader.kind() == StoreKind.TABLE && binding.getTableFormat().equals(format))
-        .map(binding -> CacheKey.newBuilder().setFormat(binding.getCacheFormat()).setKey(binding.getKeyPrefix() + reader.readKey(record)).build()).toList();
+  private boolean replaceRecord(
+      ShardReader reader,
+      FleetState state,
+      ScannedRecord record,
+      Envelope replacement,
+      BiConsumer<FleetState, List<CacheKey>> invalidator) {
+    List<CacheKey> cacheKeys =
+        state.getCacheBindingsList().stream()
+            .filter(
+                binding ->
+                    reader.kind() == StoreKind.TABLE && binding.getTableFormat().equals(format))
+            .map(
+                binding ->
+                    CacheKey.newBuilder()
+                        .setFormat(binding.getCacheFormat())
+                        .setKey(binding.getKeyPrefix() + reader.readKey(record))
+                        .build())
+            .toList();
     try {
-      reader.store().repairRecord(RepairRecordRequest.newBuilder().setHeader(RequestHeader.newBuilder().setEpoch(state.getEpoch()))
-          .setShard(reader.shard()).setFormat(format).setLocator(record.getLocator()).setExpectedRevision(record.getRevision())
-          .setReplacement(replacement).addAllInvalidations(cacheKeys).build()).join();
+      reader
+          .store()
+          .repairRecord(
+              RepairRecordRequest.newBuilder()
+                  .setHeader(RequestHeader.newBuilder().setEpoch(state.getEpoch()))
+                  .setShard(reader.shard())
+                  .setFormat(format)
+                  .setLocator(record.getLocator())
+                  .setExpectedRevision(record.getRevision())
+                  .setReplacement(replacement)
+                  .addAllInvalidations(cacheKeys)
+                  .build())
+          .join();
     } catch (CompletionException e) {
       ErrorCode code = PhasegateException.from(e).getCode();
       if (code == ErrorCode.CONFLICT || code == ErrorCode.STALE_EPOCH) {
@@ -104,12 +148,22 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
   private List<ShardReader> listReaders(FleetState state) {
     List<Integer> liveVersions = state.getFormatsOrThrow(format).getLiveVersionsList();
     List<ShardReader> readers = new ArrayList<>();
-    stores.getAll().forEach((kind, store) -> {
-      for (int shard = 0; shard < store.getShardCount(); shard++) {
-        // No record has the target version, so the scan selects all.
-        readers.add(new ShardReader(kind, store, shard, format, liveVersions, Collections.max(liveVersions) + 1));
-      }
-    });
+    stores
+        .getAll()
+        .forEach(
+            (kind, store) -> {
+              for (int shard = 0; shard < store.getShardCount(); shard++) {
+                // No record has the target version, so the scan selects all.
+                readers.add(
+                    new ShardReader(
+                        kind,
+                        store,
+                        shard,
+                        format,
+                        liveVersions,
+                        Collections.max(liveVersions) + 1));
+              }
+            });
     return readers;
   }
 
@@ -120,9 +174,15 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
         purged.addResiduals(residual);
       } else if (!fields.isEmpty()) {
         ResidualData data = parseResidual(residual);
-        List<ResidualField> kept = data.getFieldsList().stream().filter(field -> !fields.contains(getFieldName(field))).toList();
+        List<ResidualField> kept =
+            data.getFieldsList().stream()
+                .filter(field -> !fields.contains(getFieldName(field)))
+                .toList();
         if (!kept.isEmpty()) {
-          purged.addResiduals(residual.toBuilder().setData(data.toBuilder().clearFields().addAllFields(kept).build().toByteString()));
+          purged.addResiduals(
+              residual.toBuilder()
+                  .setData(
+                      data.toBuilder().clearFields().addAllFields(kept).build().toByteString()));
         }
       }
     }
@@ -137,7 +197,8 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
     try {
       return ResidualData.parseFrom(residual.getData());
     } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException("the residual of version=" + residual.getVersion() + " is malformed", e);
+      throw new UncheckedIOException(
+          "the residual of version=" + residual.getVersion() + " is malformed", e);
     }
   }
 }

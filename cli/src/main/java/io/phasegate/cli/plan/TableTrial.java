@@ -45,9 +45,7 @@ public final class TableTrial {
   void checkBatch() {
     if (reader.store() instanceof PostgresTable table) {
       Map<ByteString, String> refusals =
-          table
-              .findRefusedConversions(reader.format().getName(), List.copyOf(batch.values()))
-              .join();
+          table.findRefusedConversions(reader.format(), List.copyOf(batch.values())).join();
       for (ScannedRecord stored : batch.keySet()) {
         String reason = refusals.get(stored.getLocator());
         if (reason != null) {

@@ -93,7 +93,7 @@ final class Permits {
   /** Ends the pause for which {@link #pauseGrants} returned {@code started}. Idempotent. */
   void resumeGrants(CompletableFuture<Void> started) {
     synchronized (this) {
-      if (started.equals(pause)) {
+      if (started == pause) {
         pause = null;
       }
     }

@@ -1,10 +1,10 @@
 package io.phasegate.marketplace.review;
 
-import java.util.Map;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.harness.workload.Dataset;
 import io.phasegate.harness.workload.RecordModel;
 import io.phasegate.harness.workload.RecordSeed;
+import java.util.Map;
 import java.util.function.Function;
 
 /** A buyer's review with a numeric rating. */
@@ -15,10 +15,15 @@ public record ReviewV2(long id, long editId, int stars, String comment) {
   /** Both versions, with the corrected converter. */
   public static final Dataset<ReviewV2> CORRECTED_DATASET = createDataset("[/ ].*");
 
-  /** Returns the corrected dataset if the parameter {@code reviews} is "corrected", and else the strict one. */
-public static Dataset<ReviewV2> selectDataset(Map<String, String> parameters) { return "corrected".equals(parameters.get("reviews")) ? CORRECTED_DATASET : STRICT_DATASET; }
+  /**
+   * Returns the corrected dataset if the parameter {@code reviews} is "corrected", and else the
+   * strict one.
+   */
+  public static Dataset<ReviewV2> selectDataset(Map<String, String> parameters) {
+    return "corrected".equals(parameters.get("reviews")) ? CORRECTED_DATASET : STRICT_DATASET;
+  }
 
-private static Dataset<ReviewV2> createDataset(String suffixPattern) {
+  private static Dataset<ReviewV2> createDataset(String suffixPattern) {
     Function<ReviewV1, ReviewV2> up =
         review ->
             new ReviewV2(

@@ -1,6 +1,5 @@
 package io.phasegate.harness.checker;
 
-import java.util.Comparator;
 import io.phasegate.harness.checker.HostReport.Admission;
 import io.phasegate.harness.checker.HostReport.EpochSummary;
 import io.phasegate.harness.history.Event;
@@ -9,6 +8,7 @@ import io.phasegate.harness.spec.KeySlice;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,7 +63,8 @@ public final class Checker {
                         || event instanceof Event.StateReceived))
             .toList(),
         sessions.checkEpochs(timeline),
-        sessions.listAdmissions(), sessions.listRevertMillis(),
+        sessions.listAdmissions(),
+        sessions.listRevertMillis(),
         latencies.encodeHistograms(),
         hitRatios.getReadsBySecond());
   }
@@ -109,7 +110,11 @@ public final class Checker {
         faults.getFaultCount(),
         findings.getCount(OperationCheck.STALE_ATTEMPT_COUNT),
         findings.getCount(OperationCheck.STALE_ACCEPTED_COUNT),
-        attempts.stream().map(attempt -> attempt.summarizeChange(admissions)).toList(), hosts.stream().flatMap(host -> host.revertMillis().stream()).sorted(Comparator.reverseOrder()).toList(),
+        attempts.stream().map(attempt -> attempt.summarizeChange(admissions)).toList(),
+        hosts.stream()
+            .flatMap(host -> host.revertMillis().stream())
+            .sorted(Comparator.reverseOrder())
+            .toList(),
         latencies,
         pairedLatencies,
         latencyStatistics.summarizeFaultLatencies(),

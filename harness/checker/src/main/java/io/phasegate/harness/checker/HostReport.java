@@ -17,7 +17,8 @@ public record HostReport(
     long peakSessionCount,
     List<Event> events,
     List<EpochSummary> epochs,
-    List<Admission> admissions, List<Double> revertMillis,
+    List<Admission> admissions,
+    List<Double> revertMillis,
     List<LatencyHistogram> latencies,
     Map<Long, CacheReads> cacheReads) {
 

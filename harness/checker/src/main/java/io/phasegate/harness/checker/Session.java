@@ -12,7 +12,7 @@ final class Session {
   final long index;
   final NavigableMap<Long, Long> adoptedMicrosByEpoch = new TreeMap<>();
   long admittedMicros = Long.MAX_VALUE;
-long openedMicros;
+  long openedMicros;
 
   /** When the session began to close, or its process was killed. */
   long endMicros;
@@ -31,7 +31,8 @@ long openedMicros;
     } else if (entry.getOperation() == Operation.SESSION_CLOSE) {
       endMicros = Math.min(endMicros, entry.getInvokedMicros());
     } else if (entry.getOutcome() == Outcome.OK) {
-      admittedMicros = entry.getCompletedMicros(); openedMicros = entry.getInvokedMicros();
+      admittedMicros = entry.getCompletedMicros();
+      openedMicros = entry.getInvokedMicros();
     }
   }
 

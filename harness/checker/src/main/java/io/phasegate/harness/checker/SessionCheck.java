@@ -1,19 +1,19 @@
 package io.phasegate.harness.checker;
 
-import java.util.Set;
-import java.util.Collections;
-import java.util.HashSet;
 import io.phasegate.harness.checker.HostReport.Admission;
 import io.phasegate.harness.checker.HostReport.EpochSummary;
 import io.phasegate.harness.history.Event;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Checks P7 against the sessions of one host, and summarizes how they adopted each epoch. */
@@ -72,23 +72,32 @@ final class SessionCheck {
     return new ArrayList<>(admissions.values());
   }
 
-  /** Returns the time to admission of the first session of each process that lacks the newest version of an earlier one. */
-List<Double> listRevertMillis() {
- List<Double> durations = new ArrayList<>();
- Set<String> processNames = new HashSet<>();
- Map<String, Integer> newestVersions = new HashMap<>();
- for (Session session : getSessions().stream().sorted(Comparator.comparingLong(candidate -> candidate.admittedMicros)).toList()) {
-   boolean isRevert = false;
-   for (Map.Entry<String, List<Integer>> capability : session.process.description().capabilities().entrySet()) {
-     int version = Collections.max(capability.getValue());
-     isRevert |= version < newestVersions.merge(capability.getKey(), version, Math::max);
-   }
-   if (processNames.add(session.process.getName()) && isRevert) { durations.add((session.admittedMicros - session.openedMicros) / 1e3); }
- }
- return durations;
-}
+  /**
+   * Returns the time to admission of the first session of each process that lacks the newest
+   * version of an earlier one.
+   */
+  List<Double> listRevertMillis() {
+    List<Double> durations = new ArrayList<>();
+    Set<String> processNames = new HashSet<>();
+    Map<String, Integer> newestVersions = new HashMap<>();
+    for (Session session :
+        getSessions().stream()
+            .sorted(Comparator.comparingLong(candidate -> candidate.admittedMicros))
+            .toList()) {
+      boolean isRevert = false;
+      for (Map.Entry<String, List<Integer>> capability :
+          session.process.description().capabilities().entrySet()) {
+        int version = Collections.max(capability.getValue());
+        isRevert |= version < newestVersions.merge(capability.getKey(), version, Math::max);
+      }
+      if (processNames.add(session.process.getName()) && isRevert) {
+        durations.add((session.admittedMicros - session.openedMicros) / 1e3);
+      }
+    }
+    return durations;
+  }
 
-private EpochSummary checkEpoch(Event.StateReceived state) {
+  private EpochSummary checkEpoch(Event.StateReceived state) {
     long lastAdoptedMicros = 0;
     long lastIncapableExitMicros = 0;
     for (List<Session> sessions : sessionsByProcess) {

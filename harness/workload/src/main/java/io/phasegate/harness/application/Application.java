@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** What the sessions and tasks of one process share. */
 final class Application implements Closeable {
@@ -151,8 +150,6 @@ final class Application implements Closeable {
             : dataset.name(),
         dataset.format().getName());
   }
-
-  
 
   private static int getThreadCount(Task task) {
     if (task instanceof Task.Serve serve) {

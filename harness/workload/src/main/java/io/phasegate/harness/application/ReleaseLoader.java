@@ -1,7 +1,6 @@
 package io.phasegate.harness.application;
 
 import io.phasegate.core.format.Format;
-import java.util.stream.Stream;
 import io.phasegate.harness.spec.ApplicationSpec;
 import io.phasegate.harness.workload.Dataset;
 import io.phasegate.harness.workload.Release;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Loads the datasets of a workload jar. */
 public final class ReleaseLoader {
@@ -33,13 +33,17 @@ public final class ReleaseLoader {
   }
 
   /** Returns the formats that a process registers for {@code dataset}. */
-public static Stream<Format<?>> streamFormats(Dataset<?> dataset) {
- if (dataset instanceof Dataset.Messages<?> messages) { return Stream.of(messages.format(), messages.effect().format()); }
- if (dataset instanceof Dataset.DerivedEntries<?, ?> derived) { return Stream.of(derived.format(), derived.source().format()); }
- return Stream.of(dataset.format());
-}
+  public static Stream<Format<?>> streamFormats(Dataset<?> dataset) {
+    if (dataset instanceof Dataset.Messages<?> messages) {
+      return Stream.of(messages.format(), messages.effect().format());
+    }
+    if (dataset instanceof Dataset.DerivedEntries<?, ?> derived) {
+      return Stream.of(derived.format(), derived.source().format());
+    }
+    return Stream.of(dataset.format());
+  }
 
-/** Returns the datasets that {@code spec} names, in the release's order. */
+  /** Returns the datasets that {@code spec} names, in the release's order. */
   static List<Dataset<?>> loadDatasets(ApplicationSpec spec) throws IOException {
     List<Dataset<?>> datasets =
         loadRelease(spec.releaseJar(), ReleaseLoader.class.getClassLoader())

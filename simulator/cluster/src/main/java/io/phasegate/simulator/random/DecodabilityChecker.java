@@ -43,7 +43,7 @@ record DecodabilityChecker(RunContext run, FleetObserver fleet) implements Check
       return batch.getRepliesList().stream()
           .map(reply -> Messages.parseMessage(Envelope.parser(), reply.getEnvelope()))
           .toList();
-    
+
     } else if (response instanceof CommitResponse commit) {
       return List.of(commit.getStoredMarker().getMarker().getResult());
     } else if (response instanceof ReceiveResponse receive) {

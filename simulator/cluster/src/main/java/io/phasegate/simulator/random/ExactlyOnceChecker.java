@@ -1,6 +1,5 @@
 package io.phasegate.simulator.random;
 
-import java.util.TreeMap;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.protocol.ErrorCode;
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -21,7 +21,7 @@ final class ExactlyOnceChecker {
   private final Set<String> committedEffects = new TreeSet<>();
   private final Map<String, String> keysByStoredEffect = new TreeMap<>();
   private final Map<String, Set<String>> attemptedKeysByEffect = new HashMap<>();
- private final Map<Long, Long> stepResultIds = new HashMap<>();
+  private final Map<Long, Long> stepResultIds = new HashMap<>();
 
   ExactlyOnceChecker(RunContext run) {
     this.run = run;
@@ -53,12 +53,20 @@ final class ExactlyOnceChecker {
   /** Returns the check of a ledger read that begins now. */
   Consumer<ReadResult<Ledger>> startLedgerRead(String key) {
     List<String> expectedEffects =
-        committedEffects.stream().filter(effect -> key.equals(keysByStoredEffect.get(effect)) || Set.of(key).equals(attemptedKeysByEffect.get(effect))).toList();
+        committedEffects.stream()
+            .filter(
+                effect ->
+                    key.equals(keysByStoredEffect.get(effect))
+                        || Set.of(key).equals(attemptedKeysByEffect.get(effect)))
+            .toList();
     return result -> {
       Set<String> effects = new HashSet<>();
       for (String effect : Ledger.getEffects(result.getOrThrow())) {
         run.checkProperty(
-            Property.P3, effects.add(effect) && key.equals(keysByStoredEffect.computeIfAbsent(effect, unused -> key)), () -> "effect=" + effect + " was applied twice");
+            Property.P3,
+            effects.add(effect)
+                && key.equals(keysByStoredEffect.computeIfAbsent(effect, unused -> key)),
+            () -> "effect=" + effect + " was applied twice");
       }
       for (String effect : expectedEffects) {
         run.checkProperty(
@@ -73,7 +81,10 @@ final class ExactlyOnceChecker {
   /** Call this after the queues are empty and every ledger has been read. */
   void checkFinalEffects() {
     for (String effect : committedEffects) {
-      run.checkProperty(Property.P2, keysByStoredEffect.containsKey(effect), () -> "the committed effect=" + effect + " is in no ledger");
+      run.checkProperty(
+          Property.P2,
+          keysByStoredEffect.containsKey(effect),
+          () -> "the committed effect=" + effect + " is in no ledger");
     }
     requests.forEach(
         (effects, future) -> {

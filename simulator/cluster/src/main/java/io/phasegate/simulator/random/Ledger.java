@@ -18,7 +18,9 @@ record Ledger(List<String> effects) {
 
   /** Each release keeps an effect in another row. */
   static String getKey(String effect, Build build) {
-    return KEYS.get(Math.floorMod(effect.hashCode() + build.oldestVersion() + build.newestVersion(), KEYS.size()));
+    return KEYS.get(
+        Math.floorMod(
+            effect.hashCode() + build.oldestVersion() + build.newestVersion(), KEYS.size()));
   }
 
   static List<String> getEffects(Optional<Ledger> row) {

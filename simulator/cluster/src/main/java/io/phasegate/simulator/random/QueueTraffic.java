@@ -14,13 +14,14 @@ import java.util.stream.Stream;
 
 /**
  * Orders whose handler has two steps, a stored result and a follow-up receipt, each with an effect
- * on a {@link Ledger}. Handlers fail at random, and direct updates compete for the same rows. The handlers of builds differ in their keys and steps.
+ * on a {@link Ledger}. Handlers fail at random, and direct updates compete for the same rows. The
+ * handlers of builds differ in their keys and steps.
  */
 final class QueueTraffic {
   private static final String DEBIT = "debit";
   private static final String CREDIT = "credit";
   private static final String RECEIPT = "receipt";
- private static final String AUDIT = "audit";
+  private static final String AUDIT = "audit";
   private static final double HANDLER_FAILURE_PROBABILITY = 0.1;
   private static final ConsumerOptions OPTIONS =
       ConsumerOptions.DEFAULT
@@ -44,12 +45,13 @@ final class QueueTraffic {
     ConsumerOptions options = OPTIONS.withMaxSearchedShardCount(run.drawBoolean(0.5) ? 0 : 64);
     // Version 2 adds the step AUDIT. Version 3 no longer runs it, and still declares it.
     application.orders.consumeAsync(
-        application.build.newestVersion() == 1 ? options.withSteps(DEBIT, CREDIT) : options.withSteps(DEBIT, AUDIT, CREDIT),
+        application.build.newestVersion() == 1
+            ? options.withSteps(DEBIT, CREDIT)
+            : options.withSteps(DEBIT, AUDIT, CREDIT),
         message -> handleOrder(application, message));
-    application.receipts.consumeAsync(options.withSteps(RECEIPT), message -> handleReceipt(application, message));
+    application.receipts.consumeAsync(
+        options.withSteps(RECEIPT), message -> handleReceipt(application, message));
   }
-
-  
 
   void stopFailingHandlers() {
     failingHandlers = false;
@@ -116,7 +118,12 @@ final class QueueTraffic {
               checkers.exactlyOnce.checkStepResult(orderId, receipt.id());
               endStep(effect);
             })
-        .thenCompose(unused -> application.build.newestVersion() == 2 ? runStep(application, message, AUDIT, orderId) : CompletableFuture.allOf()).thenCompose(unused -> runStep(application, message, CREDIT, orderId));
+        .thenCompose(
+            unused ->
+                application.build.newestVersion() == 2
+                    ? runStep(application, message, AUDIT, orderId)
+                    : CompletableFuture.allOf())
+        .thenCompose(unused -> runStep(application, message, CREDIT, orderId));
   }
 
   private CompletableFuture<?> handleReceipt(Application application, Message<Payload> message) {
@@ -144,7 +151,7 @@ final class QueueTraffic {
       Application application, Transaction transaction, String effect) {
     String key = Ledger.getKey(effect, application.build);
     checkers.exactlyOnce.recordAttempt(effect, key);
- return transaction
+    return transaction
         .getAsync(application.ledgers, key)
         .thenAccept(
             row -> transaction.put(application.ledgers, key, Ledger.appendEffect(row, effect)));

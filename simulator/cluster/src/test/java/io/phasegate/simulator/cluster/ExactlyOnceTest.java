@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.client.cache.ReadThroughCache;
 import io.phasegate.client.queue.ConsumerOptions;
-import io.phasegate.client.queue.DeadLetter;
 import io.phasegate.client.queue.Message;
 import io.phasegate.client.queue.MessageBatch;
 import io.phasegate.client.queue.MessageSettledException;
@@ -260,8 +259,6 @@ class ExactlyOnceTest extends QueueFixture {
     waitUntil(() -> countRecords(StoreKind.TABLE, FORMAT).isEmpty());
     assertThat(countPendingMessages("receipts")).isZero();
   }
-
-  
 
   @Test
   void refusesStepOfDeliveryResumedAfterItsMarkerWasRemoved() {

@@ -1,20 +1,21 @@
 package io.phasegate.simulator.cluster;
 
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import io.phasegate.client.queue.ConsumerOptions;
-import io.phasegate.client.queue.MessageSettledException;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.phasegate.client.queue.ConsumerOptions;
 import io.phasegate.client.queue.Message;
+import io.phasegate.client.queue.MessageSettledException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deliveries of one message to builds whose handlers differ. */
 class HandlerChangeTest extends QueueFixture {
@@ -30,13 +31,16 @@ class HandlerChangeTest extends QueueFixture {
     worker.enqueuePayments(List.of(PAYMENT));
     if (crashes) {
       Worker<Payment> old = new Worker<>(DUAL_BUILD);
-      old.payments.consumeAsync(options, message -> creditAccount(old, message, "main", firstKey).thenRun(old.process::kill));
+      old.payments.consumeAsync(
+          options,
+          message -> creditAccount(old, message, "main", firstKey).thenRun(old.process::kill));
       simulation.runFor(Duration.ofSeconds(1));
     } else {
       commitStepAndFail(options, "main");
     }
     worker.handleNextMessage(worker.payments, options, QueueFixture::failHandler);
-    worker.handleNextMessage(worker.payments, options, message -> creditAccount(worker, message, "main", secondKey));
+    worker.handleNextMessage(
+        worker.payments, options, message -> creditAccount(worker, message, "main", secondKey));
 
     assertThat(getBalances()).containsExactly(100L, 0L);
     assertThat(countPendingMessages("payments")).isZero();
@@ -50,17 +54,24 @@ class HandlerChangeTest extends QueueFixture {
     Worker<Payment> paused = new Worker<>(DUAL_BUILD);
     CompletableFuture<Message<Payment>> received = new CompletableFuture<>();
     CompletableFuture<Void> pausedHandler = new CompletableFuture<>();
-    paused.payments.consumeAsync(options.withConcurrency(1), message -> {
-      received.complete(message);
-      return pausedHandler;
-    });
+    paused.payments.consumeAsync(
+        options.withConcurrency(1),
+        message -> {
+          received.complete(message);
+          return pausedHandler;
+        });
     Message<Payment> stale = simulation.awaitResult(received);
     paused.process.pause();
-    worker.payments.consumeAsync(options.withSteps("renamed"), message -> creditAccount(worker, message, "renamed", secondKey).thenCompose(unused -> new CompletableFuture<>()));
+    worker.payments.consumeAsync(
+        options.withSteps("renamed"),
+        message ->
+            creditAccount(worker, message, "renamed", secondKey)
+                .thenCompose(unused -> new CompletableFuture<>()));
     waitUntil(() -> worker.getBalance(secondKey) == 100);
     paused.process.resume();
 
-    assertThatThrownBy(() -> simulation.awaitResult(creditAccount(paused, stale, "main", firstKey))).hasRootCauseInstanceOf(MessageSettledException.class);
+    assertThatThrownBy(() -> simulation.awaitResult(creditAccount(paused, stale, "main", firstKey)))
+        .hasRootCauseInstanceOf(MessageSettledException.class);
     pausedHandler.complete(null);
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(getBalances()).containsExactly(0L, 100L);
@@ -71,8 +82,12 @@ class HandlerChangeTest extends QueueFixture {
   void finishesMessageOfCanaryWhoseAddedStepDidNotCommit() {
     worker.enqueuePayments(List.of(PAYMENT));
     commitStepAndFail(OPTIONS.withSteps("first", "second", "added"), "first");
-    worker.handleNextMessage(worker.payments, OPTIONS.withSteps("first", "second"),
-        message -> creditAccount(worker, message, "first", firstKey).thenCompose(unused -> creditAccount(worker, message, "second", secondKey)));
+    worker.handleNextMessage(
+        worker.payments,
+        OPTIONS.withSteps("first", "second"),
+        message ->
+            creditAccount(worker, message, "first", firstKey)
+                .thenCompose(unused -> creditAccount(worker, message, "second", secondKey)));
 
     assertThat(getBalances()).containsExactly(100L, 100L);
   }
@@ -81,7 +96,9 @@ class HandlerChangeTest extends QueueFixture {
   void keepsMessageWithUndeclaredCommittedStepForConsumerThatDeclaresIt() {
     worker.enqueuePayments(List.of(PAYMENT));
     commitStepAndFail(OPTIONS, "main");
-    worker.payments.consumeAsync(OPTIONS.withSteps("renamed").withErrorListener(errors::add), message -> creditAccount(worker, message, "renamed", secondKey));
+    worker.payments.consumeAsync(
+        OPTIONS.withSteps("renamed").withErrorListener(errors::add),
+        message -> creditAccount(worker, message, "renamed", secondKey));
 
     assertWaitsAndFinishes("a consumer that declares steps=[main]");
   }
@@ -90,16 +107,30 @@ class HandlerChangeTest extends QueueFixture {
   void keepsMessageWithoutStoredResultForConsumerThatNeedsNone() {
     worker.enqueuePayments(List.of(PAYMENT));
     commitStepAndFail(OPTIONS, "main");
-    worker.payments.consumeAsync(OPTIONS.withErrorListener(errors::add),
-        message -> message.runStepAsync("main", firstKey, AMOUNT, transaction -> CompletableFuture.completedFuture(new Amount(1))));
+    worker.payments.consumeAsync(
+        OPTIONS.withErrorListener(errors::add),
+        message ->
+            message.runStepAsync(
+                "main",
+                firstKey,
+                AMOUNT,
+                transaction -> CompletableFuture.completedFuture(new Amount(1))));
 
-    assertWaitsAndFinishes("a consumer that declares steps=[main] and needs no stored result=main:amount");
+    assertWaitsAndFinishes(
+        "a consumer that declares steps=[main] and needs no stored result=main:amount");
   }
 
   private void assertWaitsAndFinishes(String expectedConsumer) {
     simulation.runFor(Duration.ofSeconds(30));
-    assertThat(simulation.awaitResult(cluster.getAdmin().getStatus(FORMAT)).getQueues(0).getWaitingCountsMap()).isEqualTo(Map.of(expectedConsumer, 1L));
-    Message<Payment> last = worker.handleNextMessage(worker.payments, OPTIONS, message -> creditAccount(worker, message, "main", firstKey));
+    assertThat(
+            simulation
+                .awaitResult(cluster.getAdmin().getStatus(FORMAT))
+                .getQueues(0)
+                .getWaitingCountsMap())
+        .isEqualTo(Map.of(expectedConsumer, 1L));
+    Message<Payment> last =
+        worker.handleNextMessage(
+            worker.payments, OPTIONS, message -> creditAccount(worker, message, "main", firstKey));
 
     assertThat(last.getAttemptCount()).isEqualTo(2);
     assertThat(getBalances()).containsExactly(100L, 0L);
@@ -108,11 +139,17 @@ class HandlerChangeTest extends QueueFixture {
   }
 
   private void commitStepAndFail(ConsumerOptions options, String step) {
-    worker.handleNextMessage(worker.payments, options, message -> creditAccount(worker, message, step, firstKey).thenCompose(QueueFixture::failHandler));
+    worker.handleNextMessage(
+        worker.payments,
+        options,
+        message ->
+            creditAccount(worker, message, step, firstKey).thenCompose(QueueFixture::failHandler));
   }
 
-  private static CompletableFuture<Void> creditAccount(Worker<?> worker, Message<?> message, String step, String key) {
-    return message.runStepAsync(step, key, transaction -> worker.addToBalance(transaction, key, 100));
+  private static CompletableFuture<Void> creditAccount(
+      Worker<?> worker, Message<?> message, String step, String key) {
+    return message.runStepAsync(
+        step, key, transaction -> worker.addToBalance(transaction, key, 100));
   }
 
   private List<Long> getBalances() {
@@ -120,6 +157,10 @@ class HandlerChangeTest extends QueueFixture {
   }
 
   private String findKeyInShard(int shard) {
-    return IntStream.range(0, 100).mapToObj(index -> "key-" + index).filter(key -> cluster.getStores().getTable().getShard(key) == shard).findFirst().orElseThrow();
+    return IntStream.range(0, 100)
+        .mapToObj(index -> "key-" + index)
+        .filter(key -> cluster.getStores().getTable().getShard(key) == shard)
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -1,8 +1,5 @@
 package io.phasegate.simulator.cluster;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import io.phasegate.core.runtime.Futures;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +8,7 @@ import io.phasegate.client.queue.MessageBatch;
 import io.phasegate.client.queue.QueueConsumer;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.runtime.Futures;
 import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.LatencyReport;
 import io.phasegate.protocol.StoreKind;
@@ -21,6 +19,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QueueConsumerTest extends QueueFixture {
   private final Worker<Payment> worker = new Worker<>(DUAL_BUILD);
@@ -160,7 +160,8 @@ class QueueConsumerTest extends QueueFixture {
 
   @Test
   void refusesInvalidArgumentsByName() {
-    assertThat(simulation.awaitResult(worker.payments.enqueueAsync(PAYMENT, Duration.ofDays(4_000))))
+    assertThat(
+            simulation.awaitResult(worker.payments.enqueueAsync(PAYMENT, Duration.ofDays(4_000))))
         .isInstanceOfSatisfying(
             WriteResult.Refused.class,
             refused -> assertThat(refused.message()).contains("delayMillis=345600000000"));
@@ -169,11 +170,16 @@ class QueueConsumerTest extends QueueFixture {
     assertThatThrownBy(() -> OPTIONS.withConcurrency(0)).hasMessageContaining("concurrency=0");
   }
 
-
   @Test
   void deliversOverdueMessageAtOnce() {
-    simulation.awaitResult(worker.payments.enqueueAsync(PAYMENT, Duration.ofMillis(-5))).getOrThrow();
-    assertThat(worker.handleNextMessage(worker.payments, OPTIONS, QueueFixture::acknowledgeMessage).getValue()).isEqualTo(PAYMENT);
+    simulation
+        .awaitResult(worker.payments.enqueueAsync(PAYMENT, Duration.ofMillis(-5)))
+        .getOrThrow();
+    assertThat(
+            worker
+                .handleNextMessage(worker.payments, OPTIONS, QueueFixture::acknowledgeMessage)
+                .getValue())
+        .isEqualTo(PAYMENT);
   }
 
   @Test
@@ -212,7 +218,8 @@ class QueueConsumerTest extends QueueFixture {
             if (message.getValue().equals(poison)) {
               started.process.schedule(Duration.ofMillis(200), started.process::kill);
             }
-            return Futures.createDelay(started.process, Duration.ofMillis(600)).thenRun(handledCount::incrementAndGet);
+            return Futures.createDelay(started.process, Duration.ofMillis(600))
+                .thenRun(handledCount::incrementAndGet);
           });
       simulation.runFor(Duration.ofSeconds(12));
     }

@@ -1,24 +1,25 @@
 package io.phasegate.simulator.cluster;
 
-import java.util.concurrent.CompletableFuture;
-import io.phasegate.core.format.JsonCodec;
-import org.junit.jupiter.api.Test;
-import io.phasegate.client.table.RowMutation;
-import java.time.Duration;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.phasegate.client.queue.MessageBatch;
 import io.phasegate.client.result.WriteResult;
-import io.phasegate.core.format.Format;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.phasegate.client.queue.Queue;
+import io.phasegate.client.table.RowMutation;
 import io.phasegate.client.table.Table;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 /** What is stored is the value at the time of the call, although the caller reuses the object. */
 class ValueSnapshotTest extends QueueFixture {
   record Mailing(List<String> recipients) {}
 
-  private static final Format<Mailing> MAILING = Format.define("mailing", 1, JsonCodec.of(Mailing.class));
+  private static final Format<Mailing> MAILING =
+      Format.define("mailing", 1, JsonCodec.of(Mailing.class));
 
   private final Worker<Mailing> worker = new Worker<>(MAILING);
   private final Table<Mailing> table = worker.client.getTable(MAILING);
@@ -39,19 +40,34 @@ class ValueSnapshotTest extends QueueFixture {
 
   @Test
   void storesValuesOfBatchAndTransaction() {
-    MessageBatch<Mailing> batch = worker.payments.createBatch(List.of(refillBuffer("a")), Duration.ZERO);
+    MessageBatch<Mailing> batch =
+        worker.payments.createBatch(List.of(refillBuffer("a")), Duration.ZERO);
     buffer.clear();
     simulation.awaitResult(batch.sendAsync()).getOrThrow();
-    Mailing first = worker.handleNextMessage(worker.payments, OPTIONS, message -> message.runOnceAsync("row", transaction -> {
-      transaction.put(table, "row", refillBuffer("b"));
-      transaction.enqueue(worker.receipts, refillBuffer("c"));
-      buffer.clear();
-      return CompletableFuture.allOf();
-    })).getValue();
+    Mailing first =
+        worker
+            .handleNextMessage(
+                worker.payments,
+                OPTIONS,
+                message ->
+                    message.runOnceAsync(
+                        "row",
+                        transaction -> {
+                          transaction.put(table, "row", refillBuffer("b"));
+                          transaction.enqueue(worker.receipts, refillBuffer("c"));
+                          buffer.clear();
+                          return CompletableFuture.allOf();
+                        }))
+            .getValue();
 
     assertThat(first.recipients()).containsExactly("a");
     assertThat(readRecipients("row")).containsExactly("b");
-    assertThat(worker.handleNextMessage(worker.receipts, OPTIONS, QueueFixture::acknowledgeMessage).getValue().recipients()).containsExactly("c");
+    assertThat(
+            worker
+                .handleNextMessage(worker.receipts, OPTIONS, QueueFixture::acknowledgeMessage)
+                .getValue()
+                .recipients())
+        .containsExactly("c");
   }
 
   private Mailing refillBuffer(String recipient) {

@@ -64,8 +64,14 @@ class SafeguardTest {
             "inbox marker",
             Property.P3,
             new MethodPatch("store.table.Inbox", "addMarker", "return;")),
-        describeSafeguard("search for committed steps", Property.P3, new MethodPatch("client.queue.Delivery", "findCommittedShard", "return java.util.Optional.empty();")),
- describeSafeguard(
+        describeSafeguard(
+            "search for committed steps",
+            Property.P3,
+            new MethodPatch(
+                "client.queue.Delivery",
+                "findCommittedShard",
+                "return java.util.Optional.empty();")),
+        describeSafeguard(
             "fill token",
             Property.P5,
             new MethodPatch(

@@ -1,6 +1,6 @@
 package io.phasegate.store.cache;
 
-import io.netty.util.internal.PlatformDependent;
+import io.phasegate.rpc.DirectBuffers;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -32,10 +32,9 @@ final class ChunkPool {
         : chunk.clear();
   }
 
-  @SuppressWarnings("deprecation") // Java 17 has no API that frees a buffer before a collection.
   void releaseChunk(ByteBuffer chunk) {
     if (chunk.capacity() != chunkBytes || !freeChunks.offer(chunk)) {
-      PlatformDependent.freeDirectBuffer(chunk);
+      DirectBuffers.freeBuffer(chunk);
     }
   }
 }
