@@ -21,8 +21,6 @@ import io.phasegate.protocol.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Modifier;
-import java.net.URI;
-import java.net.URL;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -327,7 +325,8 @@ final class JsonShapes {
     return type.isEnum()
         || (StructuralEquality.isJdkClass(type)
             && !type.isInterface()
-            && !List.of(Object.class, AtomicReference.class, URI.class, URL.class).contains(type));
+            && !StructuralEquality.isNetworkAddressClass(type)
+            && !List.of(Object.class, AtomicReference.class).contains(type));
   }
 
   static String encodeMapKey(ObjectMapper mapper, Object key) {

@@ -3,8 +3,6 @@ package io.phasegate.core.format;
 import com.google.protobuf.Message;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.net.URI;
-import java.net.URL;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -66,6 +64,14 @@ final class StructuralEquality {
     return type.getPackageName().startsWith("java.");
   }
 
+  /**
+   * Such values are compared as text. Their {@code equals} ignores a host name or its case, and
+   * that of {@code URL} makes a DNS query.
+   */
+  static boolean isNetworkAddressClass(Class<?> type) {
+    return type.getPackageName().equals("java.net");
+  }
+
   private boolean compareJdkValues(Object first, Object second) {
     if (first instanceof Collection<?> elements && second instanceof Collection<?> other) {
       return (first instanceof Set && second instanceof Set)
@@ -78,9 +84,8 @@ final class StructuralEquality {
     if (first instanceof Optional<?> optional && second instanceof Optional<?> other) {
       return compareValues(optional.orElse(null), other.orElse(null));
     }
-    // The equals of these classes ignores the case of a host, and that of URL resolves it.
     return first.getClass() == second.getClass()
-        && ((first instanceof URI || first instanceof URL)
+        && (isNetworkAddressClass(first.getClass())
             ? first.toString().equals(second.toString())
             : Objects.deepEquals(first, second));
   }
