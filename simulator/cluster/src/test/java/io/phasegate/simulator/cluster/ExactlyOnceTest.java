@@ -104,17 +104,25 @@ class ExactlyOnceTest extends QueueFixture {
   }
 
   @Test
-  void invalidatesOnRepeatedWriteWhileCoordinatorIsDown() {
-    Supplier<Optional<Amount>> cachedBalance =
-        killWriterBeforeInvalidation(
-            () -> cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill()));
+  void replaysInvalidationWhileCoordinatorIsDown() {
+    Supplier<Optional<Amount>> cachedBalance = killWriterBeforeInvalidation(this::killCoordinators);
+
     simulation.runFor(Duration.ofSeconds(10));
-    // P5 permits this, because the write that replaced the value was never acknowledged.
-    assertThat(cachedBalance.get()).contains(new Amount(1));
+
+    assertThat(cachedBalance.get()).contains(new Amount(2));
+  }
+
+  @Test
+  void invalidatesOnRepeatedWriteWhileCoordinatorIsDown() {
+    Supplier<Optional<Amount>> cachedBalance = killWriterBeforeInvalidation(this::killCoordinators);
 
     simulation.awaitResult(worker.balances.putAsync("alice", new Amount(2))).getOrThrow();
 
     assertThat(cachedBalance.get()).contains(new Amount(2));
+  }
+
+  private void killCoordinators() {
+    cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
   }
 
   /** Leaves a row with balance 2 and its cache entry with balance 1. Returns a cache reader. */
