@@ -32,7 +32,7 @@ final class Deliveries {
         SELECT producer_id, producer_sequence, sequence, ready_at, insertion_index,
           attempt_count >= $4 AS exhausted, $8 AS byte_count,
           unsettled_delivery_count >= CASE WHEN attempt_count + 1 < $4 THEN 2 ELSE 1 END AS suspect
-        FROM phasegate.messages WHERE $1 AND ready_at <= now() AND phasegate_version = ANY($2)
+        FROM phasegate.messages WHERE $1 AND ready_at <= now() AND $2
         ORDER BY ready_at, insertion_index LIMIT $3 FOR UPDATE SKIP LOCKED),
       dead_letters AS (
         UPDATE phasegate.messages t SET ready_at = NULL, lease = NULL, reason = $5 FROM ready r
@@ -103,11 +103,11 @@ final class Deliveries {
     Sql delivery =
         Sql.of(
             RECEIVE_TEMPLATE,
+            Partitions.matchPartition(request.getPartition()),
             Sql.of(
-                "$1 AND $2",
-                Partitions.matchPartition(request.getPartition()),
-                waitingGroup.orElse(WaitingGroups.NO_REQUIREMENT)),
-            Sql.bindIntegers(request.getReadableVersionsList()),
+                "$1 AND phasegate_version = ANY($2)",
+                waitingGroup.orElse(WaitingGroups.NO_REQUIREMENT),
+                Sql.bindIntegers(request.getReadableVersionsList())),
             request.getMaxCount(),
             request.getMaxAttempts(),
             QueueRules.ATTEMPTS_EXHAUSTED_REASON,
