@@ -1,6 +1,7 @@
 package io.phasegate.redis;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.ClusterIdentities;
 import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.EntryBatches;
 import io.phasegate.core.store.FenceRules;
@@ -50,7 +51,9 @@ final class EntryCommands {
               .thenApply(reply -> EntryReply.getDefaultInstance());
       case INVALIDATE ->
           replica
-              .runOperation(new FunctionCall("invalidate_entry").addAddress(command), fence -> {})
+              .runOperation(
+                  new FunctionCall("invalidate_entry").addAddress(command),
+                  fence -> ClusterIdentities.checkStore(fence, command.getHeader().getClusterId()))
               .thenApply(reply -> EntryReply.getDefaultInstance());
       case RESERVE ->
           runFenced(createReservation(command), command)
@@ -96,7 +99,12 @@ final class EntryCommands {
   }
 
   private CompletableFuture<FunctionReply> runFenced(FunctionCall call, EntryCommand command) {
-    return replica.runOperation(call, fence -> FenceRules.checkEpoch(fence, command.getHeader()));
+    return replica.runOperation(
+        call,
+        fence -> {
+          FenceRules.checkEpoch(fence, command.getHeader());
+          replica.checkGeneration(fence, command.getGeneration());
+        });
   }
 
   private CompletableFuture<FunctionReply> storeEnvelope(FunctionCall call, EntryCommand command) {

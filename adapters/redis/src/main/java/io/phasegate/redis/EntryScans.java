@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 /** Counts and finds entries with SCAN, because eviction and expiry would invalidate any counter. */
 final class EntryScans {
   /** Keys per SCAN page. The server serves no other client during a page. */
-  private static final int PAGE_SIZE = 128;
+  static final int PAGE_SIZE = 128;
 
   /** Bounds the time of a scan that finds few entries. */
   private static final int MAX_PAGE_COUNT = 64;
@@ -30,10 +30,10 @@ final class EntryScans {
 
   private EntryScans() {}
 
-  private record ListedEntry(
+  record ListedEntry(
       ByteString locator, int version, List<Integer> residualVersions, boolean tableBacked) {}
 
-  private record Page(long nextCursor, List<ListedEntry> entries) {}
+  record Page(long nextCursor, List<ListedEntry> entries) {}
 
   static CompletableFuture<VersionCounts> countVersions(FencedReplica replica, String format) {
     CompletableFuture<VersionCounts> result = new CompletableFuture<>();
@@ -205,20 +205,22 @@ final class EntryScans {
                 .addNumber(cursor)
                 .addNumber(PAGE_SIZE),
             fenceCheck)
-        .thenApply(
-            reply -> {
-              Page page = new Page(reply.readNumber(), new ArrayList<>());
-              while (reply.hasRemaining()) {
-                FunctionReply fields = reply.readArray();
-                page.entries()
-                    .add(
-                        new ListedEntry(
-                            ByteString.copyFromUtf8(fields.readText().substring(prefix.length())),
-                            (int) fields.readNumber(),
-                            fields.readText().lines().map(Integer::valueOf).toList(),
-                            fields.readFlag()));
-              }
-              return page;
-            });
+        .thenApply(reply -> parsePage(prefix, reply));
+  }
+
+  /** Parses the reply of list_entries. The locators lack {@code prefix}. */
+  static Page parsePage(String prefix, FunctionReply reply) {
+    Page page = new Page(reply.readNumber(), new ArrayList<>());
+    while (reply.hasRemaining()) {
+      FunctionReply fields = reply.readArray();
+      page.entries()
+          .add(
+              new ListedEntry(
+                  ByteString.copyFromUtf8(fields.readText().substring(prefix.length())),
+                  (int) fields.readNumber(),
+                  fields.readText().lines().map(Integer::valueOf).toList(),
+                  fields.readFlag()));
+    }
+    return page;
   }
 }

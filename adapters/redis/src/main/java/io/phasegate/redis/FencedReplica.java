@@ -2,6 +2,8 @@ package io.phasegate.redis;
 
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.ClusterIdentities;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.protocol.Envelope;
@@ -40,7 +42,7 @@ final class FencedReplica {
 
   /** Runs {@code call}, which depends on no fence. */
   CompletableFuture<FunctionReply> runUnfenced(FunctionCall call) {
-    return connection.callFunction(call, knownFence.getEpoch());
+    return connection.callFunction(call, knownFence);
   }
 
   /** Runs {@code call}, followed by {@code envelope}, under a fence that permits that write. */
@@ -67,7 +69,7 @@ final class FencedReplica {
               + " attempts");
     }
     return connection
-        .callFunction(call, fence.getEpoch())
+        .callFunction(call, fence)
         .thenCompose(
             reply ->
                 readStatus(reply).equals("DONE")
@@ -75,32 +77,39 @@ final class FencedReplica {
                     : runAttempt(call, fenceCheck, adoptFence(reply), attemptCount + 1));
   }
 
-  /** Raises the fence, and completes with the resulting fence. */
-  CompletableFuture<FleetState> raiseFence(FleetState state) {
+  /** Raises the fence, unless the server belongs to another cluster. */
+  CompletableFuture<ReplicaState> raiseFence(FleetState state) {
     return connection
-        .callFunction(createFenceCall(state), state.getEpoch())
+        .callFunction(createFenceCall(state), state)
         .thenApply(
             reply -> {
               readStatus(reply);
-              return adoptFence(reply);
+              ReplicaState result = readState(reply);
+              ClusterIdentities.checkStore(result.fence(), state.getCluster().getId());
+              return result;
             });
   }
 
-  CompletableFuture<FleetState> readFence() {
+  CompletableFuture<ReplicaState> loadState() {
     return raiseFence(FleetState.getDefaultInstance());
   }
 
+  CompletableFuture<FleetState> readFence() {
+    return loadState().thenApply(ReplicaState::fence);
+  }
+
   /** Implements {@code CacheStore.restoreFence}, with {@code incarnation} for the new tokens. */
-  CompletableFuture<?> restoreFence(
+  CompletableFuture<ReplicaState> restoreFence(
       Supplier<CompletableFuture<ReplicaStart>> fenceReader, long incarnation) {
     // Both calls use one session, so the fence is read after this server process started.
     CompletableFuture<ServerConnection.Session> session = connection.getSession();
+    FleetState noFence = FleetState.getDefaultInstance();
     return connection
-        .callFunction(session, createFenceCall(FleetState.getDefaultInstance()), 0)
+        .callFunction(session, createFenceCall(noFence), noFence)
         .thenCompose(
             reply -> {
               if (!reply.readText().equals("UNFENCED")) {
-                return CompletableFuture.completedFuture(reply);
+                return CompletableFuture.completedFuture(readState(reply));
               }
               return fenceReader
                   .get()
@@ -111,12 +120,46 @@ final class FencedReplica {
                               createFenceCall(start.fence())
                                   .addIdentifier(incarnation)
                                   .addIdentifier(start.startNumber()),
-                              start.fence().getEpoch()));
+                              start.fence()))
+                  .thenApply(
+                      restored -> {
+                        readStatus(restored);
+                        return readState(restored);
+                      });
             });
   }
 
+  /** Returns the fence of the server's latest reply that carried one. */
+  FleetState getKnownFence() {
+    return knownFence;
+  }
+
+  Address getAddress() {
+    return connection.getAddress();
+  }
+
+  /**
+   * Throws unless the server has dropped the entries that it held before the cache was reconfigured
+   * to {@code generation}.
+   */
+  void checkGeneration(FleetState fence, long generation) {
+    if (fence.getCacheReplicaMap().getGeneration() < generation) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE,
+          "cache server=%s has not yet received the fence of generation=%d"
+              .formatted(getAddress(), generation));
+    }
+  }
+
   private static FunctionCall createFenceCall(FleetState state) {
-    return new FunctionCall("raise_fence").addMessage(state);
+    return new FunctionCall("raise_fence")
+        .addMessage(state)
+        .addNumber(state.getCacheReplicaMap().getGeneration());
+  }
+
+  private ReplicaState readState(FunctionReply reply) {
+    return new ReplicaState(
+        adoptFence(reply), reply.readFlag(), reply.readIdentifier(), reply.readIdentifier());
   }
 
   private String readStatus(FunctionReply reply) {

@@ -7,20 +7,28 @@ import com.google.protobuf.MessageLite;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FillToken;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.WriteOrder;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Builds the arguments of one function of replica.lua. */
 final class FunctionCall {
+  /** Each key continues with the format, a colon and the entry's key. */
+  static final String ENTRY_KEY_PREFIX = "phasegate:v1:entry:";
+
   private static final int SLOT_COUNT = 16_384;
   private static final Script STORING_SCRIPT =
       Script.load("replica.lua", /* allowedWhenFull= */ false);
   private static final Script UNRESTRICTED_SCRIPT =
       Script.load("replica.lua", /* allowedWhenFull= */ true);
+
+  private static final Set<String> STORING_FUNCTIONS =
+      Set.of("fill_entry", "write_entry", "store_copy", "check_memory");
 
   private final String name;
   private final List<byte[]> arguments = new ArrayList<>();
@@ -30,14 +38,12 @@ final class FunctionCall {
   }
 
   static String getKeyPrefix(String format) {
-    return "phasegate:v1:entry:" + format + ":";
+    return ENTRY_KEY_PREFIX + format + ":";
   }
 
   /** A full server refuses new entries, but must still run every other operation. */
   Script getScript() {
-    return name.equals("fill_entry") || name.equals("write_entry")
-        ? STORING_SCRIPT
-        : UNRESTRICTED_SCRIPT;
+    return STORING_FUNCTIONS.contains(name) ? STORING_SCRIPT : UNRESTRICTED_SCRIPT;
   }
 
   /** Returns a call, still without the new envelope, that converts one entry. */
@@ -55,9 +61,12 @@ final class FunctionCall {
 
   /** Adds the key and its token slot. */
   FunctionCall addAddress(EntryCommand command) {
-    String key = command.getKey().toStringUtf8();
-    return addKey(command.getFormat(), key)
-        .addNumber(Math.floorMod((command.getFormat() + ":" + key).hashCode(), SLOT_COUNT));
+    return addAddress(command.getFormat(), command.getKey().toStringUtf8());
+  }
+
+  FunctionCall addAddress(String format, String key) {
+    return addKey(format, key)
+        .addNumber(Math.floorMod((format + ":" + key).hashCode(), SLOT_COUNT));
   }
 
   /** Adds the fields as hexadecimal digits. */
@@ -106,10 +115,14 @@ final class FunctionCall {
     return this;
   }
 
-  byte[][] toArguments(String runId, long epoch) {
+  byte[][] toArguments(String runId, FleetState fence) {
     return Stream.concat(
             Stream.of(
-                name.getBytes(UTF_8), runId.getBytes(UTF_8), Long.toString(epoch).getBytes(UTF_8)),
+                    name,
+                    runId,
+                    Long.toString(fence.getEpoch()),
+                    HexFormat.of().toHexDigits(fence.getCluster().getId()))
+                .map(text -> text.getBytes(UTF_8)),
             arguments.stream())
         .toArray(byte[][]::new);
   }

@@ -10,6 +10,7 @@ import io.lettuce.core.resource.NettyCustomizer;
 import io.netty.channel.Channel;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.ClusterIdentities;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.CacheStore;
@@ -62,12 +63,18 @@ final class RedisCache implements CacheStore {
   private final RedisClient client;
   private final Environment environment;
   private final List<FencedReplica> replicas;
+  private final List<EntryCopier> copiers;
+
+  /** The cluster of the last fence that this process has sent, or 0. */
+  private volatile long clusterId;
 
   private RedisCache(
       RedisClient client, Environment environment, List<ServerConnection> connections) {
     this.client = client;
     this.environment = environment;
     this.replicas = connections.stream().map(FencedReplica::new).toList();
+    this.copiers =
+        replicas.stream().map(replica -> new EntryCopier(environment, replica, replicas)).toList();
   }
 
   /**
@@ -164,6 +171,23 @@ final class RedisCache implements CacheStore {
   }
 
   @Override
+  public CompletableFuture<Empty> checkHealth(int shard) {
+    FencedReplica replica = replicas.get(shard);
+    return replica
+        .loadState()
+        .thenCompose(
+            state -> {
+              ClusterIdentities.checkStore(state.fence(), clusterId);
+              if (state.copying()) {
+                throw new PhasegateException(
+                    ErrorCode.UNAVAILABLE, copiers.get(shard).describeProgress());
+              }
+              return replica.runUnfenced(new FunctionCall("check_memory"));
+            })
+        .thenApply(reply -> EMPTY);
+  }
+
+  @Override
   public CompletableFuture<Empty> checkLink(int shard) {
     return replicas
         .get(shard)
@@ -196,6 +220,7 @@ final class RedisCache implements CacheStore {
 
   @Override
   public CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
+    clusterId = request.getState().getCluster().getId();
     return replicas
         .get(request.getShard())
         .raiseFence(request.getState())
@@ -208,7 +233,12 @@ final class RedisCache implements CacheStore {
     return replicas
         .get(shard)
         .restoreFence(fenceReader, environment.nextRandomLong() | 1)
-        .thenApply(reply -> EMPTY);
+        .thenApply(
+            state -> {
+              ClusterIdentities.checkStore(state.fence(), clusterId);
+              copiers.get(shard).resumeCopying(state);
+              return EMPTY;
+            });
   }
 
   @Override
@@ -222,7 +252,11 @@ final class RedisCache implements CacheStore {
     return replicas
         .get(request.getShard())
         .readFence()
-        .thenApply(fence -> ConfirmProposalResponse.getDefaultInstance());
+        .thenApply(
+            fence -> {
+              ClusterIdentities.checkStore(fence, request.getProposedState().getCluster().getId());
+              return ConfirmProposalResponse.getDefaultInstance();
+            });
   }
 
   @Override

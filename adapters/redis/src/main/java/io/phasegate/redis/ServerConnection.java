@@ -9,6 +9,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -46,19 +47,19 @@ final class ServerConnection {
     return getSession().thenApply(Session::runId);
   }
 
-  CompletableFuture<FunctionReply> callFunction(FunctionCall call, long epoch) {
-    return callFunction(getSession(), call, epoch);
+  CompletableFuture<FunctionReply> callFunction(FunctionCall call, FleetState fence) {
+    return callFunction(getSession(), call, fence);
   }
 
   CompletableFuture<FunctionReply> callFunction(
-      CompletableFuture<Session> callSession, FunctionCall call, long epoch) {
+      CompletableFuture<Session> callSession, FunctionCall call, FleetState fence) {
     long startNanos = environment.getMonotonicNanos();
     return callSession
         .thenCompose(
             current ->
                 call.getScript()
                     .runCached(
-                        current.connection().async(), call.toArguments(current.runId(), epoch)))
+                        current.connection().async(), call.toArguments(current.runId(), fence)))
         .handle(
             (elements, error) -> {
               if (error != null) {

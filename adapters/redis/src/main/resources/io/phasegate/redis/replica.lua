@@ -1,10 +1,11 @@
 -- The atomic operations of one cache replica. CacheStore.java states their contracts.
 --
--- The control hash holds run_id, incarnation, epoch, fence, the start numbers, the token counter, and
--- each slot's minimum token counter, highest order and reservation. It is valid only in the process
--- that wrote it, and an entry is valid only with the control hash's incarnation. So a restart from a
--- snapshot, or the eviction of the control hash, turns every entry into a miss and invalidates every
--- token. The server evicts without notice, so each write raises its slot's counter and order.
+-- The control hash holds run_id, incarnation, the fence with its epoch, cluster_id and generation, the
+-- start numbers, the token counter, and each slot's minimum token counter, highest order and
+-- reservation. It is valid only in the process that wrote it, and an entry is valid only with the
+-- control hash's incarnation. So a restart from a snapshot, or the eviction of the control hash, turns
+-- every entry into a miss and invalidates every token. The server evicts without notice, so each write
+-- raises its slot's counter and order.
 --
 -- Revisions and start numbers are 16 hexadecimal digits, because a Lua number has only 53 bits. An
 -- order is three such numbers.
@@ -14,6 +15,11 @@ local CONTROL = 'phasegate:v1:control'
 -- creation, so it is clear after an eviction.
 local WRITTEN_KEYS = 'phasegate:v1:written'
 local FILTER_BIT_COUNT = 2 ^ 25
+
+-- The same keys without false positives, until the entries of the peers are copied. The field with the
+-- empty name counts them, and is absent after an eviction.
+local RECENT_KEYS = 'phasegate:v1:recent'
+local MAX_RECENT_KEY_COUNT = 2 ^ 20
 
 local ZERO = '0000000000000000'
 local NO_ORDER = ZERO .. ZERO .. ZERO
@@ -33,16 +39,21 @@ local function get_sequence(order)
   return tonumber(order:sub(33, 40), 16) * 2 ^ 32 + tonumber(order:sub(41), 16)
 end
 
--- Release 0.1.0 wrote no start numbers and no write_order.
+-- Release 0.1.0 wrote no start numbers, cluster_id or write_order.
 local function get_control(run_id)
   local fields = redis.call('HMGET', CONTROL, 'run_id', 'incarnation', 'epoch', 'start_number',
-    'highest_start_number', 'counter')
+    'highest_start_number', 'counter', 'cluster_id', 'ready_run_id')
   if fields[1] == run_id then
     return {
       incarnation = fields[2], epoch = tonumber(fields[3]), start_number = fields[4] or ZERO,
-      highest_start_number = fields[5] or ZERO, counter = fields[6] or 0,
+      highest_start_number = fields[5] or ZERO, counter = fields[6] or 0, cluster_id = fields[7] or ZERO,
+      run_id = run_id, copying = fields[4] and not fields[8],
     }
   end
+end
+
+local function is_other_cluster(control, cluster_id)
+  return cluster_id ~= control.cluster_id and cluster_id ~= ZERO and control.cluster_id ~= ZERO
 end
 
 -- The optional argument 'envelope' also fetches that field.
@@ -93,9 +104,13 @@ local function get_filter_bits(key)
     tonumber(string.sub(digest, 9, 16), 16) % FILTER_BIT_COUNT
 end
 
-local function mark_written(key)
+local function mark_written(control, key)
   local first_bit, second_bit = get_filter_bits(key)
   redis.call('BITFIELD', WRITTEN_KEYS, 'SET', 'u1', first_bit, 1, 'SET', 'u1', second_bit, 1)
+  if control.copying and redis.call('HGET', RECENT_KEYS, '')
+      and redis.call('HINCRBY', RECENT_KEYS, '', redis.call('HSET', RECENT_KEYS, key, '')) > MAX_RECENT_KEY_COUNT then
+    redis.call('UNLINK', RECENT_KEYS)
+  end
 end
 
 local function is_unwritten(key)
@@ -191,6 +206,17 @@ local function reserve_order(control, key, slot, order, min_sequence, writer_ver
   return reply
 end
 
+-- Keeps the key's order at least as high as order after its entry is removed.
+local function record_write(control, key, slot, previous_entry, order)
+  if not previous_entry or previous_entry.order == NO_ORDER
+      or is_higher(get_start_order(control), previous_entry.order) then
+    mark_written(control, key)
+  end
+  if is_higher(order, get_slot_order(control, slot)) then
+    redis.call('HSET', CONTROL, 'order:' .. slot, order)
+  end
+end
+
 -- A delete has no ttl_millis and no envelope.
 local function write_entry(control, key, slot, revision, order, writer_version, ttl_millis, ...)
   writer_version = tonumber(writer_version)
@@ -217,12 +243,7 @@ local function write_entry(control, key, slot, revision, order, writer_version, 
   else
     return {0}
   end
-  if not entry or entry.order == NO_ORDER then
-    mark_written(key)
-  end
-  if is_higher(order, get_slot_order(control, slot)) then
-    redis.call('HSET', CONTROL, 'order:' .. slot, order)
-  end
+  record_write(control, key, slot, entry, order)
   return {1}
 end
 
@@ -272,21 +293,82 @@ local function repair_entry(control, key, expected_revision, version, ...)
   return {1}
 end
 
+-- The next five functions copy the cache-only entries of its peers to a started server.
+
+-- After this, the peer refuses every write that the started server's earlier incarnation has applied.
+local function fetch_entry(control, key, slot, start_number)
+  raise_start_number(control, ZERO .. start_number .. ZERO)
+  local entry = get_entry(control, key, 'envelope')
+  local reply = {get_key_order(control, key, slot, entry)}
+  if entry and entry.table_backed == '0' then
+    local ttl_millis = redis.call('PTTL', key)
+    reply[2], reply[3], reply[4], reply[5] = entry.revision, entry.writer_version,
+      ttl_millis == -1 and 0 or math.max(1, ttl_millis), entry.envelope
+  end
+  return reply
+end
+
+local function list_copy_keys(control, pattern, cursor, count, start_number)
+  raise_start_number(control, ZERO .. start_number .. ZERO)
+  return list_entries(control, pattern, cursor, count)
+end
+
+-- A write that this incarnation has applied may not have reached a peer yet.
+local function needs_copy(control, key)
+  local recent = redis.call('HMGET', RECENT_KEYS, '', key)
+  local is_written = recent[2] or not recent[1] and not is_unwritten(key)
+  return {(is_written or get_entry(control, key)) and 0 or 1}
+end
+
+local function store_copy(control, key, slot, incarnation, revision, order, writer_version, ...)
+  if incarnation ~= control.incarnation or needs_copy(control, key)[1] == 0 then
+    return {}
+  end
+  store_entry(control, key, revision, 0, order, writer_version, ...)
+  -- The start order already exceeds the order of an older entry.
+  if is_higher(order, get_start_order(control)) then
+    local reservation = get_reservation(control, slot)
+    raise_start_number(control, order)
+    store_reservation(slot, reservation, get_sequence(order),
+      reservation.writer_version or tonumber(writer_version), reservation.priority)
+    record_write(control, key, slot, nil, order)
+  end
+  return {}
+end
+
+local function finish_copy(control, incarnation)
+  if incarnation == control.incarnation then
+    redis.call('HSET', CONTROL, 'ready_run_id', control.run_id)
+    redis.call('UNLINK', RECENT_KEYS)
+  end
+  return {}
+end
+
+local function describe_fence(control)
+  return {'FENCE', redis.call('HGET', CONTROL, 'fence'), control.copying and 1 or 0, control.incarnation,
+    control.start_number}
+end
+
 -- Without an incarnation, raises an existing fence. With one, also creates the control hash.
-local function raise_fence(run_id, epoch, fence, incarnation, start_number)
+local function raise_fence(run_id, epoch, cluster_id, fence, generation, incarnation, start_number)
   local control = get_control(run_id)
-  if not control and not incarnation then
+  if control and (is_other_cluster(control, cluster_id) or control.epoch >= tonumber(epoch)) then
+    return describe_fence(control)
+  elseif control and tonumber(generation) > tonumber(redis.call('HGET', CONTROL, 'generation') or 0) then
+    -- The cluster has used other cache servers since this fence, so any entry can be stale.
+    redis.call('UNLINK', CONTROL)
+    return {'UNFENCED'}
+  elseif not control and not incarnation then
     return {'UNFENCED'}
   elseif not control then
-    redis.call('DEL', CONTROL, WRITTEN_KEYS)
+    redis.call('UNLINK', CONTROL, WRITTEN_KEYS, RECENT_KEYS)
     redis.call('SETBIT', WRITTEN_KEYS, FILTER_BIT_COUNT, 1)
+    redis.call('HSET', RECENT_KEYS, '', 0)
     redis.call('HSET', CONTROL, 'run_id', run_id, 'incarnation', incarnation,
       'start_number', start_number, 'highest_start_number', start_number)
   end
-  if not control or control.epoch < tonumber(epoch) then
-    redis.call('HSET', CONTROL, 'epoch', epoch, 'fence', fence)
-  end
-  return {'FENCE', redis.call('HGET', CONTROL, 'fence')}
+  redis.call('HSET', CONTROL, 'epoch', epoch, 'cluster_id', cluster_id, 'generation', generation, 'fence', fence)
+  return describe_fence(get_control(run_id))
 end
 
 -- The sessions that run but cannot reach the coordinator.
@@ -296,15 +378,17 @@ local OPERATIONS = {
   read_entry = read_entry, fill_entry = fill_entry, reserve_order = reserve_order,
   write_entry = write_entry, delete_entry = write_entry, invalidate_entry = invalidate_entry,
   list_entries = list_entries, inspect_entry = inspect_entry, convert_entry = convert_entry,
-  repair_entry = repair_entry,
+  repair_entry = repair_entry, list_copy_keys = list_copy_keys, fetch_entry = fetch_entry,
+  needs_copy = needs_copy, store_copy = store_copy, finish_copy = finish_copy,
 }
 
--- The client has checked the request against a fence, and names that fence's epoch. The operation
--- runs only if this is still the fence. Otherwise the client gets the current one to check again.
-local function run_operation(name, run_id, epoch, ...)
+-- The client has checked the request against a fence, and names that fence's epoch and cluster. The
+-- operation runs only if this is still the fence. Otherwise the client gets the current one to check
+-- again.
+local function run_operation(name, run_id, epoch, cluster_id, ...)
   if name == 'raise_fence' then
-    return raise_fence(run_id, epoch, ...)
-  elseif name == 'check_link' then
+    return raise_fence(run_id, epoch, cluster_id, ...)
+  elseif name == 'check_link' or name == 'check_memory' then
     return {}
   elseif name == 'announce_session' then
     return {redis.call('HSET', ANNOUNCED_SESSIONS, (...), '')}
@@ -316,8 +400,8 @@ local function run_operation(name, run_id, epoch, ...)
   local control = get_control(run_id)
   if not control then
     return {'UNFENCED'}
-  elseif control.epoch ~= tonumber(epoch) then
-    return {'FENCE', redis.call('HGET', CONTROL, 'fence')}
+  elseif control.epoch ~= tonumber(epoch) or is_other_cluster(control, cluster_id) then
+    return describe_fence(control)
   end
   return {'DONE', OPERATIONS[name](control, ...)}
 end

@@ -12,11 +12,14 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.CacheStore;
+import io.phasegate.core.store.EntryBatches;
 import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.core.store.WriteOrders;
 import io.phasegate.harness.servers.RedisServer;
 import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
@@ -47,6 +50,7 @@ class RedisCacheTest extends CacheConformance {
   private final SystemEnvironment environment = new SystemEnvironment();
   private final List<AutoCloseable> resources = new ArrayList<>(List.of(environment));
   private RedisServer server;
+  private RedisServer peer;
   private CacheStore store;
   private long startNumber;
 
@@ -56,7 +60,8 @@ class RedisCacheTest extends CacheConformance {
         RedisServer.findExecutable().isPresent() || "true".equals(System.getenv("CI")),
         RedisServer.INSTALL_HINT);
     server = startServer();
-    store = openCache(server.getUri(), startServer().getUri(), startServer().getUri());
+    peer = startServer();
+    store = openCache(server.getUri(), peer.getUri(), startServer().getUri());
     IntStream.range(0, 3).forEach(shard -> restoreFence(shard, FleetState.getDefaultInstance()));
   }
 
@@ -298,6 +303,142 @@ class RedisCacheTest extends CacheConformance {
     assertThatThrownBy(
             () -> ServerRequirements.checkServer(address, "redis_version:6.2.0\nrun_id:a"))
         .hasMessageContaining("version=6.2.0");
+  }
+
+  @Test
+  void refusesFenceInvalidationAndReadOfAnotherCluster() {
+    awaitResult(store.raiseFence(createFenceRequest(0, createClusterState(2, 7))));
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
+    CacheStore otherCache = openCache(server.getUri());
+
+    assertFailure(
+        otherCache.raiseFence(createFenceRequest(0, createClusterState(9, 8))),
+        ErrorCode.CLUSTER_MISMATCH);
+    assertFailure(otherCache.checkHealth(0), ErrorCode.CLUSTER_MISMATCH);
+    EntryCommand.Builder invalidation = createCommand(EntryCommand.Kind.INVALIDATE);
+    invalidation.getHeaderBuilder().setClusterId(8);
+    assertFailure(sendCommand(invalidation), ErrorCode.CLUSTER_MISMATCH);
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesReadAfterAnotherClusterRestoresFenceOfSameEpoch() throws Exception {
+    awaitResult(store.raiseFence(createFenceRequest(0, createClusterState(2, 7))));
+    server.sendCommand("FLUSHALL");
+    awaitResult(
+        openCache(server.getUri())
+            .restoreFence(
+                0,
+                () ->
+                    CompletableFuture.completedFuture(
+                        new ReplicaStart(createClusterState(2, 8), 1))));
+
+    EntryCommand.Builder read = createCommand(EntryCommand.Kind.READ);
+    read.getHeaderBuilder().setClusterId(7);
+    assertFailure(sendCommand(read), ErrorCode.CLUSTER_MISMATCH);
+  }
+
+  @Test
+  void refusesReadOfNewGenerationUntilEntriesAreDropped() {
+    raiseFence(2, 1, 1);
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
+
+    assertFailure(
+        sendCommand(createCommand(EntryCommand.Kind.READ).setGeneration(1)), ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void copiesEntryWithItsTtlOnlyOnceItHasWriteVersion() throws Exception {
+    IntStream.range(0, 3)
+        .forEach(
+            shard ->
+                awaitResult(store.raiseFence(createFenceRequest(shard, createState(2, 1, 1, 2)))));
+    EntryCommand.Builder write =
+        createCommand(EntryCommand.Kind.SET)
+            .setRevision(5)
+            .setTtlMillis(3_600_000)
+            .setOrder(WriteOrders.createOrder(0, startNumber, 1))
+            .setEnvelope(createEnvelope(1, "1"));
+    FleetState switched = createState(3, 2, 1, 2);
+    for (int shard = 1; shard < 3; shard++) {
+      assertThat(sendToShard(shard, write).getApplied()).isTrue();
+      awaitResult(store.raiseFence(createFenceRequest(shard, switched)));
+    }
+    server.sendCommand("FLUSHALL");
+
+    waitUntilHealthContains(switched, "waits for the backfill");
+    assertThat(countVersions(0).getRecordCountsMap()).isEmpty();
+    Envelope converted = createEnvelope(2, "1");
+    write.setKind(EntryCommand.Kind.CONVERT).setExpectedVersion(1).setEnvelope(converted);
+    write.getHeaderBuilder().setEpoch(3);
+    sendToShard(2, write);
+    waitUntilHealthContains(switched, "healthy");
+
+    assertThat(awaitResult(sendRead(3, 2)).getEnvelope()).isEqualTo(converted.toByteString());
+    assertThat(Long.parseLong(server.sendCommand("PTTL phasegate:v1:entry:cart:key").substring(1)))
+        .isBetween(1L, 3_600_000L);
+  }
+
+  @Test
+  void copiesNoEntryThatStartedServerHasDeleted() throws Exception {
+    FleetState state = createState(2, 1, 1);
+    EntryCommand.Builder write =
+        createCommand(EntryCommand.Kind.SET)
+            .setRevision(5)
+            .setOrder(WriteOrders.createOrder(0, startNumber, 1))
+            .setEnvelope(createEnvelope(1, "1"));
+    for (int shard = 1; shard < 3; shard++) {
+      awaitResult(store.raiseFence(createFenceRequest(shard, state)));
+      assertThat(sendToShard(shard, write).getApplied()).isTrue();
+    }
+    server.sendCommand("FLUSHALL");
+    assertThat(peer.sendCommand("CLIENT PAUSE 60000 WRITE")).isEqualTo("+OK");
+    restoreFence(0, state);
+    EntryCommand.Builder delete =
+        createCommand(EntryCommand.Kind.DELETE)
+            .setWriterVersion(0)
+            .setOrder(WriteOrders.createOrder(0, startNumber, 2));
+    assertThat(sendToShard(0, delete).getApplied()).isTrue();
+    peer.sendCommand("CLIENT UNPAUSE");
+
+    waitUntilHealthContains(state, "healthy");
+
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isZero();
+    assertThat(sendToShard(1, write.setRevision(6)).getApplied()).isFalse();
+  }
+
+  private EntryReply sendToShard(int shard, EntryCommand.Builder command) {
+    return awaitResult(
+        store
+            .runBatch(EntryBatch.newBuilder().setShard(shard).addCommands(command).build())
+            .thenApply(EntryBatches::getOnlyReply));
+  }
+
+  /** Restores the fence of shard 0 periodically, as the coordinator does. */
+  private void waitUntilHealthContains(FleetState state, String expectedText) {
+    String health = "";
+    for (int attemptCount = 0;
+        attemptCount < 600 && !health.contains(expectedText);
+        attemptCount++) {
+      restoreFence(0, state);
+      advanceTime(Duration.ofMillis(100));
+      health =
+          store
+              .checkHealth(0)
+              .handle((unused, error) -> error == null ? "healthy" : error.toString())
+              .join();
+    }
+    assertThat(health).contains(expectedText);
+  }
+
+  private static RaiseFenceRequest createFenceRequest(int shard, FleetState state) {
+    return RaiseFenceRequest.newBuilder().setShard(shard).setState(state).build();
+  }
+
+  private static FleetState createClusterState(long epoch, long clusterId) {
+    FleetState.Builder state = createState(epoch, 1, 1).toBuilder();
+    state.getClusterBuilder().setId(clusterId);
+    return state.build();
   }
 
   private void restartFromSnapshot() {

@@ -7,6 +7,7 @@ import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.RowWrite;
 
 /** A commit, from which replicas update their copies of its rows instead of dropping them. */
@@ -32,7 +33,7 @@ public record CommittedRows(CommitRequest request, CommitResponse response) {
             .setEnvelope(response.getMergedPutsOrDefault(index, write.getPut()));
       }
     }
-    return command;
+    return command.setHeader(RequestHeader.newBuilder().setClusterId(state.getCluster().getId()));
   }
 
   private static boolean isCopyOfRow(FleetState state, CacheKey key, RowWrite write) {

@@ -4,6 +4,7 @@ import io.phasegate.coordinator.log.Operation;
 import io.phasegate.core.config.ClusterIdentities;
 import io.phasegate.core.config.ClusterLayouts;
 import io.phasegate.protocol.ClusterIdentity;
+import io.phasegate.protocol.FleetState;
 import java.util.List;
 
 /** Keeps the cluster's ID and layout in the fleet state, which carries them to every store. */
@@ -21,9 +22,15 @@ record ClusterBinding(Steps steps, AuditLog auditLog) {
             .isPresent()) {
       return;
     }
+    FleetState.Builder state = steps.getCommittedState().toBuilder().setCluster(next);
+    if (ClusterLayouts.isCacheChanged(current.getLayoutMap(), next.getLayoutMap())) {
+      // An external server outlives the change, and drops its entries when the generation rises.
+      state
+          .getCacheReplicaMapBuilder()
+          .setGeneration(state.getCacheReplicaMap().getGeneration() + 1);
+    }
     steps.commitState(
-        steps.getCommittedState().toBuilder().setCluster(next),
-        List.of(Operation.newBuilder().setKind(Operation.Kind.REGISTER).build()));
+        state, List.of(Operation.newBuilder().setKind(Operation.Kind.REGISTER).build()));
     ClusterIdentities.findMismatch(current, next)
         .ifPresent(change -> auditLog.appendEntry(timeMillis, "", "the layout now has " + change));
   }

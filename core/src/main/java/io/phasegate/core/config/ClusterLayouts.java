@@ -56,6 +56,12 @@ public final class ClusterLayouts {
         current, next, name -> current.containsKey(name) && !name.startsWith("cache."));
   }
 
+  /** Returns whether {@code current} is known, and {@code next} has other cache settings. */
+  public static boolean isCacheChanged(Map<String, String> current, Map<String, String> next) {
+    return !current.isEmpty()
+        && describeDifferences(current, next, name -> name.startsWith("cache.")).isPresent();
+  }
+
   public static String getSectionName(StoreKind kind) {
     return kind.name().toLowerCase(Locale.ROOT);
   }

@@ -1,0 +1,148 @@
+package io.phasegate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.client.Phasegate;
+import io.phasegate.client.cache.Cache;
+import io.phasegate.client.cache.ReadThroughCache;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
+import io.phasegate.harness.servers.RedisServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster whose cache is on Redis servers that restart, fill up or are reconfigured. */
+class RedisClusterTest {
+  record Note(String text) {}
+
+  private static final Format<Note> NOTES = Format.define("note", 1, JsonCodec.of(Note.class));
+
+  @TempDir private Path directory;
+  private final List<RedisServer> servers = new ArrayList<>();
+  private String nodeSettings;
+
+  @BeforeEach
+  void startServers() throws Exception {
+    ServerAssumptions.assumeServersInstalled();
+    for (int index = 0; index < 3; index++) {
+      servers.add(new RedisServer(directory.resolve("redis-" + index)));
+    }
+    nodeSettings =
+        "dataDirectory: data\ncoordinator: {nodes: %s}\ntable: {shards: 1, replicas: 1, nodes: %s}\n"
+            .formatted(
+                TestCluster.formatNodes("coordinator", 1), TestCluster.formatNodes("table", 1));
+  }
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(RedisServer::close);
+  }
+
+  @Test
+  void keepsCacheOnlyEntriesThroughRollingRestart() throws Exception {
+    try (TestCluster cluster = createCluster(servers).startAllNodes();
+        Phasegate client = cluster.connectClient("shop", NOTES)) {
+      Cache<Note> cache = client.getCache(NOTES);
+      int entryCount = 600;
+      for (int index = 0; index < entryCount; index++) {
+        cache.set("key:" + index, new Note("first")).getOrThrow();
+      }
+
+      for (int serverIndex = 0; serverIndex < servers.size(); serverIndex++) {
+        RedisServer server = servers.get(serverIndex);
+        server.restart();
+        cache.delete("key:" + serverIndex).getOrThrow();
+        cache.set("key:" + (3 + serverIndex), new Note("second")).getOrThrow();
+        TestCluster.waitUntil(
+            () -> server.sendCommand("HEXISTS phasegate:v1:control ready_run_id").equals(":1"));
+      }
+
+      for (int index = 0; index < entryCount; index++) {
+        assertThat(cache.get("key:" + index).getOrThrow().map(Note::text).orElse("deleted"))
+            .isEqualTo(index < 3 ? "deleted" : index < 6 ? "second" : "first");
+      }
+    }
+  }
+
+  @Test
+  void reportsErrorOfEachServerInStatus() throws Exception {
+    try (TestCluster cluster = createCluster(servers).startAllNodes()) {
+      TestCluster.waitUntil(
+          () ->
+              servers.get(0).sendCommand("HEXISTS phasegate:v1:control ready_run_id").equals(":1"));
+      servers.get(0).sendCommand("CONFIG SET maxmemory 1");
+      TestCluster.waitUntil(() -> cluster.runSuccessfully("status").contains("OOM"));
+
+      servers.get(0).sendCommand("CONFIG SET maxmemory 0");
+      servers.get(1).kill();
+      servers.get(2).restart();
+      TestCluster.waitUntil(
+          () -> cluster.runSuccessfully("status").contains("is copying the entries of its peers"));
+
+      servers.get(1).restart();
+      TestCluster.waitUntil(() -> !cluster.runSuccessfully("status").contains("Store errors"));
+    }
+  }
+
+  @Test
+  void dropsEntriesOfServerThatReturnsAfterReconfiguration() throws Exception {
+    List<RedisServer> firstServers = servers.subList(0, 1);
+    try (TestCluster cluster = createCluster(firstServers).startAllNodes();
+        Phasegate client = connectCachingClient(cluster)) {
+      client.getTable(NOTES).put("a", new Note("first")).getOrThrow();
+      client.getCache(NOTES).set("login", new Note("first")).getOrThrow();
+      ReadThroughCache<Note> cache = client.getReadThroughCache(NOTES, "row:");
+      TestCluster.waitUntil(
+          () ->
+              cache.get("a").getOrThrow().isPresent()
+                  && servers
+                      .get(0)
+                      .sendCommand("EXISTS phasegate:v1:entry:note:row:a")
+                      .equals(":1"));
+    }
+    try (TestCluster cluster = reconfigureCluster(servers.subList(1, 2));
+        Phasegate client = connectCachingClient(cluster)) {
+      client.getTable(NOTES).put("a", new Note("second")).getOrThrow();
+      client.getCache(NOTES).delete("login").getOrThrow();
+    }
+
+    try (TestCluster cluster = reconfigureCluster(firstServers);
+        Phasegate client = connectCachingClient(cluster)) {
+      assertThat(client.getReadThroughCache(NOTES, "row:").get("a").getOrThrow())
+          .contains(new Note("second"));
+      assertThat(client.getCache(NOTES).get("login").getOrThrow()).isEmpty();
+    }
+  }
+
+  private TestCluster createCluster(List<RedisServer> cacheServers) throws IOException {
+    return new TestCluster(
+        Files.writeString(
+            directory.resolve("cluster.yaml"),
+            "%scache: {type: redis, options: {servers: %s}}\n"
+                .formatted(
+                    nodeSettings,
+                    cacheServers.stream().map(server -> "'" + server.getUri() + "'").toList())));
+  }
+
+  private TestCluster reconfigureCluster(List<RedisServer> cacheServers) throws Exception {
+    TestCluster cluster = createCluster(cacheServers);
+    cluster.runSuccessfully("cluster reconfigure");
+    return cluster.startAllNodes();
+  }
+
+  private static Phasegate connectCachingClient(TestCluster cluster) {
+    return Phasegate.builder()
+        .clusterFile(cluster.clusterFile)
+        .service("shop")
+        .buildName("1")
+        .cacheBinding(NOTES, NOTES, "row:")
+        .connect();
+  }
+}
