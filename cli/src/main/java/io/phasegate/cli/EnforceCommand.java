@@ -4,6 +4,7 @@ import com.google.protobuf.util.Structs;
 import com.google.protobuf.util.Values;
 import io.phasegate.client.cache.CacheQuorum;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.BoundKeys;
 import io.phasegate.core.store.Stores;
 import io.phasegate.membership.AdminClient;
 import io.phasegate.protocol.CacheBinding;
@@ -73,7 +74,7 @@ final class EnforceCommand extends OperatorCommand {
           keys.add(
               CacheKey.newBuilder()
                   .setFormat(binding.getCacheFormat())
-                  .setKey(binding.getKeyPrefix() + row.getKey())
+                  .setKey(BoundKeys.createCacheKey(fence, binding.getKeyPrefix(), row.getKey()))
                   .build());
         }
       }

@@ -21,6 +21,14 @@ public final class HeapStateMachine<R> implements StateMachine<R> {
     /** Applies a command of the entry at {@code index}, on the group's loop. Deterministic. */
     R applyCommand(long index, ByteString command);
 
+    /** See {@link StateMachine#loadRecoveryId}. */
+    default int loadRecoveryId() {
+      return 0;
+    }
+
+    /** See {@link StateMachine#setRecoveryId}. */
+    default void setRecoveryId(int recoveryId) {}
+
     /** Serializes the state, on the group's loop. */
     ByteString serializeState();
 
@@ -46,6 +54,16 @@ public final class HeapStateMachine<R> implements StateMachine<R> {
       LOGGER.warn("Ignoring file={} because its checksum does not match", file);
     }
     return appliedIndex;
+  }
+
+  @Override
+  public int loadRecoveryId() {
+    return state.loadRecoveryId();
+  }
+
+  @Override
+  public void setRecoveryId(int recoveryId) {
+    state.setRecoveryId(recoveryId);
   }
 
   @Override

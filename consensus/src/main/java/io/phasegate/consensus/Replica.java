@@ -372,7 +372,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
   }
 
   private RestartRecovery createRecovery() {
-    return new RestartRecovery(group, this::createReport, floor -> restartEngine(floor.term()));
+    return new RestartRecovery(group, this::createReport, this::restartEngine);
   }
 
   /** Runs {@code task} unless the replica has stopped, and stops the replica if it throws. */

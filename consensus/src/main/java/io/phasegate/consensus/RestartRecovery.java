@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,7 @@ final class RestartRecovery {
 
   private final GroupContext group;
   private final Supplier<ReplicaReport> localReport;
-  private final Consumer<VoteFloor> firstFloorListener;
+  private final IntConsumer engineStarter;
   private @Nullable VoteFloor floor;
   private String waitReason = "waiting for the reports of the other replicas";
   private boolean surveyed;
@@ -45,13 +45,12 @@ final class RestartRecovery {
   private boolean barrierRequested;
   private boolean complete;
 
+  /** {@code engineStarter} starts or restarts the engine in at least the given term. */
   RestartRecovery(
-      GroupContext group,
-      Supplier<ReplicaReport> localReport,
-      Consumer<VoteFloor> firstFloorListener) {
+      GroupContext group, Supplier<ReplicaReport> localReport, IntConsumer engineStarter) {
     this.group = group;
     this.localReport = localReport;
-    this.firstFloorListener = firstFloorListener;
+    this.engineStarter = engineStarter;
   }
 
   void surveyPeers() {
@@ -89,10 +88,17 @@ final class RestartRecovery {
   /** Exempts the next survey from the restart rule. Returns whether the replica was waiting. */
   boolean trustDisk() {
     trusted = !complete;
-    if (trusted) {
-      clearDataLoss();
-    }
     return trusted;
+  }
+
+  /** One record, so that no peer proceeds on this replica's report without the new term. */
+  private void beginRecoveryTerm(List<ReplicaReport> reports) {
+    int recoveryId = RecoveryTerms.getRecoveryId(VoteFloor.fromReports(reports).term()) + 1;
+    int term = RecoveryTerms.getFirstTerm(recoveryId);
+    group.log().saveState(group.log().getState().toBuilder().setTerm(term).setDataLost(false));
+    if (floor != null) {
+      engineStarter.accept(term);
+    }
   }
 
   private void clearDataLoss() {
@@ -109,6 +115,9 @@ final class RestartRecovery {
     Optional<String> reason =
         group.host().options().restartRule().findWaitReason(reports, silentNodeIds);
     if (trusted || (reason.isEmpty() && surveyed)) {
+      if (trusted && !complete) {
+        beginRecoveryTerm(reports);
+      }
       trusted = false;
       adoptFloor(reports);
       requestEntryIfStalled(reports);
@@ -170,7 +179,7 @@ final class RestartRecovery {
         "catching up to logTerm=%d, logIndex=%d"
             .formatted(floor.position().getTerm(), floor.position().getIndex());
     if (first) {
-      firstFloorListener.accept(floor);
+      engineStarter.accept(floor.term());
     }
     checkCompletion();
   }

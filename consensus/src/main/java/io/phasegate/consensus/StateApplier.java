@@ -61,6 +61,10 @@ final class StateApplier<R> {
       state.setBaseTerm(log.getTerm(log.getLastIndex()));
       log.resetLog(state.setBaseIndex(storedIndex).setRequiredAppliedIndex(storedIndex));
     }
+    int minimumTerm = RecoveryTerms.getFirstTerm(stateMachine.loadRecoveryId());
+    if (log.getState().getTerm() < minimumTerm) {
+      log.saveState(log.getState().toBuilder().setTerm(minimumTerm));
+    }
     setDurableIndexes(Math.max(storedIndex, log.getBaseIndex()), storedIndex);
   }
 
@@ -95,6 +99,7 @@ final class StateApplier<R> {
       return;
     }
     appliedIndex = index;
+    stateMachine.setRecoveryId(RecoveryTerms.getRecoveryId(log.getTerm(index)));
     List<ByteString> commands = log.readEntry(index).getCommandsList();
     if (!commands.isEmpty()) {
       stateMachine.applyEntry(index, commands, resultConsumer);

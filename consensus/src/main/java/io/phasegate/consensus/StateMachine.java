@@ -21,6 +21,21 @@ public interface StateMachine<R> {
   long loadAppliedIndex();
 
   /**
+   * Returns the highest ID of {@link #setRecoveryId} that the stored state records, so that a later
+   * recovery gets a higher one even if the log is lost. Called after {@link #loadAppliedIndex}.
+   */
+  default int loadRecoveryId() {
+    return 0;
+  }
+
+  /**
+   * Called on the group's loop before each committed entry, also one without commands. {@code
+   * recoveryId} starts at 0, and rises when an operator has trusted a disk: committed entries may
+   * then be missing from the state.
+   */
+  default void setRecoveryId(int recoveryId) {}
+
+  /**
    * Applies one committed entry atomically, on the group's loop, and passes the result of each
    * command to {@code resultConsumer}, in order, as soon as it is known. Must be deterministic; a
    * refusal is a result. Indexes ascend, with gaps.

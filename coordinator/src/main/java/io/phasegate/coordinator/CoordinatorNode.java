@@ -25,6 +25,7 @@ public final class CoordinatorNode implements NodeService {
   private final Stores stores;
   private final WorkerPool hookPool;
   private final RaftHost host;
+  private final Replica replica;
   private final NodeMember member;
 
   private CoordinatorNode(
@@ -41,11 +42,12 @@ public final class CoordinatorNode implements NodeService {
             .createWorkerPool("orchestrator-hook", OrchestratorHook.MAX_CONCURRENT_CALLS);
     OrchestratorHook hook = hookFactory.apply(hookPool);
     host = RaftHost.open(context, disk, raftOptions);
-    Replica replica =
+    replica =
         new Replica(
             context,
             host,
             disk,
+            stores,
             term -> {
               termListener.accept(term);
               return new Leader(context, term, stores, hook);
@@ -105,7 +107,7 @@ public final class CoordinatorNode implements NodeService {
 
   @Override
   public Optional<String> findUnreadyReason() {
-    return host.findUnreadyReason();
+    return host.findUnreadyReason().or(replica::findRecoveryWaitReason);
   }
 
   @Override

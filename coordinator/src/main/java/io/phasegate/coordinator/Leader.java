@@ -13,6 +13,7 @@ import io.phasegate.coordinator.liveness.FailureDetector;
 import io.phasegate.coordinator.liveness.NodeRoster;
 import io.phasegate.coordinator.liveness.NonMemberMonitor;
 import io.phasegate.coordinator.liveness.Prober;
+import io.phasegate.coordinator.recovery.RecoveryMonitor;
 import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.state.Member;
 import io.phasegate.coordinator.state.MembershipListener;
@@ -112,6 +113,7 @@ final class Leader implements MembershipListener, AutoCloseable {
     health = new HealthMonitor(term, roster, detector, stores.getAll());
     schemaMonitor = SchemaMonitor.start(term, stores);
     statusReporter = new StatusReporter(term, roster, detector, barrier, links, backfill);
+    RecoveryMonitor.start(term, stores.getAll());
     state.getMembers().setListener(this);
     term.setEvaluator(this::evaluateState);
     evaluateState();

@@ -3,7 +3,9 @@ package io.phasegate.coordinator;
 import io.phasegate.consensus.HeapStateMachine;
 import io.phasegate.consensus.RaftGroup;
 import io.phasegate.consensus.RaftHost;
+import io.phasegate.coordinator.log.CoordinatorRecovery;
 import io.phasegate.coordinator.log.LogCommand;
+import io.phasegate.coordinator.recovery.FenceSurvey;
 import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.term.CommandLog;
 import io.phasegate.coordinator.term.LeaderTerm;
@@ -11,6 +13,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterIdentities;
 import io.phasegate.core.runtime.Disk;
 import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.core.store.Stores;
 import io.phasegate.protocol.AdminResult;
 import io.phasegate.protocol.ClusterIdentity;
 import io.phasegate.protocol.Empty;
@@ -19,6 +22,7 @@ import io.phasegate.protocol.Failure;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.Priority;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,17 +34,26 @@ final class Replica implements CommandLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
   private static final int GROUP_ID = 0;
   private static final Duration BEGIN_TERM_RETRY_DELAY = Duration.ofMillis(100);
+  private static final String RECOVERY_REASON =
+      "the coordinator was recovered from older state, and waits for the fence of every shard";
 
   private final NodeContext context;
+  private final Stores stores;
   private final Function<LeaderTerm, Leader> leaderFactory;
   private final ReplicatedState replicatedState = new ReplicatedState(this::handleAppliedCommand);
   private final RaftGroup<CompletableFuture<AdminResult>> group;
   private @Nullable Leader leader;
   private long leadershipChangeCount;
+  private volatile @Nullable String recoveryWaitReason;
 
   Replica(
-      NodeContext context, RaftHost host, Disk disk, Function<LeaderTerm, Leader> leaderFactory) {
+      NodeContext context,
+      RaftHost host,
+      Disk disk,
+      Stores stores,
+      Function<LeaderTerm, Leader> leaderFactory) {
     this.context = context;
+    this.stores = stores;
     this.leaderFactory = leaderFactory;
     this.group =
         host.addGroup(
@@ -55,8 +68,17 @@ final class Replica implements CommandLog {
     return group.getLoop();
   }
 
-  /** Returns the leader's services, or throws NOT_LEADER. Call it on the loop. */
+  /** Returns why this replica leads the Raft group but cannot serve. Thread-safe. */
+  Optional<String> findRecoveryWaitReason() {
+    return Optional.ofNullable(recoveryWaitReason);
+  }
+
+  /** Returns the leader's services, or throws NOT_LEADER or UNAVAILABLE. Call it on the loop. */
   Leader getLeader() {
+    String waitReason = recoveryWaitReason;
+    if (waitReason != null) {
+      throw new PhasegateException(ErrorCode.UNAVAILABLE, waitReason);
+    }
     if (leader == null) {
       throw new PhasegateException(
           Failure.newBuilder()
@@ -89,13 +111,16 @@ final class Replica implements CommandLog {
   }
 
   private void handleAppliedCommand() {
-    if (leader != null) {
+    if (leader != null && replicatedState.isSuspended()) {
+      handleLeadershipChange(/* isLeader= */ true);
+    } else if (leader != null) {
       leader.getTerm().requestEvaluation();
     }
   }
 
   private void handleLeadershipChange(boolean isLeader) {
     leadershipChangeCount++;
+    recoveryWaitReason = null;
     if (leader != null) {
       leader.close();
       leader = null;
@@ -105,8 +130,38 @@ final class Replica implements CommandLog {
     }
   }
 
+  private void recoverState(long changeCount) {
+    if (recoveryWaitReason == null) {
+      recoveryWaitReason = RECOVERY_REASON;
+    }
+    CoordinatorRecovery.Builder recovery =
+        CoordinatorRecovery.newBuilder().setRecoveryId(replicatedState.getLogRecoveryId());
+    FenceSurvey.readHighestFence(stores, replicatedState.getState().getSteps().getCommittedState())
+        .thenCompose(
+            fence -> appendCommand(LogCommand.newBuilder().setRecovery(recovery.setFence(fence))))
+        .whenCompleteAsync(
+            (result, error) -> {
+              if (error != null && changeCount == leadershipChangeCount) {
+                recoveryWaitReason =
+                    RECOVERY_REASON
+                        + "; "
+                        + PhasegateException.from(error).getFailure().getMessage();
+              }
+              getLoop().schedule(BEGIN_TERM_RETRY_DELAY, () -> beginTerm(changeCount));
+            },
+            getLoop());
+  }
+
   /** Appends a command first, which numbers this term's rounds above those of earlier leaders. */
   private void beginTerm(long changeCount) {
+    if (changeCount != leadershipChangeCount) {
+      return;
+    }
+    if (replicatedState.isSuspended()) {
+      recoverState(changeCount);
+      return;
+    }
+    recoveryWaitReason = null;
     ClusterIdentity identity =
         ClusterIdentities.createIdentity(
             context.cluster(), context.environment().nextSecureRandomLong() | 1);

@@ -8,12 +8,14 @@ import io.phasegate.coordinator.log.LogCommand;
 import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.AdminResult;
+import io.phasegate.protocol.ErrorCode;
 import java.util.concurrent.CompletableFuture;
 
 /** Adapts {@link CoordinatorState} to the Raft log and its snapshots. */
 final class ReplicatedState implements HeapStateMachine.State<CompletableFuture<AdminResult>> {
   private final Runnable applyListener;
   private CoordinatorState state = new CoordinatorState();
+  private int logRecoveryId;
 
   ReplicatedState(Runnable applyListener) {
     this.applyListener = applyListener;
@@ -23,11 +25,38 @@ final class ReplicatedState implements HeapStateMachine.State<CompletableFuture<
     return state;
   }
 
+  int getLogRecoveryId() {
+    return logRecoveryId;
+  }
+
+  /** Returns whether the state may lack committed commands, and so accepts only a recovery. */
+  boolean isSuspended() {
+    return logRecoveryId != state.getRecoveryId() || state.isBehindStores();
+  }
+
+  @Override
+  public int loadRecoveryId() {
+    return state.getRecoveryId();
+  }
+
+  @Override
+  public void setRecoveryId(int recoveryId) {
+    logRecoveryId = recoveryId;
+  }
+
   /** Returns a completed future with the command's result or refusal. */
   @Override
   public CompletableFuture<AdminResult> applyCommand(long index, ByteString command) {
     try {
-      AdminResult result = state.applyCommand(LogCommand.parseFrom(command));
+      LogCommand parsed = LogCommand.parseFrom(command);
+      if (isSuspended() != parsed.hasRecovery()) {
+        throw new PhasegateException(
+            ErrorCode.UNAVAILABLE,
+            isSuspended()
+                ? "the coordinator was recovered from older state, and is reading the shards' fences"
+                : "the coordinator needs no recovery");
+      }
+      AdminResult result = state.applyCommand(parsed);
       applyListener.run();
       return CompletableFuture.completedFuture(result);
     } catch (PhasegateException refusal) {

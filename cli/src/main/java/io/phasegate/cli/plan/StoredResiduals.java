@@ -2,6 +2,7 @@ package io.phasegate.cli.plan;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.BoundKeys;
 import io.phasegate.core.store.Stores;
 import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.Envelope;
@@ -115,7 +116,9 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
                 binding ->
                     CacheKey.newBuilder()
                         .setFormat(binding.getCacheFormat())
-                        .setKey(binding.getKeyPrefix() + reader.readKey(record))
+                        .setKey(
+                            BoundKeys.createCacheKey(
+                                state, binding.getKeyPrefix(), reader.readKey(record)))
                         .build())
             .toList();
     try {

@@ -1,6 +1,7 @@
 package io.phasegate.client.cache;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.core.store.BoundKeys;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.CommitRequest;
@@ -43,7 +44,8 @@ public record CommittedRows(CommitRequest request, CommitResponse response) {
     for (CacheBinding binding : state.getCacheBindingsList()) {
       if (binding.getTableFormat().equals(write.getFormat())
           && binding.getCacheFormat().equals(write.getFormat())
-          && key.getKey().equals(binding.getKeyPrefix() + write.getKey())) {
+          && key.getKey()
+              .equals(BoundKeys.createCacheKey(state, binding.getKeyPrefix(), write.getKey()))) {
         return true;
       }
     }

@@ -9,6 +9,7 @@ import io.phasegate.client.result.ReadResult;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Futures;
+import io.phasegate.core.store.BoundKeys;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
@@ -73,7 +74,8 @@ public final class ReadThroughCache<T> {
         Destination.forKey(
             OperationType.CACHE_READ, source.tableFormat, rowKey, source.getShardCount()),
         attempt ->
-            isBindingComplete(attempt.state()) && Limits.isWithinKeyLimit(keyPrefix + rowKey)
+            isBindingComplete(attempt.state())
+                    && Limits.isWithinKeyLimit(createCacheKey(attempt, rowKey))
                 ? readEntry(attempt, rowKey, 1)
                 : readRow(attempt, rowKey, null),
         error -> new Lookup<>(ReadResult.fromError(error), false));
@@ -81,6 +83,9 @@ public final class ReadThroughCache<T> {
 
   /** Until the binding's step is complete, a writer of an older epoch may skip the invalidation. */
   private boolean isBindingComplete(FleetState state) {
+    if (state.getCacheSuspended() || state.getCacheKeyEpoch() > runner.getCompletedEpoch()) {
+      return false;
+    }
     for (CacheBinding binding : state.getCacheBindingsList()) {
       if (binding.getTableFormat().equals(source.tableFormat.getName())
           && binding.getCacheFormat().equals(source.cacheFormat.getName())
@@ -95,7 +100,7 @@ public final class ReadThroughCache<T> {
     return quorum.readEntry(
         attempt,
         source.cacheFormat,
-        keyPrefix + rowKey,
+        createCacheKey(attempt, rowKey),
         ReadRules::isRowReadDecided,
         replies -> handleReplies(attempt, rowKey, replies, readCount),
         failure -> readRow(attempt, rowKey, null));
@@ -111,7 +116,8 @@ public final class ReadThroughCache<T> {
       replies.handleAllReplies(all -> refillReplicas(attempt, rowKey, all));
       return CompletableFuture.completedFuture(
           new Lookup<>(
-              decoder.decodeHit(attempt, replies.getGroup(), keyPrefix + rowKey, hit), true));
+              decoder.decodeHit(attempt, replies.getGroup(), createCacheKey(attempt, rowKey), hit),
+              true));
     }
     if (readCount < MAX_READ_COUNT
         && absentRowHashes.get(getSlot(rowKey)) != rowKey.hashCode()
@@ -168,6 +174,10 @@ public final class ReadThroughCache<T> {
             });
   }
 
+  private String createCacheKey(Attempt attempt, String rowKey) {
+    return BoundKeys.createCacheKey(attempt.state(), keyPrefix, rowKey);
+  }
+
   private static int getSlot(String rowKey) {
     return Math.floorMod(rowKey.hashCode(), ABSENT_ROW_SLOT_COUNT);
   }
@@ -190,7 +200,7 @@ public final class ReadThroughCache<T> {
                               EntryCommand.Kind.FILL,
                               attempt,
                               source.cacheFormat,
-                              keyPrefix + rowKey),
+                              createCacheKey(attempt, rowKey)),
                           attempt,
                           row,
                           value,

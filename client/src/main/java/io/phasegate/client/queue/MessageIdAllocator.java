@@ -1,6 +1,7 @@
 package io.phasegate.client.queue;
 
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.Generations;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.ProducerId;
@@ -28,6 +29,7 @@ final class MessageIdAllocator {
   private int shard;
   private long nextSequence;
   private long openedNanos;
+  private long openedGeneration;
 
   MessageIdAllocator(Environment environment, QueueStore store) {
     this.environment = environment;
@@ -47,7 +49,10 @@ final class MessageIdAllocator {
   private synchronized CompletableFuture<IdRange> reserveIds(
       RequestHeader header, int messageCount) {
     long nowNanos = environment.getMonotonicNanos();
+    long generation = Generations.getGeneration(header.getEpoch());
     if (producer == null
+        // A shard that was recovered from older state may not know the producer.
+        || generation > openedGeneration
         || producer.isCompletedExceptionally()
         || nextSequence >= MESSAGES_PER_PRODUCER
         || nowNanos - openedNanos > MAX_PRODUCER_AGE.toNanos()) {
@@ -57,6 +62,7 @@ final class MessageIdAllocator {
               OpenProducerRequest.newBuilder().setHeader(header).setShard(shard).build());
       nextSequence = 0;
       openedNanos = nowNanos;
+      openedGeneration = generation;
     }
     int allocatedShard = shard;
     long firstSequence = nextSequence;

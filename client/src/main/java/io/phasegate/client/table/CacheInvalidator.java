@@ -4,6 +4,7 @@ import io.phasegate.client.cache.CommittedRows;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.BoundKeys;
 import io.phasegate.core.store.TableRules;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.protocol.CacheBinding;
@@ -51,7 +52,7 @@ public final class CacheInvalidator {
       for (CacheBinding binding : state.getCacheBindingsList()) {
         if ((write.hasPut() || write.hasDelete())
             && binding.getTableFormat().equals(write.getFormat())) {
-          String cacheKey = binding.getKeyPrefix() + write.getKey();
+          String cacheKey = BoundKeys.createCacheKey(state, binding.getKeyPrefix(), write.getKey());
           if (!Limits.isWithinKeyLimit(cacheKey)) {
             // No reader caches this row.
             continue;

@@ -1,5 +1,6 @@
 package io.phasegate.coordinator.backfill;
 
+import io.phasegate.core.store.Generations;
 import io.phasegate.core.store.RecordPasses;
 import io.phasegate.protocol.BackfillCheckpoint;
 import io.phasegate.protocol.BackfillCommand;
@@ -100,13 +101,17 @@ final class FormatJob {
 
   /**
    * Counts again after every step while several versions are live, even if {@code target} is
-   * unchanged: a switch and its rollback can complete as one step and leave records behind.
+   * unchanged: a switch and its rollback can complete as one step and leave records behind. Also
+   * counts in each generation, because a recovered shard can hold records of any version.
    */
   void updateSettings(long newCompletedEpoch, BackfillPolicy newPolicy) {
     policy = newPolicy;
     if (pass == null
         && newCompletedEpoch > completedEpoch
-        && (completedEpoch == 0 || target.getLiveVersionsCount() > 1)) {
+        && (completedEpoch == 0
+            || target.getLiveVersionsCount() > 1
+            || Generations.getGeneration(newCompletedEpoch)
+                > Generations.getGeneration(completedEpoch))) {
       completedEpoch = newCompletedEpoch;
       shards.values().forEach(ShardJob::restartWithoutDelay);
     }

@@ -2,6 +2,7 @@ package io.phasegate.coordinator.backfill;
 
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.BoundKeys;
 import io.phasegate.protocol.BackfillCommand;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.Envelope;
@@ -126,7 +127,7 @@ record QuarantineAction(
         repair
             .addInvalidationsBuilder()
             .setFormat(binding.getCacheFormat())
-            .setKey(binding.getKeyPrefix() + found.getKey());
+            .setKey(BoundKeys.createCacheKey(state, binding.getKeyPrefix(), found.getKey()));
       }
     }
     String description =

@@ -129,6 +129,8 @@ public final class Admission {
         Optional<String> difference =
             versions
                 .findRecord(capability.getFormat(), layout.getVersion())
+                // A version that was restored from a fence of release 0.1 has no layout.
+                .filter(record -> record.getLayout().getFingerprint() != 0)
                 .flatMap(record -> Layouts.findDifference(record.getLayout(), layout));
         if (difference.isPresent()) {
           return Optional.of(

@@ -1,9 +1,11 @@
 package io.phasegate.coordinator.state;
 
 import io.phasegate.coordinator.backfill.BackfillState;
+import io.phasegate.coordinator.log.CoordinatorRecovery;
 import io.phasegate.coordinator.log.CoordinatorSnapshot;
 import io.phasegate.coordinator.log.Eviction;
 import io.phasegate.coordinator.log.LogCommand;
+import io.phasegate.core.store.Generations;
 import io.phasegate.core.store.RecordPasses;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.AdminResult;
@@ -22,6 +24,9 @@ public final class CoordinatorState {
   /** The version of log commands and snapshots. */
   public static final int ENCODING_VERSION = 1;
 
+  /** Assumed to exceed the leader changes of a generation that a recovery can lose. */
+  private static final long LOST_TERMS_PER_GENERATION = 4096;
+
   private final Steps steps;
   private final MemberRegistry members;
   private final VersionRegistry versions;
@@ -36,7 +41,10 @@ public final class CoordinatorState {
   private final FleetCommands fleetCommands;
   private final Releases releases;
   private final BackfillState backfill = new BackfillState();
+  private final RecoveryCommands recoveryCommands;
   private long termCount;
+  private int recoveryId;
+  private boolean behindStores;
 
   /**
    * Not in snapshots: only a leader reads it, and a leader has applied every command of its term.
@@ -51,6 +59,8 @@ public final class CoordinatorState {
   public CoordinatorState(CoordinatorSnapshot snapshot) {
     checkEncodingVersion(snapshot.getEncodingVersion());
     termCount = snapshot.getTermCount();
+    recoveryId = snapshot.getRecoveryId();
+    behindStores = snapshot.getBehindStores();
     steps = new Steps(snapshot.getSteps());
     members = new MemberRegistry(snapshot.getMembers());
     versions = new VersionRegistry(snapshot.getVersionsList());
@@ -64,6 +74,7 @@ public final class CoordinatorState {
     changeCommands = new ChangeCommands(steps, members, changes, transitions);
     fleetCommands = new FleetCommands(steps, members, transitions);
     releases = new Releases(steps, members, changes, admission, changeCommands);
+    recoveryCommands = new RecoveryCommands(steps, versions, changes, auditLog);
     backfill.restore(snapshot.getBackfill());
   }
 
@@ -103,7 +114,17 @@ public final class CoordinatorState {
     return admission;
   }
 
-  /** Returns the number of times that a leader has begun to serve. */
+  /** Returns the Raft log's recovery ID at the latest recovery of this state. */
+  public int getRecoveryId() {
+    return recoveryId;
+  }
+
+  /** Returns whether a shard has reported an epoch that this state has not committed. */
+  public boolean isBehindStores() {
+    return behindStores;
+  }
+
+  /** Returns a number that rises each time that a leader begins to serve. */
   public long getTermCount() {
     return termCount;
   }
@@ -165,6 +186,12 @@ public final class CoordinatorState {
       case ZERO_COUNT -> transitions.recordZeroCount(command.getZeroCount(), timeMillis);
       case BACKFILL -> applyBackfillCommand(command.getBackfill(), timeMillis);
       case WINDOW_PROGRESS -> releases.recordProgress(command.getWindowProgress());
+      case NEW_GENERATION ->
+          recoveryCommands.recoverShards(
+              command.getNewGeneration().getIncludesTableShard(), timeMillis);
+      case OBSERVED_FENCE_EPOCH ->
+          behindStores |= command.getObservedFenceEpoch() > steps.getCommittedEpoch();
+      case RECOVERY -> recoverState(command.getRecovery(), timeMillis);
       case ADMIN -> result = applyAdminCommand(command);
       case ACTION_NOT_SET ->
           throw new IllegalStateException("the log has a command that this release does not know");
@@ -179,6 +206,8 @@ public final class CoordinatorState {
         .addTo(CoordinatorSnapshot.newBuilder())
         .setEncodingVersion(ENCODING_VERSION)
         .setTermCount(termCount)
+        .setRecoveryId(recoveryId)
+        .setBehindStores(behindStores)
         .setSteps(steps.toSnapshot())
         .setMembers(members.toSnapshot())
         .addAllVersions(versions.getRecords())
@@ -187,6 +216,17 @@ public final class CoordinatorState {
         .addAllRecentRequestIds(recentRequestIds.toList())
         .setBackfill(backfill.toSnapshot())
         .build();
+  }
+
+  private void recoverState(CoordinatorRecovery recovery, long timeMillis) {
+    long previousGeneration = Generations.getGeneration(steps.getCommittedEpoch());
+    recoveryCommands.recoverCoordinator(recovery.getFence(), timeMillis);
+    // Members remember round and check IDs, and cache replicas start numbers, of the lost terms.
+    termCount +=
+        LOST_TERMS_PER_GENERATION
+            * (Generations.getGeneration(steps.getCommittedEpoch()) - previousGeneration);
+    recoveryId = recovery.getRecoveryId();
+    behindStores = false;
   }
 
   private void applyBackfillCommand(BackfillCommand command, long timeMillis) {

@@ -95,6 +95,7 @@ final class StepTransitions {
         default -> {}
       }
     }
+    RecoveryCommands.resumeCacheIfDue(steps);
     changes.listChangingFormats().forEach(format -> advanceDrainedChanges(format, timeMillis));
   }
 

@@ -5,6 +5,7 @@ import io.phasegate.coordinator.log.Operation;
 import io.phasegate.coordinator.log.Proposal;
 import io.phasegate.coordinator.log.StepsSnapshot;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.Generations;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
@@ -132,11 +133,36 @@ public final class Steps {
 
   /** Commits {@code state} as the next epoch. A proposal named that epoch, so it is cancelled. */
   void commitState(FleetState.Builder state, List<Operation> operations) {
+    commitState(state, getCommittedEpoch() + 1, operations);
+  }
+
+  private void commitState(FleetState.Builder state, long epoch, List<Operation> operations) {
     cancelProposal();
-    committedState = state.setEpoch(getCommittedEpoch() + 1).build();
+    committedState = state.setEpoch(epoch).build();
     for (Operation operation : operations) {
       incompleteOperations.add(operation.toBuilder().setEpoch(getCommittedEpoch()).build());
     }
+  }
+
+  /** Commits {@code state} as the first epoch of {@code generation}. */
+  void commitGeneration(FleetState.Builder state, long generation) {
+    commitState(
+        state,
+        Generations.getFirstEpoch(generation),
+        List.of(Operation.newBuilder().setKind(Operation.Kind.REGISTER).build()));
+    // A shard ignores a proposal with a lower ID than that of a lost one.
+    proposalId = Math.max(proposalId, Generations.getSequenceFloor(getCommittedEpoch()));
+  }
+
+  /** Takes {@code storedFence}, which is above the committed epoch, from a shard. */
+  void restoreFence(FleetState storedFence) {
+    if (!storedFence.getCacheReplicaMap().equals(committedState.getCacheReplicaMap())) {
+      incompleteOperations.removeIf(Operation::hasReplacement);
+    }
+    committedState = storedFence;
+    fence = storedFence;
+    // The backfill has no target until the next step is complete.
+    completedState = FleetState.getDefaultInstance();
   }
 
   /** Ignores an epoch that is no longer the committed one, whose adoption is still to come. */

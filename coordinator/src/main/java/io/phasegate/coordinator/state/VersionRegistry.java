@@ -2,6 +2,7 @@ package io.phasegate.coordinator.state;
 
 import io.phasegate.coordinator.log.VersionRecord;
 import io.phasegate.coordinator.log.ZeroCount;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.VersionLayout;
 import java.util.Collection;
 import java.util.Comparator;
@@ -80,6 +81,16 @@ public final class VersionRegistry {
         .filter(record -> !record.getDrained() && record.getUnwrittenSinceEpoch() != 0)
         .filter(record -> record.getUnwrittenSinceEpoch() <= count.getFenceEpoch())
         .isPresent();
+  }
+
+  /** Discards what is known about records, so that only a count from {@code epoch} on is proof. */
+  void discardZeroCounts(String format, FormatState state, long epoch) {
+    for (int version : state.getLiveVersionsList()) {
+      putRecord(
+          getRecord(format, version).toBuilder()
+              .clearDrained()
+              .setUnwrittenSinceEpoch(version == state.getWriteVersion() ? 0 : epoch));
+    }
   }
 
   void recordZeroCount(ZeroCount count) {

@@ -9,6 +9,7 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.ShardControlState;
 import io.phasegate.protocol.UnregisteredProcess;
 import java.util.List;
@@ -140,6 +141,18 @@ public final class FenceRules {
       next.clearConfirmedState();
     }
     return next.build();
+  }
+
+  /** Raises the fence, and the sequence floor to that of the request's generation. */
+  public static ShardControlState resumeShard(
+      ShardControlState control, ResumeShardRequest request) {
+    return raiseFence(control, request.getFence()).toBuilder()
+        .setRecoveryId(request.getRecoveryId())
+        .setSequenceFloor(
+            Math.max(
+                control.getSequenceFloor(),
+                Generations.getSequenceFloor(request.getFence().getEpoch())))
+        .build();
   }
 
   /**

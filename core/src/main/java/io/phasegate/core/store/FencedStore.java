@@ -11,7 +11,9 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.InspectRecordResponse;
 import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.RepairRecordRequest;
+import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.SplitRangeRequest;
@@ -75,6 +77,27 @@ public interface FencedStore extends AutoCloseable {
    * takes effect, including one that is in flight, and including after a restart or failover.
    */
   CompletableFuture<Empty> raiseFence(RaiseFenceRequest request);
+
+  /**
+   * Returns the fence, and whether the shard has found that it runs on older state. Such a shard is
+   * suspended: it accepts {@link #raiseFence}, and refuses the other operations with UNAVAILABLE.
+   * The coordinator polls each table and queue shard.
+   */
+  default CompletableFuture<RecoveryState> getRecoveryState(int shard) {
+    return CompletableFuture.completedFuture(RecoveryState.getDefaultInstance());
+  }
+
+  /**
+   * Atomically and durably applies {@link FenceRules#resumeShard}, and ends the suspension. Fails
+   * with FAILED_PRECONDITION if the shard has another recovery ID.
+   */
+  default CompletableFuture<Empty> resumeShard(ResumeShardRequest request) {
+    return raiseFence(
+        RaiseFenceRequest.newBuilder()
+            .setShard(request.getShard())
+            .setState(request.getFence())
+            .build());
+  }
 
   /** Counts a format's records by version. Zero is exact; a positive count may be an estimate. */
   CompletableFuture<VersionCounts> countVersions(CountVersionsRequest request);

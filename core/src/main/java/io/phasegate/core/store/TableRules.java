@@ -110,7 +110,7 @@ public final class TableRules {
           keys.add(
               CacheKey.newBuilder()
                   .setFormat(binding.getCacheFormat())
-                  .setKey(binding.getKeyPrefix() + row.getKey())
+                  .setKey(BoundKeys.createCacheKey(state, binding.getKeyPrefix(), row.getKey()))
                   .build());
         }
       }

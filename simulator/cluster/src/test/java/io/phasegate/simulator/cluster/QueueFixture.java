@@ -53,10 +53,18 @@ abstract class QueueFixture {
           .withVisibilityTimeout(Duration.ofSeconds(3))
           .withErrorListener(failure -> {});
 
-  final Simulation simulation = new Simulation(1);
-  final SimulatedCluster cluster =
-      new SimulatedCluster(simulation, StoreKind.TABLE, StoreKind.QUEUE, StoreKind.CACHE);
+  final Simulation simulation;
+  final SimulatedCluster cluster;
   private int workerCount;
+
+  QueueFixture() {
+    this(/* seed= */ 1);
+  }
+
+  QueueFixture(long seed) {
+    simulation = new Simulation(seed);
+    cluster = new SimulatedCluster(simulation, StoreKind.TABLE, StoreKind.QUEUE, StoreKind.CACHE);
+  }
 
   final class Worker<T> {
     final SimulatedProcess process;

@@ -13,6 +13,7 @@ import io.phasegate.membership.NodeMember;
 import io.phasegate.protocol.ConfirmProposalResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.NodeContext;
@@ -118,6 +119,9 @@ public final class CacheNode implements NodeService {
   private void registerRecoveryMethods(CopySource copySource) {
     registerMethod(CacheMethods.LIST_KEYS, copySource::listKeys);
     registerMethod(CacheMethods.FETCH_ENTRIES, copySource::fetchEntries);
+    registerMethod(
+        StoreMethods.GET_RECOVERY_STATE,
+        request -> RecoveryState.newBuilder().setFence(fence.getHighestReceivedFence()).build());
     registerMethod(CacheMethods.GET_FENCE, request -> fence.getFence());
     registerMethod(
         CacheMethods.GET_START_NUMBER,

@@ -35,6 +35,11 @@ final class ReplicaFence {
     return fence;
   }
 
+  /** Also answers before recovery, when the result may be below the fence before the restart. */
+  FleetState getHighestReceivedFence() {
+    return fence;
+  }
+
   /** Like {@link #getFence()}, and throws unless the caller's replica map is current. */
   FleetState getFence(long generation) {
     FleetState state = getFence();

@@ -4,6 +4,8 @@ import com.google.protobuf.MessageLite;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.LeaderClient;
 import io.phasegate.rpc.RpcMethod;
@@ -63,6 +65,11 @@ public abstract class ReplicatedStoreDriver extends StoreDriver {
         environment,
         new LeaderClient(environment, channelPool, shard, config.getReplicas(shard)),
         shard);
+  }
+
+  @Override
+  public CompletableFuture<Empty> resumeShard(ResumeShardRequest request) {
+    return call(request.getShard(), StoreMethods.RESUME_SHARD, request);
   }
 
   @Override

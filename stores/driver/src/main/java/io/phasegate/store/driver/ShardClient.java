@@ -93,6 +93,10 @@ final class ShardClient {
               // The shard looks for an earlier attempt before it checks the fence, and the fence
               // only rises. So STALE_EPOCH proves that no attempt took effect, and that none will.
               PhasegateException failure = PhasegateException.from(error);
+              if (failure.getCode() == ErrorCode.HISTORY_EXPIRED) {
+                // A shard that was recovered from older state has a lower position.
+                knownPosition = null;
+              }
               throw failure.getCode() == ErrorCode.STALE_EPOCH
                   ? convertToRefusal(failure)
                   : failure;

@@ -15,6 +15,8 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.InspectRecordResponse;
 import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RecoveryState;
+import io.phasegate.protocol.RecoveryStateRequest;
 import io.phasegate.protocol.RepairRecordRequest;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
@@ -43,6 +45,14 @@ public abstract class StoreDriver implements FencedStore {
   @Override
   public CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
     return call(request.getShard(), StoreMethods.RAISE_FENCE, request);
+  }
+
+  @Override
+  public CompletableFuture<RecoveryState> getRecoveryState(int shard) {
+    return call(
+        shard,
+        StoreMethods.GET_RECOVERY_STATE,
+        RecoveryStateRequest.newBuilder().setShard(shard).build());
   }
 
   @Override

@@ -11,7 +11,10 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.InspectRecordResponse;
 import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RecoveryState;
+import io.phasegate.protocol.RecoveryStateRequest;
 import io.phasegate.protocol.RepairRecordRequest;
+import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.SplitRangeRequest;
@@ -102,6 +105,24 @@ public final class StoreMethods {
           Empty.parser(),
           Priority.FOREGROUND,
           REPAIR_ROLES);
+
+  public static final RpcMethod<RecoveryStateRequest, RecoveryState> GET_RECOVERY_STATE =
+      new RpcMethod<>(
+          418,
+          "store.getRecoveryState",
+          RecoveryStateRequest.parser(),
+          RecoveryState.parser(),
+          Priority.CONTROL,
+          ALL_ROLES);
+
+  public static final RpcMethod<ResumeShardRequest, Empty> RESUME_SHARD =
+      new RpcMethod<>(
+          419,
+          "store.resumeShard",
+          ResumeShardRequest.parser(),
+          Empty.parser(),
+          Priority.CONTROL,
+          Set.of(Role.COORDINATOR));
 
   private StoreMethods() {}
 }

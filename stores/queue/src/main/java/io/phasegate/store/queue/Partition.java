@@ -110,7 +110,7 @@ final class Partition {
       transaction.putLong(countKey, queueCount);
     }
     int messageCount = (int) (range.end() - range.start());
-    long firstSequence = state.getLastSequence() + 1;
+    long firstSequence = transaction.getNextValue(state.getLastSequence());
     // Every read precedes the payloads, because a read makes the transaction index its mutations.
     for (int index = 0; index < messageCount; index++) {
       unsettled.addSequence(firstSequence + index);
@@ -130,8 +130,20 @@ final class Partition {
             .setProducerSequence(range.start())
             .build();
     schedule.addRun(firstMessage, messageCount, request.getDelayMillis());
-    state.setLastSequence(state.getLastSequence() + messageCount);
+    state.setLastSequence(firstSequence + messageCount - 1);
     addToCounts(messageCount, 0);
+  }
+
+  /**
+   * Returns {@code message} with a delivery count above those of the deliveries that the shard may
+   * have lost. Its next delivery then fences them, and learns their steps, on every table shard.
+   */
+  QueuedMessage countLostDeliveries(QueuedMessage message) {
+    long floor = transaction.getSequenceFloor();
+    int minDeliveryCount = (int) (floor >> Integer.SIZE);
+    return message.getSequence() < floor && message.getDeliveryCount() < minDeliveryCount
+        ? message.toBuilder().setDeliveryCount(minDeliveryCount).build()
+        : message;
   }
 
   /** Returns the payload of a message, or empty if the message is settled. */

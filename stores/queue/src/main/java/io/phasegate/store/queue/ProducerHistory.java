@@ -26,7 +26,7 @@ final class ProducerHistory {
   }
 
   ProducerId openProducer(ShardTransaction transaction) {
-    long id = transaction.getLong(LAST_ID_KEY) + 1;
+    long id = transaction.getNextValue(transaction.getLong(LAST_ID_KEY));
     transaction.putLong(LAST_ID_KEY, id);
     ProducerId producer = createAssignedId(id);
     transaction.put(createKey(producer), new byte[0]);

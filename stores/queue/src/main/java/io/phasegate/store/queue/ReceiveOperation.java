@@ -81,7 +81,8 @@ final class ReceiveOperation {
       } else if (message.getAttemptCount() >= request.getMaxAttempts()) {
         partition.addDeadLetter(message, QueueRules.ATTEMPTS_EXHAUSTED_REASON);
       } else {
-        QueuedMessage delivered = QueueRules.recordDelivery(message, request);
+        QueuedMessage delivered =
+            QueueRules.recordDelivery(partition.countLostDeliveries(message), request);
         deliverable.add(new Candidate(delivered, envelope));
         hasSuspect = QueueRules.isSuspect(delivered, request.getMaxAttempts());
       }

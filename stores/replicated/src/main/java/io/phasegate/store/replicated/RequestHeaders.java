@@ -17,8 +17,10 @@ import io.phasegate.protocol.ListPendingWorkRequest;
 import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RecoveryStateRequest;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
 import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.store.driver.protocol.HistoryPositionRequest;
 import java.util.Set;
@@ -44,7 +46,9 @@ final class RequestHeaders {
           OpenProducerRequest.getDescriptor(),
           QueuePartition.getDescriptor(),
           RaiseFenceRequest.getDescriptor(),
+          RecoveryStateRequest.getDescriptor(),
           ReplayDeadLettersRequest.getDescriptor(),
+          ResumeShardRequest.getDescriptor(),
           SplitRangeRequest.getDescriptor());
 
   private RequestHeaders() {}

@@ -15,8 +15,10 @@ import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RecoveryStateRequest;
 import io.phasegate.protocol.RepairRecordRequest;
 import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.rpc.Priority;
@@ -209,6 +211,12 @@ public final class ShardOperations {
     addBackgroundRead(
         StoreMethods.SCAN_RECORDS, ScanRequest::getShard, BackfillOperations::prepareScan);
     addConversion();
+    addRead(
+        StoreMethods.GET_RECOVERY_STATE,
+        RecoveryStateRequest::getShard,
+        (transaction, request) -> RecoveryOperations.getRecoveryState(transaction));
+    addWrite(
+        StoreMethods.RESUME_SHARD, ResumeShardRequest::getShard, RecoveryOperations::resumeShard);
     addRead(StoreMethods.INSPECT_RECORD, InspectRecordRequest::getShard, repairs::inspectRecord);
     addWrite(StoreMethods.REPAIR_RECORD, RepairRecordRequest::getShard, repairs::repairRecord);
     addRead(
@@ -305,6 +313,7 @@ public final class ShardOperations {
 
   private static <Q extends Message, T> T runFenced(
       ShardTransaction transaction, Q request, BiFunction<ShardTransaction, Q, T> operation) {
+    RecoveryOperations.checkServing(transaction, request);
     RequestHeader header = findHeader(request);
     if (header != null) {
       FenceRules.checkEpoch(transaction.getFence(), header);

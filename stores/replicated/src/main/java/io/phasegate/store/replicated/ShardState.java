@@ -26,11 +26,14 @@ final class ShardState {
 
   private final KeyValueStorage storage;
   private final GroupCounts groupCounts;
-  private final RecentChanges recentChanges;
   private final RecentRequests recentRequests = new RecentRequests();
   private final Map<VersionGroup, Boolean> pagePresence = new HashMap<>();
   private volatile ShardControlState control;
   private ShardProgress progress;
+  private RecentChanges recentChanges;
+
+  /** That of the entry that was applied last, or is being applied. */
+  private int recoveryId;
 
   ShardState(KeyValueStorage storage) {
     this.storage = storage;
@@ -45,6 +48,7 @@ final class ShardState {
         storedControl == null
             ? ShardControlState.getDefaultInstance()
             : Messages.parseMessage(ShardControlState.parser(), storedControl);
+    recoveryId = (int) control.getRecoveryId();
     groupCounts = GroupCounts.load(storage);
     recentChanges = new RecentChanges(progress.getCommandSequence());
   }
@@ -91,9 +95,26 @@ final class ShardState {
     return progress;
   }
 
+  int getRecoveryId() {
+    return recoveryId;
+  }
+
+  void setRecoveryId(int recoveryId) {
+    this.recoveryId = recoveryId;
+  }
+
+  boolean isSuspended() {
+    return recoveryId != control.getRecoveryId();
+  }
+
   /** Replaces the cached control state, and returns the mutation that stores it. */
   Mutation replaceControl(ShardControlState nextControl) {
     control = nextControl;
+    if (control.getSequenceFloor() > progress.getCommandSequence()) {
+      progress = progress.toBuilder().setCommandSequence(control.getSequenceFloor()).build();
+      // A scan with a lower sequence may have read records that are lost.
+      recentChanges = new RecentChanges(control.getSequenceFloor());
+    }
     return new Mutation.Put(CONTROL_KEY, control.toByteArray());
   }
 

@@ -60,6 +60,16 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
   }
 
   @Override
+  public int loadRecoveryId() {
+    return (int) state.getControl().getRecoveryId();
+  }
+
+  @Override
+  public void setRecoveryId(int recoveryId) {
+    state.setRecoveryId(recoveryId);
+  }
+
+  @Override
   public void applyEntry(
       long index,
       List<ByteString> commands,

@@ -57,6 +57,19 @@ public final class ShardTransaction {
     return state.getProgress().getCommandSequence() + 1;
   }
 
+  /**
+   * Returns the successor of a counter's {@code lastValue}. It is also above every value that the
+   * counter had in state that the shard has lost.
+   */
+  public long getNextValue(long lastValue) {
+    return Math.max(lastValue, getSequenceFloor()) + 1;
+  }
+
+  /** Returns 0, or a number between the sequences from before and after the latest recovery. */
+  public long getSequenceFloor() {
+    return getControl().getSequenceFloor();
+  }
+
   /** Returns the leader's clock. It is the same on every replica, but can go backwards. */
   public long getWallClockMillis() {
     return wallClockMillis;

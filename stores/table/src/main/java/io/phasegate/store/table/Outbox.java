@@ -21,7 +21,7 @@ final class Outbox {
 
   /** Stores {@code messages} under consecutive sequences, and returns the first. */
   static long addMessages(ShardTransaction transaction, List<OutboxMessage> messages) {
-    long firstSequence = transaction.getLong(LAST_SEQUENCE_KEY) + 1;
+    long firstSequence = transaction.getNextValue(transaction.getLong(LAST_SEQUENCE_KEY));
     long sequence = firstSequence;
     for (OutboxMessage message : messages) {
       String format = message.getFormat();

@@ -1,0 +1,259 @@
+package io.phasegate.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.phasegate.client.queue.Message;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.consensus.RaftHost;
+import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.Change;
+import io.phasegate.protocol.Hold;
+import io.phasegate.protocol.Phase;
+import io.phasegate.protocol.PromoteChange;
+import io.phasegate.protocol.RecoveryState;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.simulator.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTest extends RecoveryFixture {
+  private final Worker<Payment> worker = new Worker<>(DUAL_BUILD);
+
+  RecoveryTest() {
+    super(/* seed= */ 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"table", "queue", "coordinator"})
+  void appliesLaterMessagesAndFollowUpsOnceAfterEachUseOfOneImage(String group) {
+    checkMessages(worker);
+    SimulatedDisk image = createImage(group);
+    checkMessages(worker);
+
+    for (int recoveryCount = 0; recoveryCount < 2; recoveryCount++) {
+      recoverFromImage(group, image);
+      checkMessages(worker);
+    }
+  }
+
+  @Test
+  void returnsNoLostOrReplacedRowFromTheCache() {
+    simulation.runFor(Duration.ofSeconds(3));
+    checkCachedRows(worker);
+    SimulatedDisk image = createImage("table");
+    checkCachedRows(worker);
+    simulation.getNetwork().dropTraffic("coordinator-1", "cache-1");
+    simulation.getNetwork().dropTraffic("coordinator-2", "cache-1");
+    simulation.getNetwork().dropTraffic("coordinator-3", "cache-1");
+
+    for (int recoveryCount = 0; recoveryCount < 2; recoveryCount++) {
+      recoverFromImage("table", image);
+      checkCachedRows(worker);
+    }
+  }
+
+  @Test
+  void refusesContractedVersionBeforeAndAfterTheCoordinatorResumesTheShard() {
+    putPaymentRows(worker);
+    long oldEpoch = getFenceEpoch();
+    SimulatedDisk image = createImage("table");
+    runUpgrade();
+    cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
+
+    trustImage("table", image);
+    assertThatThrownBy(() -> commitOldVersion(oldEpoch)).hasMessageContaining("older state");
+    cluster.getCoordinatorNodes().forEach(SimulatedNode::restart);
+    awaitRecovery();
+
+    assertThatThrownBy(() -> commitOldVersion(oldEpoch)).hasMessageContaining("STALE_EPOCH");
+    assertThatThrownBy(() -> commitOldVersion(getFenceEpoch()))
+        .hasMessageContaining("WRONG_VERSION");
+    assertThat(countRecords(StoreKind.TABLE, FORMAT)).isEqualTo(Map.of(2, (long) KEY_COUNT));
+  }
+
+  @Test
+  void countsAgainBeforeTheContract() {
+    putPaymentRows(worker);
+    SimulatedDisk image = createImage("table");
+    cluster.startChange(FORMAT, 2);
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
+    worker.stop();
+
+    recoverFromImage("table", image);
+    cluster.contractChange(FORMAT);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(getPhase()).isEqualTo(Phase.MIGRATING);
+    new Worker<>(DUAL_BUILD);
+    waitUntil(() -> getPhase() == Phase.STABLE);
+    assertThat(countRecords(StoreKind.TABLE, FORMAT)).isEqualTo(Map.of(2, (long) KEY_COUNT));
+  }
+
+  @Test
+  void findsTheStepOfALostDeliveryUnderAnotherKey() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    SimulatedDisk image = createImage("queue");
+    String firstKey = findKeyInShard(0);
+    String secondKey = findKeyInShard(1);
+    worker.handleNextMessage(
+        worker.payments,
+        OPTIONS,
+        message -> creditAccount(message, firstKey).thenCompose(QueueFixture::failHandler));
+
+    recoverFromImage("queue", image);
+    worker.handleNextMessage(
+        worker.payments, OPTIONS, message -> creditAccount(message, secondKey));
+
+    assertThat(worker.getBalance(firstKey)).isEqualTo(1);
+    assertThat(worker.getBalance(secondKey)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveredCoordinatorLearnsOfTheContract(boolean isDiskEmpty) {
+    putPaymentRows(worker);
+    SimulatedDisk image = isDiskEmpty ? new SimulatedDisk() : createImage("coordinator");
+    runUpgrade();
+    long lostEpoch = getFenceEpoch();
+
+    recoverFromImage("coordinator", image);
+
+    assertThat(getFenceEpoch()).isGreaterThan(lostEpoch);
+    checkContractIsKnown();
+  }
+
+  @Test
+  void coordinatorWhoseReplicasAreAllRestoredLearnsOfTheContract() {
+    putPaymentRows(worker);
+    Map<String, SimulatedDisk> images = createAllImages("coordinator");
+    runUpgrade();
+
+    images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
+    awaitRecovery();
+
+    checkContractIsKnown();
+  }
+
+  @Test
+  void tableWhoseReplicasAreAllRestoredToAnOlderFenceGetsANewGeneration() {
+    Map<String, SimulatedDisk> images = createAllImages("table");
+    runUpgrade();
+    checkMessages(worker);
+    checkCachedRows(worker);
+
+    images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
+    awaitRecovery();
+
+    checkMessages(worker);
+    checkCachedRows(worker);
+  }
+
+  @Test
+  void recoveredCoordinatorRebuildsALostChangeThatCanBeRolledBack() {
+    putPaymentRows(worker);
+    SimulatedDisk image = createImage("coordinator");
+    cluster.startChange(FORMAT, 2);
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
+
+    recoverFromImage("coordinator", image);
+
+    Change change = cluster.getChangeStatus(FORMAT).getChange();
+    assertThat(change.getPauseReason()).contains("recovered from older state");
+    assertThat(change.getHoldsList()).containsExactly(Hold.BEFORE_CONTRACT);
+    cluster.rollBackChange(FORMAT);
+    cluster.runUntilPhase(FORMAT, Phase.ROLLED_BACK);
+    assertThat(countRecords(StoreKind.TABLE, FORMAT)).isEqualTo(Map.of(1, (long) KEY_COUNT));
+  }
+
+  @Test
+  void recoveredCoordinatorWaitsForEveryShardAndSaysSo() {
+    SimulatedDisk image = createImage("coordinator");
+    runUpgrade();
+    List.of("queue-1", "queue-2").forEach(id -> cluster.getNode(id).getProcess().pause());
+
+    trustImage("coordinator", image);
+    simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(cluster.getCoordinatorNodes())
+        .anySatisfy(node -> assertThat(node.findUnreadyReason().orElse("")).contains("QUEUE"));
+    assertThatThrownBy(() -> new Worker<>(OLD_BUILD)).hasMessageContaining("NOT_ADMITTED");
+  }
+
+  @Test
+  void membersAnswerTheRoundsOfACoordinatorThatLostLaterTerms() {
+    SimulatedDisk image = createImage("coordinator");
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      cluster.getCoordinatorNodes().forEach(SimulatedNode::restart);
+      awaitRecovery();
+    }
+    cluster.startChange(FORMAT, 2, Hold.BEFORE_SWITCH);
+    cluster.runUntilPhase(FORMAT, Phase.EXPANDED);
+
+    recoverFromImage("coordinator", image);
+    resumeChange();
+    cluster.executeCommand(
+        AdminCommand.newBuilder().setPromote(PromoteChange.newBuilder().setFormat(FORMAT)));
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATING);
+  }
+
+  @Test
+  void newlyInitializedCoordinatorWritesNothingToStoresThatHoldData() {
+    putPaymentRows(worker);
+    runUpgrade();
+    List<RecoveryState> expectedStates = listRecoveryStates();
+
+    for (SimulatedNode node : cluster.getCoordinatorNodes()) {
+      SimulatedDisk disk = new SimulatedDisk();
+      RaftHost.bootstrapNode(disk, cluster.getConfig().dataDirectory().resolve(node.getId()));
+      node.restart(disk);
+    }
+    worker.process.kill();
+    awaitRecovery();
+    Worker<PaymentV1> oldWorker = new Worker<>(OLD_BUILD);
+    WriteResult result =
+        simulation.awaitResult(
+            oldWorker.client.getTable(OLD_BUILD).putAsync("payment-0", new PaymentV1("bob", 1)));
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThatThrownBy(result::getOrThrow).hasMessageContaining("CLUSTER_MISMATCH");
+    assertThat(listRecoveryStates()).isEqualTo(expectedStates);
+    assertThat(countRecords(StoreKind.TABLE, FORMAT)).isEqualTo(Map.of(2, (long) KEY_COUNT));
+  }
+
+  private void checkContractIsKnown() {
+    assertThatThrownBy(() -> new Worker<>(OLD_BUILD)).hasMessageContaining("NOT_ADMITTED");
+    Worker<Payment> newWorker = new Worker<>(NEW_BUILD);
+    checkMessages(newWorker);
+    checkCachedRows(newWorker);
+    assertThat(countRecords(StoreKind.TABLE, FORMAT)).isEqualTo(Map.of(2, (long) KEY_COUNT));
+  }
+
+  private Map<String, SimulatedDisk> createAllImages(String group) {
+    simulation.runFor(Duration.ofSeconds(1));
+    Map<String, SimulatedDisk> images = new TreeMap<>();
+    cluster.getNodes().stream()
+        .filter(node -> node.getId().startsWith(group))
+        .forEach(node -> images.put(node.getId(), node.getDisk().createImage()));
+    return images;
+  }
+
+  private CompletableFuture<Void> creditAccount(Message<?> message, String key) {
+    return message.runOnceAsync(key, transaction -> worker.addToBalance(transaction, key, 1));
+  }
+
+  private String findKeyInShard(int shard) {
+    return IntStream.range(0, 100)
+        .mapToObj(number -> "key-" + number)
+        .filter(key -> cluster.getStores().getTable().getShard(key) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+}
