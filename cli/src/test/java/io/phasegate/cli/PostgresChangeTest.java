@@ -112,6 +112,38 @@ class PostgresChangeTest {
   }
 
   @Test
+  void repairsColumnsOfOlderVersionToo() throws Exception {
+    try (PostgresCluster cluster = new PostgresCluster(directory)) {
+      TestCluster nodes = cluster.nodes;
+      Format<Account> accounts = defineFormat("accounts");
+      cluster.executeSql(
+          "CREATE TABLE accounts (id bigint PRIMARY KEY, mail text); INSERT INTO accounts VALUES (1, 'too long')");
+      cluster.adoptTable("accounts", RENAMED_COLUMN);
+      try (Phasegate client = cluster.createBuilder("1").format(accounts).connect()) {
+        nodes.runSuccessfully("start accounts --to 2");
+        String id =
+            await()
+                .atMost(TestCluster.TIMEOUT)
+                .until(
+                    () ->
+                        nodes
+                            .runCommand("quarantine list accounts --json")
+                            .parseJson()
+                            .findValuesAsText("id"),
+                    ids -> !ids.isEmpty())
+                .get(0);
+
+        nodes.runSuccessfully(
+            "quarantine repair accounts " + id + " " + cluster.writeFile("{\"mail\": \"kim\"}"));
+
+        assertThat(client.getTable(accounts).get("1").getOrThrow()).contains(new Account("kim"));
+        assertThat(cluster.executeSql("SELECT mail || '/' || email FROM accounts"))
+            .containsExactly("kim/kim");
+      }
+    }
+  }
+
+  @Test
   void predictsRowsThatNewColumnOrConstraintRefuses() throws Exception {
     try (PostgresCluster cluster = new PostgresCluster(directory)) {
       Format<Account> accounts = defineFormat("accounts");

@@ -4,6 +4,7 @@ import io.phasegate.core.store.TableRules;
 import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.ChangedRows;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.InboxMarkerId;
 import io.phasegate.protocol.PendingInvalidation;
 import io.phasegate.protocol.StoreKind;
 import java.sql.SQLException;
@@ -27,7 +28,24 @@ final class ChangedRowLog {
         pipeline, Sql.of("id = nullif(current_setting('phasegate.change_id', true), '')::bigint"));
   }
 
-  /** Returns the rows of {@code entries}, which are not empty and have one ID. */
+  /** Labels the rows that this transaction changes with its marker. */
+  static void addMarkerLabel(Pipeline pipeline, InboxMarkerId markerId) {
+    pipeline.addSetting("phasegate.marker_id", formatLabel(markerId));
+  }
+
+  /** Returns the rows that the transaction of a marker changed, unless they are invalidated. */
+  static List<Entry> listMarkerEntries(Pipeline pipeline, InboxMarkerId markerId)
+      throws SQLException {
+    List<Entry> entries = addQuery(pipeline, Sql.of("marker_id = $1", formatLabel(markerId)));
+    pipeline.commit();
+    return entries;
+  }
+
+  private static String formatLabel(InboxMarkerId markerId) {
+    return markerId.getSource() + "/" + markerId.getSequence() + "/" + markerId.getStep();
+  }
+
+  /** Returns the rows of {@code entries}, which are not empty, under the ID of the first. */
   static ChangedRows toChangedRows(List<Entry> entries) {
     return ChangedRows.newBuilder()
         .setInvalidationId(entries.get(0).id())

@@ -1,5 +1,6 @@
 package io.phasegate.postgres;
 
+import io.phasegate.core.config.ClusterIdentities;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.ConfirmProposalResponse;
@@ -22,6 +23,11 @@ record ControlOperations(StoreKind kind, SchemaChanges schemaChanges) {
     ShardControlState raised = FenceRules.raiseFence(catalog.control(), state);
     if (!raised.equals(catalog.control())) {
       addStateUpdate(pipeline, catalog, raised);
+      pipeline.addStatement(
+          Sql.of(
+              "UPDATE phasegate.heartbeats SET cluster_id = $1 WHERE store = $2 AND cluster_id = 0",
+              state.getCluster().getId(),
+              kind.name()));
       schemaChanges.addFenceUpdate(pipeline, catalog, state);
       pipeline.commit();
       catalog = Catalog.load(pipeline, kind);
@@ -44,6 +50,8 @@ record ControlOperations(StoreKind kind, SchemaChanges schemaChanges) {
 
   ConfirmProposalResponse confirmProposal(Pipeline pipeline, ConfirmProposalRequest request)
       throws SQLException {
+    ClusterIdentities.checkStore(
+        Catalog.load(pipeline, kind).getFence(), request.getProposedState().getCluster().getId());
     schemaChanges.prepareProposal(pipeline, request.getProposedState());
     Catalog catalog = Catalog.load(pipeline, kind);
     ShardControlState confirmed = FenceRules.confirmProposal(catalog.control(), request);

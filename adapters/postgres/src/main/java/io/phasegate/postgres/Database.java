@@ -27,6 +27,9 @@ final class Database implements AutoCloseable {
   private static final int MAX_PENDING_CALL_COUNT = 20_000;
   private static final int CONTROL_THREAD_COUNT = 2;
 
+  /** About half a second, within which the primary receives the fence of a new generation. */
+  private static final int FENCE_WAIT_ATTEMPT_COUNT = 8;
+
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration COUNT_RESPONSE_TIMEOUT = Duration.ofHours(6);
@@ -44,7 +47,9 @@ final class Database implements AutoCloseable {
   /** Whether an attempt is repeated after a failure with an unknown outcome. */
   enum Repetition {
     IDEMPOTENT,
-    AT_MOST_ONCE
+    AT_MOST_ONCE,
+    /** Not even after a refusal, because the caller polls. */
+    NEVER
   }
 
   /** One attempt of a call. */
@@ -89,6 +94,10 @@ final class Database implements AutoCloseable {
     Thread thread = new Thread(task, "postgres-completion");
     thread.setDaemon(true);
     return thread;
+  }
+
+  Environment getEnvironment() {
+    return environment;
   }
 
   <R> CompletableFuture<R> submitCall(
@@ -212,7 +221,9 @@ final class Database implements AutoCloseable {
         }
         return work.run(connection);
       } catch (SQLException e) {
-        if (SqlErrors.isConnectionLoss(e) || SqlErrors.isStandby(e)) {
+        if (SqlErrors.isConnectionLoss(e)
+            || SqlErrors.isWrongServer(e)
+            || (SqlErrors.isOlderGeneration(e) && failureCount >= FENCE_WAIT_ATTEMPT_COUNT)) {
           // After a restart or a failover, the other connections are broken and the server can
           // differ.
           prepared = false;
@@ -227,7 +238,9 @@ final class Database implements AutoCloseable {
     private void handleFailure(PhasegateException failure) {
       lastFailure = failure;
       outcomeUnknown |= failure.isOutcomeUnknown();
-      if (failure.isRetryable() && (!outcomeUnknown || repetition == Repetition.IDEMPOTENT)) {
+      if (failure.isRetryable()
+          && repetition != Repetition.NEVER
+          && (!outcomeUnknown || repetition == Repetition.IDEMPOTENT)) {
         long backoffMillis = Math.min(MAX_BACKOFF_MILLIS, BACKOFF_STEP_MILLIS * failureCount++);
         environment.schedule(Duration.ofMillis(backoffMillis), this::submitAttempt);
       } else {

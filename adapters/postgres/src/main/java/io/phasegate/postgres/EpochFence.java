@@ -37,7 +37,7 @@ record EpochFence(StoreKind kind) {
             """
         pg_locks WHERE locktype = 'advisory' AND objsubid = 2 AND mode = 'ShareLock' AND granted
           AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-          AND classid = $1 AND objid::bigint < $2
+          AND classid = $1 AND (($2 - objid::bigint) & 2147483647) BETWEEN 1 AND 1073741824
         """,
             getSequenceId(),
             epoch);

@@ -3,12 +3,14 @@ package io.phasegate.postgres;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.FenceRules;
+import io.phasegate.core.store.Generations;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RequestHeader;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 
 /**
@@ -16,11 +18,14 @@ import java.util.List;
  * fence is above that of {@code catalog}, so checks against {@code catalog} are atomic with it.
  */
 record FencedSession(Pipeline pipeline, Catalog catalog, RequestHeader header) {
-  static FencedSession open(Connection connection, Catalog catalog, RequestHeader header) {
+  static FencedSession open(Connection connection, Catalog catalog, RequestHeader header)
+      throws SQLException {
     FenceRules.checkEpoch(catalog.getFence(), header);
-    Sql check =
-        new EpochFence(catalog.kind())
-            .createCheck(header.getEpoch(), catalog.getFence().getEpoch());
+    long fenceEpoch = catalog.getFence().getEpoch();
+    if (Generations.getGeneration(header.getEpoch()) > Generations.getGeneration(fenceEpoch)) {
+      throw SqlErrors.createGenerationError(fenceEpoch, header.getEpoch());
+    }
+    Sql check = new EpochFence(catalog.kind()).createCheck(header.getEpoch(), fenceEpoch);
     return new FencedSession(new Pipeline(connection, List.of(check)), catalog, header);
   }
 

@@ -57,7 +57,23 @@ final class FieldColumns implements PayloadColumns {
   public Sql getReadExpression() {
     return Sql.of(
         "convert_to(CASE t.phasegate_version $1 END, 'UTF8')",
-        Sql.join(" ", versions.stream().map(this::createReadCase)));
+        Sql.join(
+            " ",
+            mapping.versions().keySet().stream()
+                .filter(this::isReadable)
+                .map(this::createReadCase)));
+  }
+
+  /** A restored table can hold rows of a version that is no longer live. */
+  private boolean isReadable(int version) {
+    return types.keySet().containsAll(mapping.getColumnTypes(List.of(version)).keySet());
+  }
+
+  /** The expression for a version that is not live stays valid after its columns are dropped. */
+  private Sql readColumn(int version, String column) {
+    return versions.contains(version)
+        ? Sql.of("t.$1", Sql.quoteIdentifier(column))
+        : Sql.of("to_json(t.*) -> $1::text", column);
   }
 
   private Sql createReadCase(int version) {
@@ -67,8 +83,8 @@ final class FieldColumns implements PayloadColumns {
                 .map(
                     field ->
                         Sql.of(
-                            "t.$1 AS $2",
-                            Sql.quoteIdentifier(field.getValue().column()),
+                            "$1 AS $2",
+                            readColumn(version, field.getValue().column()),
                             Sql.quoteIdentifier(field.getKey())));
     return Sql.of(
         "WHEN $1 THEN (SELECT to_json(fields.*)::text FROM (SELECT $2) fields)",

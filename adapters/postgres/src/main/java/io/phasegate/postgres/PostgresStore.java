@@ -16,8 +16,10 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.InspectRecordResponse;
 import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.RepairRecordRequest;
 import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.SplitRangeRequest;
@@ -35,12 +37,14 @@ import org.jspecify.annotations.Nullable;
 abstract class PostgresStore implements FencedStore {
   private final Database database;
   private final ControlOperations control;
+  private final DatabaseRecovery recovery;
   private final HeapScanner scanner = new HeapScanner();
   private volatile @Nullable Catalog cachedCatalog;
 
   PostgresStore(Database database, StoreKind kind, SchemaChanges schemaChanges) {
     this.database = database;
     this.control = new ControlOperations(kind, schemaChanges);
+    this.recovery = new DatabaseRecovery(kind, database.getEnvironment());
   }
 
   /** Returns the tables with records of {@code format}. Locators contain an index in this list. */
@@ -82,8 +86,45 @@ abstract class PostgresStore implements FencedStore {
 
   @Override
   public final CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
-    return callUnfenced(
-        CallClass.CONTROL, pipeline -> control.raiseFence(pipeline, request.getState()));
+    recovery.recordFenceRequest(request);
+    return callUnchecked(
+        CallClass.CONTROL,
+        Repetition.IDEMPOTENT,
+        pipeline -> {
+          recovery.checkDatabase(pipeline);
+          return control.raiseFence(pipeline, request.getState());
+        });
+  }
+
+  @Override
+  public final CompletableFuture<RecoveryState> getRecoveryState(int shard) {
+    return recovery.trackPoll(
+        () -> callUnchecked(CallClass.CONTROL, Repetition.NEVER, recovery::commitHeartbeat));
+  }
+
+  @Override
+  public final CompletableFuture<Empty> resumeShard(ResumeShardRequest request) {
+    return callUnchecked(
+        CallClass.CONTROL,
+        Repetition.IDEMPOTENT,
+        pipeline -> {
+          recovery.checkDatabase(pipeline);
+          control.raiseFence(pipeline, request.getFence());
+          recovery.resumeStore(pipeline, request);
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  @Override
+  public final CompletableFuture<Empty> checkHealth(int shard) {
+    return callUnchecked(
+        CallClass.BACKGROUND,
+        Repetition.NEVER,
+        pipeline -> {
+          recovery.checkDatabase(pipeline);
+          ServerHealth.checkWritable(pipeline.withPreamble(recovery.createServingCheck()));
+          return Empty.getDefaultInstance();
+        });
   }
 
   @Override
@@ -170,10 +211,17 @@ abstract class PostgresStore implements FencedStore {
   }
 
   final <R> CompletableFuture<R> callUnfenced(CallClass callClass, Work<Pipeline, R> work) {
-    return database.submitCall(
+    return callUnchecked(
         callClass,
         Repetition.IDEMPOTENT,
-        connection -> work.run(new Pipeline(connection, List.of())));
+        pipeline -> work.run(pipeline.withPreamble(recovery.createServingCheck())));
+  }
+
+  /** Runs {@code work} also while the store is suspended. */
+  final <R> CompletableFuture<R> callUnchecked(
+      CallClass callClass, Repetition repetition, Work<Pipeline, R> work) {
+    return database.submitCall(
+        callClass, repetition, connection -> work.run(new Pipeline(connection, List.of())));
   }
 
   final <R> CompletableFuture<R> callFenced(
@@ -207,7 +255,9 @@ abstract class PostgresStore implements FencedStore {
         }
       }
     }
-    catalog = Catalog.load(new Pipeline(connection, List.of()), control.kind());
+    catalog =
+        Catalog.load(
+            new Pipeline(connection, List.of(recovery.createServingCheck())), control.kind());
     cachedCatalog = catalog;
     return work.run(FencedSession.open(connection, catalog, header));
   }

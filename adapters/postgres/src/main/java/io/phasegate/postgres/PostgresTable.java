@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.phasegate.core.store.SchemaStore;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.postgres.Database.CallClass;
+import io.phasegate.postgres.Database.Repetition;
 import io.phasegate.protocol.AdvanceWatermarksRequest;
 import io.phasegate.protocol.AdvanceWatermarksResponse;
 import io.phasegate.protocol.CommitRequest;
@@ -50,13 +51,18 @@ public final class PostgresTable extends PostgresStore implements TableStore, Sc
    * this table already, it adds the mapping's new versions.
    */
   public CompletableFuture<Empty> baselineTable(TableMapping mapping) {
-    return callUnfenced(
-        CallClass.COUNT, pipeline -> TableAdoption.baselineTable(pipeline, mapping));
+    return callUnchecked(
+        CallClass.COUNT,
+        Repetition.IDEMPOTENT,
+        pipeline -> TableAdoption.baselineTable(pipeline, mapping));
   }
 
   /** Makes the table of {@code format} refuse writers without an epoch, and returns the fence. */
   public CompletableFuture<FleetState> enforceTable(String format) {
-    return callUnfenced(CallClass.COUNT, pipeline -> TableAdoption.enforceTable(pipeline, format));
+    return callUnchecked(
+        CallClass.COUNT,
+        Repetition.IDEMPOTENT,
+        pipeline -> TableAdoption.enforceTable(pipeline, format));
   }
 
   /**

@@ -22,7 +22,8 @@ final class Producers {
             """
         WITH opened AS (INSERT INTO phasegate.producers DEFAULT VALUES RETURNING id),
         expired AS (
-          DELETE FROM phasegate.producers WHERE id > 0 AND id <= (SELECT id FROM opened) - $1)
+          DELETE FROM phasegate.producers WHERE id > 0 AND id <= (SELECT id FROM opened) - $1
+            AND (SELECT id FROM opened) - $1 > phasegate.get_queue_sequence_floor())
         SELECT id FROM opened
         """,
             HISTORY_CAPACITY);

@@ -48,16 +48,23 @@ final class RecordRepair {
             keyCondition));
     if (request.hasReplacement()) {
       session.checkWrite(request.getFormat(), request.getReplacement());
-      table = table.prepareWrite(pipeline, Stream.of(request.getReplacement()));
+      RecordTable writtenTable =
+          table.prepareWrite(
+              pipeline,
+              Stream.concat(
+                  Stream.of(request.getReplacement()), request.getOlderFormsList().stream()));
       pipeline.addStatement(
           Sql.of(
               "UPDATE $1 t SET (phasegate_revision, $2) = ($3, $4) FROM $5 WHERE $6",
               table.name(),
-              table.listEnvelopeNames(),
+              writtenTable.listEnvelopeNames(),
               Revisions.CURRENT,
-              table.listUpdatedEnvelopeValues(),
-              table.decodeInput(
-                  table.createInput(List.of(request), RepairRecordRequest::getReplacement)),
+              writtenTable.listUpdatedEnvelopeValues(),
+              writtenTable.decodeInput(
+                  new InputRows<>(
+                      List.of(request.getReplacement()),
+                      replacement ->
+                          writtenTable.encodeEnvelope(replacement, request.getOlderFormsList()))),
               keyCondition));
     } else {
       pipeline.addStatement(Sql.of("$1 WHERE $2", table.discardStatement(), keyCondition));

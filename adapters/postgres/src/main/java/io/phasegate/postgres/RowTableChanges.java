@@ -49,9 +49,12 @@ final class RowTableChanges implements SchemaChanges {
     Catalog catalog = Catalog.load(pipeline, StoreKind.TABLE);
     for (String format : listChangedFormats(catalog.getFence(), state)) {
       Optional<TableDefinition> definition = catalog.findDefinition(format);
+      // A restored database can lack a baseline or an enforce that preceded the state.
+      List<Integer> liveVersions = Catalog.getLiveVersions(state, format);
+      definition.ifPresent(stored -> stored.checkUsable(liveVersions));
       if (definition.isPresent()
           && new VersionColumns(pipeline, catalog, definition.get())
-              .addMissingColumns(Catalog.getLiveVersions(state, format))) {
+              .addMissingColumns(liveVersions)) {
         catalog = Catalog.load(pipeline, StoreKind.TABLE);
       }
     }

@@ -82,6 +82,7 @@ record RowWrites(FencedSession session) {
     }
     if (request.hasMarker()) {
       Inbox.addMarker(pipeline, request);
+      ChangedRowLog.addMarkerLabel(pipeline, request.getMarker().getId());
     }
     for (int index = 0; index < request.getWritesCount(); index++) {
       addWrite(request.getWrites(index), Integer.toString(index), existenceByIndex.get(index));
@@ -93,11 +94,7 @@ record RowWrites(FencedSession session) {
             : Outbox.addMessages(pipeline, request.getOutboxMessagesList());
     List<ChangedRowLog.Entry> changedRows = ChangedRowLog.addTransactionQuery(pipeline);
     pipeline.commit();
-    CommitResponse.Builder response = CommitResponse.newBuilder();
-    if (!changedRows.isEmpty()) {
-      response.setChangedRows(ChangedRowLog.toChangedRows(changedRows));
-    }
-    return response
+    return addChangedRows(CommitResponse.newBuilder(), changedRows)
         .setOutcome(CommitResponse.Outcome.COMMITTED)
         .setRevision(revision.get(0))
         .setFirstOutboxSequence(firstOutboxSequence.get(0))
@@ -293,6 +290,17 @@ record RowWrites(FencedSession session) {
           .setConflictIndex(Integer.parseInt(conditionName))
           .build();
     }
-    return Inbox.describeRefusedMarker(session.pipeline(), request);
+    // The earlier delivery may have stopped before it invalidated the rows of its cascades.
+    return addChangedRows(
+            Inbox.describeRefusedMarker(session.pipeline(), request).toBuilder(),
+            ChangedRowLog.listMarkerEntries(session.pipeline(), request.getMarker().getId()))
+        .build();
+  }
+
+  private static CommitResponse.Builder addChangedRows(
+      CommitResponse.Builder response, List<ChangedRowLog.Entry> entries) {
+    return entries.isEmpty()
+        ? response
+        : response.setChangedRows(ChangedRowLog.toChangedRows(entries));
   }
 }

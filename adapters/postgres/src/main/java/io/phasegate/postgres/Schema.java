@@ -21,7 +21,7 @@ final class Schema {
     if (pipeline
         .commitQuery(Sql.of("SELECT pg_is_in_recovery()"), row -> row.getBoolean(1))
         .get(0)) {
-      throw SqlErrors.createStandbyError();
+      throw SqlErrors.createWrongServerError("the server is a standby, whose reads can be stale");
     }
     List<String> problems =
         pipeline.commitQuery(
@@ -30,6 +30,9 @@ final class Schema {
         SELECT 'publication=' || pubname || ' would include the new schema phasegate, whose tables '
             || 'its subscribers lack; make it list its tables'
           FROM pg_publication WHERE puballtables AND to_regnamespace('phasegate') IS NULL
+        UNION ALL SELECT 'table=' || attrelid::regclass || ' was adopted, but the schema phasegate '
+            || 'was not copied with it'
+          FROM pg_attribute WHERE to_regnamespace('phasegate') IS NULL AND attname = 'phasegate_version'
         UNION ALL SELECT 'server_version_num=' || version || ' is below ' || $1
           FROM current_setting('server_version_num') version WHERE version::integer < $1
         """,

@@ -29,7 +29,8 @@ record SchemaMigrator(List<String> scripts) {
                   "row-triggers.sql",
                   "column-types.sql",
                   "announced-sessions.sql",
-                  "deliveries.sql")
+                  "deliveries.sql",
+                  "recovery.sql")
               .map(SchemaMigrator::readScript)
               .toList());
 
@@ -81,8 +82,14 @@ record SchemaMigrator(List<String> scripts) {
     if (pipeline.commitQuery(tableQuery, row -> row.getString(1)).isEmpty()) {
       return 0;
     }
-    Sql versionQuery = Sql.of("SELECT max(version) FROM phasegate.schema_version");
-    return pipeline.commitQuery(versionQuery, row -> row.getInt(1)).get(0);
+    Sql versionQuery = Sql.of("SELECT version FROM phasegate.schema_version");
+    return pipeline.commitQuery(versionQuery, row -> row.getInt(1)).stream()
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new PhasegateException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "schema=phasegate was copied without the rows of its tables"));
   }
 
   private static String readScript(String name) {

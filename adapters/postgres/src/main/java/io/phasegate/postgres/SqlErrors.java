@@ -18,8 +18,12 @@ import org.postgresql.util.ServerErrorMessage;
 final class SqlErrors {
   private static final String FENCE_RAISED = "PG001";
   private static final String CONDITION_FAILED = "PG002";
-  private static final String STANDBY = "PG004";
+  private static final String WRONG_SERVER = "PG004";
   private static final String UNREPLICATED_COMMIT = "PG005";
+  private static final String SUSPENDED = "PG006";
+  private static final String UNCHECKED_SERVER = "PG007";
+  private static final String OTHER_CLUSTER = "PG008";
+  private static final String OLDER_GENERATION = "PG009";
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
   private static final String UNDEFINED_COLUMN = "42703";
@@ -36,12 +40,24 @@ final class SqlErrors {
         : Optional.empty();
   }
 
-  static SQLException createStandbyError() {
-    return new SQLException("the server is a standby, whose reads can be stale", STANDBY);
+  static SQLException createWrongServerError(String reason) {
+    return new SQLException(reason, WRONG_SERVER);
   }
 
-  static boolean isStandby(SQLException error) {
-    return getState(error).equals(STANDBY);
+  /** Returns whether the server is a standby or a former primary. */
+  static boolean isWrongServer(SQLException error) {
+    return getState(error).equals(WRONG_SERVER);
+  }
+
+  static SQLException createGenerationError(long fenceEpoch, long requestEpoch) {
+    return new SQLException(
+        "minimumEpoch=%d is of an older generation than epoch=%d; the server may be an old primary"
+            .formatted(fenceEpoch, requestEpoch),
+        OLDER_GENERATION);
+  }
+
+  static boolean isOlderGeneration(SQLException error) {
+    return getState(error).equals(OLDER_GENERATION);
   }
 
   /**
@@ -65,7 +81,8 @@ final class SqlErrors {
 
   /** Returns whether a statement built from an outdated {@link Catalog} can cause {@code error}. */
   static boolean suggestsOutdatedCatalog(SQLException error) {
-    return List.of(FENCE_RAISED, UNDEFINED_COLUMN, UNDEFINED_TABLE).contains(getState(error));
+    return List.of(FENCE_RAISED, OLDER_GENERATION, UNDEFINED_COLUMN, UNDEFINED_TABLE)
+        .contains(getState(error));
   }
 
   /** Returns whether the connection ended, in which case its transaction may have committed. */
@@ -102,7 +119,16 @@ final class SqlErrors {
     String state = getState(error);
     return switch (state) {
       case LOCK_NOT_AVAILABLE -> ErrorCode.TIMEOUT;
-      case FENCE_RAISED, CONDITION_FAILED, UNREPLICATED_COMMIT -> ErrorCode.UNAVAILABLE;
+      case FENCE_RAISED,
+          CONDITION_FAILED,
+          UNREPLICATED_COMMIT,
+          WRONG_SERVER,
+          UNCHECKED_SERVER,
+          OLDER_GENERATION ->
+          ErrorCode.UNAVAILABLE;
+      // The caller must release its epoch, because the next generation waits for that.
+      case SUSPENDED -> ErrorCode.STALE_EPOCH;
+      case OTHER_CLUSTER -> ErrorCode.CLUSTER_MISMATCH;
       case INSUFFICIENT_PRIVILEGE -> ErrorCode.PERMISSION_DENIED;
       default -> getCodeOfClass(state.substring(0, 2));
     };

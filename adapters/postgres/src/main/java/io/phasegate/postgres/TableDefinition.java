@@ -91,6 +91,17 @@ record TableDefinition(
     }
   }
 
+  /** Like {@link #checkMapped}, and also throws if {@code liveVersions} need an enforced table. */
+  void checkUsable(List<Integer> liveVersions) {
+    checkMapped(liveVersions);
+    if (!enforced && !List.of(mapping.baselineVersion()).containsAll(liveVersions)) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "format=%s with baselineVersion=%d cannot have liveVersions=%s before phasegate enforce"
+              .formatted(mapping.format(), mapping.baselineVersion(), liveVersions));
+    }
+  }
+
   void addUpsert(Pipeline pipeline) {
     pipeline.addStatement(
         Sql.of(

@@ -1,11 +1,11 @@
 package io.phasegate.postgres;
 
-import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.StoreKind;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -30,14 +30,8 @@ record VersionColumns(Pipeline pipeline, Catalog catalog, TableDefinition defini
    */
   void checkChange(List<Integer> liveVersions) throws SQLException {
     TableMapping mapping = definition.mapping();
-    definition.checkMapped(liveVersions);
+    definition.checkUsable(liveVersions);
     if (!definition.enforced()) {
-      if (!List.of(mapping.baselineVersion()).containsAll(liveVersions)) {
-        throw new PhasegateException(
-            ErrorCode.FAILED_PRECONDITION,
-            "format=%s with baselineVersion=%d cannot have liveVersions=%s before phasegate enforce"
-                .formatted(mapping.format(), mapping.baselineVersion(), liveVersions));
-      }
       return;
     }
     List<String> problems = new ArrayList<>(TableProperties.listProblems(pipeline, mapping));
@@ -99,6 +93,7 @@ record VersionColumns(Pipeline pipeline, Catalog catalog, TableDefinition defini
     if (missingColumns.isEmpty()) {
       return false;
     }
+    addRowCheck(getReusedColumns(liveVersions));
     TableDdl.addAlteration(
         pipeline,
         definition.mapping(),
@@ -186,15 +181,7 @@ record VersionColumns(Pipeline pipeline, Catalog catalog, TableDefinition defini
                     || isOfOlderVersion(dependent.column()))
         .forEach(dependent -> problems.add(dependent.describeDependency() + ", which is obsolete"));
     TableProperties.checkProblems(ErrorCode.FAILED_PRECONDITION, mapping, problems);
-    pipeline.addSetting("enable_seqscan", "on");
-    Sql rowQuery =
-        Sql.of(
-            "SELECT 'a row of version=' || phasegate_version || ' needs columns=' || $1 FROM $2 WHERE phasegate_version <> ALL($3) LIMIT 1",
-            definition.obsoleteColumns().toString(),
-            mapping.quoteTableName(),
-            Sql.bindIntegers(getFencedVersions()));
-    TableProperties.checkProblems(
-        ErrorCode.FAILED_PRECONDITION, mapping, pipeline.commitTextQuery(rowQuery));
+    addRowCheck(definition.obsoleteColumns());
     TableDdl.addAlteration(
         pipeline,
         mapping,
@@ -202,6 +189,31 @@ record VersionColumns(Pipeline pipeline, Catalog catalog, TableDefinition defini
     catalog.addRevisionIncrement(pipeline);
     definition.withUnusedColumns(definition.preparedColumns(), Set.of()).addUpsert(pipeline);
     pipeline.commit();
+  }
+
+  /**
+   * Aborts the transaction if a row needs one of the obsolete {@code columns}. The scan precedes
+   * the table's lock, because the fence lets no such row appear.
+   */
+  private void addRowCheck(Collection<String> columns) {
+    TableMapping mapping = definition.mapping();
+    List<Integer> versions =
+        mapping.versions().keySet().stream()
+            .filter(
+                version ->
+                    !Collections.disjoint(
+                        mapping.getColumnTypes(List.of(version)).keySet(), columns))
+            .toList();
+    if (!versions.isEmpty()) {
+      pipeline.addSetting("enable_seqscan", "on");
+      pipeline.addSetting("row_security", "off");
+      pipeline.addStatement(
+          Sql.of(
+              "SELECT phasegate.refuse_column_drop(phasegate_version, $1) FROM $2 WHERE phasegate_version = ANY($3) LIMIT 1",
+              columns.toString(),
+              mapping.quoteTableName(),
+              Sql.bindIntegers(versions)));
+    }
   }
 
   /**

@@ -108,8 +108,7 @@ class BackfillTest extends TableFixture {
           });
       assertThat(
               assertFailure(
-                      standbyStore.scanRecords(createScan(3, 0, 2).build()),
-                      ErrorCode.FAILED_PRECONDITION)
+                      standbyStore.scanRecords(createScan(3, 0, 2).build()), ErrorCode.UNAVAILABLE)
                   .getMessage())
           .contains("standby");
     }

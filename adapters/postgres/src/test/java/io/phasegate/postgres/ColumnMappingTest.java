@@ -94,6 +94,27 @@ class ColumnMappingTest extends TableFixture {
     assertThat(getRow(5, "2").getEnvelope()).isEqualTo(OLD_CART);
   }
 
+  /** A restored table receives fences that its rows have not followed. */
+  @Test
+  void keepsAndReadsColumnsOfRowWhoseVersionIsNoLongerLive() throws SQLException {
+    migrateToSecondVersion();
+
+    raiseFence(9, 1, 1);
+
+    assertThatThrownBy(() -> awaitResult(getStore().cleanUpVersions(FORMAT)))
+        .hasMessageContaining("a row of version=2 needs columns=[First Name, cents, last_name]");
+    assertThatThrownBy(() -> awaitResult(getStore().prepareVersions(FORMAT, List.of(1, 2))))
+        .hasMessageContaining("a row of version=2 needs columns=");
+    assertThat(getRow(9, "1").getEnvelope()).isEqualTo(NEW_CART);
+  }
+
+  @Test
+  void refusesFenceWithVersionThatRestoredMappingLacks() throws SQLException {
+    assertThatThrownBy(() -> raiseFence(9, 2, 2)).hasMessageContaining("phasegate baseline");
+
+    assertThat(getRow(1, "1").getEnvelope()).isEqualTo(OLD_CART);
+  }
+
   @Test
   void refusesWhatWouldLoseData() {
     assertFailure(proposeSecondVersion(), ErrorCode.FAILED_PRECONDITION);

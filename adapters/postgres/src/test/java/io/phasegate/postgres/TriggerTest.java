@@ -3,12 +3,14 @@ package io.phasegate.postgres;
 import static io.phasegate.store.conformance.StoreFixtures.FORMAT;
 import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static io.phasegate.store.conformance.StoreFixtures.createState;
+import static io.phasegate.store.conformance.TableFixtures.createCommit;
 import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.ChangedRows;
+import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.Empty;
@@ -98,7 +100,7 @@ class TriggerTest extends TableFixture {
   }
 
   @Test
-  void returnsRowsThatCascadeChanged() throws SQLException {
+  void returnsRowsThatCascadeChangedAlsoToRepeatedStep() throws SQLException {
     adoptCarts(
         CARTS
             + """
@@ -107,11 +109,19 @@ class TriggerTest extends TableFixture {
         """);
     adoptTable("line", "lines", Map.of());
 
-    CommitResponse response =
-        awaitResult(sendWrite(1, createPut("a", OLD_RECORD).setDelete(Empty.getDefaultInstance())));
+    CommitRequest.Builder step =
+        createCommit(
+            getStore(), 1, createPut("a", OLD_RECORD).setDelete(Empty.getDefaultInstance()));
+    step.getMarkerBuilder().getIdBuilder().setSource("jobs").setSequence(1).setStep("main");
+
+    CommitResponse response = awaitResult(getStore().commit(step.build()));
+    CommitResponse repetition = awaitResult(getStore().commit(step.build()));
 
     assertThat(response.getChangedRows().getRowsList())
         .contains(ChangedRows.RowKey.newBuilder().setFormat("line").setKey("7").build());
+    assertThat(repetition.getOutcome()).isEqualTo(CommitResponse.Outcome.DUPLICATE);
+    assertThat(repetition.getChangedRows().getRowsList())
+        .containsExactlyInAnyOrderElementsOf(response.getChangedRows().getRowsList());
   }
 
   @Test

@@ -98,6 +98,14 @@ final class FencedReplica {
     return loadState().thenApply(ReplicaState::fence);
   }
 
+  /** Like {@link #readFence}, with an empty state for a server that has no fence. */
+  CompletableFuture<FleetState> findFence() {
+    FleetState noFence = FleetState.getDefaultInstance();
+    return connection
+        .callFunction(createFenceCall(noFence), noFence)
+        .thenApply(reply -> reply.readText().equals("UNFENCED") ? noFence : adoptFence(reply));
+  }
+
   /** Implements {@code CacheStore.restoreFence}, with {@code incarnation} for the new tokens. */
   CompletableFuture<ReplicaState> restoreFence(
       Supplier<CompletableFuture<ReplicaStart>> fenceReader, long incarnation) {

@@ -32,6 +32,7 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.InspectRecordResponse;
 import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.RepairRecordRequest;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
@@ -225,6 +226,14 @@ final class RedisCache implements CacheStore {
         .get(request.getShard())
         .raiseFence(request.getState())
         .thenApply(fence -> EMPTY);
+  }
+
+  @Override
+  public CompletableFuture<RecoveryState> getRecoveryState(int shard) {
+    return replicas
+        .get(shard)
+        .findFence()
+        .thenApply(fence -> RecoveryState.newBuilder().setFence(fence).build());
   }
 
   @Override

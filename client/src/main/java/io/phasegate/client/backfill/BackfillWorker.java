@@ -1,6 +1,7 @@
 package io.phasegate.client.backfill;
 
 import io.phasegate.client.operation.OperationRunner;
+import io.phasegate.client.table.OlderForms;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Environment;
@@ -158,12 +159,13 @@ public final class BackfillWorker implements AutoCloseable {
 
   private CompletableFuture<Empty> runRepair(RepairTask task) {
     ScannedRecord record = ScannedRecord.newBuilder().setEnvelope(task.getEnvelope()).build();
+    RepairReport.Builder report = RepairReport.newBuilder().setTaskId(task.getTaskId());
     return context
         .converters()
-        .convertBatch(new BatchConversion(unused -> convertReplacement(task), List.of(record)))
+        .convertBatch(
+            new BatchConversion(unused -> convertReplacement(task, report), List.of(record)))
         .thenCompose(
             result -> {
-              RepairReport.Builder report = RepairReport.newBuilder().setTaskId(task.getTaskId());
               if (result.failures().isEmpty()) {
                 report.setEnvelope(result.records().get(0).getEnvelope());
               } else {
@@ -173,12 +175,21 @@ public final class BackfillWorker implements AutoCloseable {
             });
   }
 
-  private Envelope convertReplacement(RepairTask task) {
+  /**
+   * Also sets the older forms of {@code report}, so that their converters run on the same thread.
+   */
+  private Envelope convertReplacement(RepairTask task, RepairReport.Builder report) {
     Format<?> format = getFormat(task.getFormat());
     if (task.getChecksNewestVersion()) {
       ConversionCheck.convertToNewestVersion(format, task.getState(), task.getEnvelope());
     }
-    return format.convert(task.getEnvelope(), task.getState());
+    Envelope converted = format.convert(task.getEnvelope(), task.getState());
+    if (task.getNeedsOlderForms()) {
+      report
+          .clearOlderForms()
+          .addAllOlderForms(OlderForms.createForms(format, task.getState(), converted));
+    }
+    return converted;
   }
 
   private Format<?> getFormat(String name) {

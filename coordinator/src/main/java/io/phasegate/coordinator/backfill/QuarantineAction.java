@@ -12,6 +12,7 @@ import io.phasegate.protocol.QuarantineRequest;
 import io.phasegate.protocol.QuarantineResponse;
 import io.phasegate.protocol.QuarantinedRecord;
 import io.phasegate.protocol.RepairRecordRequest;
+import io.phasegate.protocol.RepairReport;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.StoreKind;
 import java.util.List;
@@ -110,7 +111,7 @@ record QuarantineAction(
 
   /** The audit entry comes first, so that no leader change leaves a discard unrecorded. */
   private CompletableFuture<QuarantineResponse> replaceRecord(
-      QuarantineResponse found, @Nullable Envelope replacement) {
+      QuarantineResponse found, @Nullable RepairReport replacement) {
     QuarantinedRecord record = found.getRecord();
     RepairRecordRequest.Builder repair =
         RepairRecordRequest.newBuilder()
@@ -120,7 +121,9 @@ record QuarantineAction(
             .setLocator(record.getLocator())
             .setExpectedRevision(record.getRevision());
     if (replacement != null) {
-      repair.setReplacement(replacement);
+      repair
+          .setReplacement(replacement.getEnvelope())
+          .addAllOlderForms(replacement.getOlderFormsList());
     }
     for (CacheBinding binding : state.getCacheBindingsList()) {
       if (record.getStore() == StoreKind.TABLE && binding.getTableFormat().equals(job.format)) {

@@ -1,6 +1,7 @@
 package io.phasegate.coordinator.backfill;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.TableStore;
 import io.phasegate.membership.backfill.BackfillMethods;
 import io.phasegate.protocol.AcquireTaskRequest;
 import io.phasegate.protocol.BackfillTask;
@@ -41,7 +42,7 @@ final class WorkerQueue {
       FormatJob job,
       StoreKind store,
       RepairTask task,
-      CompletableFuture<Envelope> result,
+      CompletableFuture<RepairReport> result,
       long startNanos) {}
 
   WorkerQueue(BackfillContext context) {
@@ -69,13 +70,18 @@ final class WorkerQueue {
   }
 
   /** Has a worker convert {@code envelope} to the job's write version. */
-  CompletableFuture<Envelope> convertOnWorker(FormatJob job, StoreKind store, Envelope envelope) {
+  CompletableFuture<RepairReport> convertOnWorker(
+      FormatJob job, StoreKind store, Envelope envelope) {
     RepairTask task =
         RepairTask.newBuilder()
             .setTaskId(context.environment().nextRandomLong())
             .setFormat(job.format)
             .setState(job.target)
             .setChecksNewestVersion(job.pass != null)
+            .setNeedsOlderForms(
+                context.getStore(store) instanceof TableStore table
+                    && store == StoreKind.TABLE
+                    && table.needsOlderForms(job.format))
             .setEnvelope(envelope)
             .build();
     Repair repair = new Repair(job, store, task, new CompletableFuture<>(), context.getNowNanos());
@@ -88,7 +94,7 @@ final class WorkerQueue {
   void handleRepairReport(RepairReport report) {
     Repair repair = repairs.remove(report.getTaskId());
     if (repair != null && report.hasEnvelope()) {
-      repair.result().complete(report.getEnvelope());
+      repair.result().complete(report);
     } else if (repair != null) {
       repair
           .result()

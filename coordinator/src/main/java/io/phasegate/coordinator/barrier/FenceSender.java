@@ -2,6 +2,7 @@ package io.phasegate.coordinator.barrier;
 
 import io.phasegate.coordinator.log.LogCommand;
 import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.core.config.ClusterLayouts;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.core.store.ReplicaStart;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the log's fence to every shard, and keeps sending it to those that lag. */
@@ -74,10 +76,28 @@ final class FenceSender {
             term);
   }
 
+  /** Returns 0 for a store that {@code cluster reconfigure} has added since the last step. */
+  private long getCompletedEpoch(FencedStore store) {
+    FleetState completed = term.getState().getSteps().getCompletedState();
+    return Stream.of(StoreKind.TABLE, StoreKind.QUEUE)
+            .anyMatch(
+                kind ->
+                    store.equals(stores.get(kind))
+                        && ClusterLayouts.containsStore(
+                            completed.getCluster().getLayoutMap(), kind))
+        ? completed.getEpoch()
+        : 0;
+  }
+
   private CompletableFuture<?> raiseFence(FencedStore store, int shard) {
     long epoch = fence.getEpoch();
     CompletableFuture<Empty> raised =
-        store.raiseFence(RaiseFenceRequest.newBuilder().setShard(shard).setState(fence).build());
+        store.raiseFence(
+            RaiseFenceRequest.newBuilder()
+                .setShard(shard)
+                .setState(fence)
+                .setCompletedEpoch(getCompletedEpoch(store))
+                .build());
     return store instanceof CacheStore cache
         ? raised.thenCompose(unused -> cache.checkFenceRecoverable(shard, epoch))
         : raised;

@@ -28,14 +28,14 @@ public final class RecoveryMonitor {
   private record Shard(StoreKind kind, FencedStore store, int index) {}
 
   private static final class Recovery {
-    final StoreKind kind;
+    final boolean hasLostRows;
     final long id;
 
     /** 0 until a generation has begun for this recovery. */
     long generation;
 
-    Recovery(StoreKind kind, long id) {
-      this.kind = kind;
+    Recovery(boolean hasLostRows, long id) {
+      this.hasLostRows = hasLostRows;
       this.id = id;
     }
   }
@@ -86,7 +86,10 @@ public final class RecoveryMonitor {
       recoveries.remove(shard);
       // Replicas that were all restored from old images cannot tell, but their fence can.
       if (state.getSuspended() || (state.hasFence() && fence.getEpoch() < completedEpoch)) {
-        recoveries.put(shard, new Recovery(shard.kind(), state.getRecoveryId()));
+        recoveries.put(
+            shard,
+            new Recovery(
+                shard.kind() == StoreKind.TABLE && !state.getIntact(), state.getRecoveryId()));
       }
     } else if (recovery.generation == 0) {
       // One poll later, so that the other shards of the recovered node share the generation.
@@ -106,8 +109,7 @@ public final class RecoveryMonitor {
         recoveries.values().stream().filter(recovery -> recovery.generation == 0).toList();
     NewGeneration.Builder command =
         NewGeneration.newBuilder()
-            .setIncludesTableShard(
-                waiting.stream().anyMatch(recovery -> recovery.kind == StoreKind.TABLE));
+            .setIncludesTableShard(waiting.stream().anyMatch(recovery -> recovery.hasLostRows));
     term.appendCommand(LogCommand.newBuilder().setNewGeneration(command))
         .whenComplete(
             (result, error) -> {

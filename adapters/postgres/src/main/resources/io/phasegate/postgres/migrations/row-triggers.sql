@@ -6,8 +6,11 @@ CREATE TABLE phasegate.changed_rows (
   row_index bigint,
   format text NOT NULL,
   key text NOT NULL,
+  -- The inbox marker of the transaction, if it has one.
+  marker_id text DEFAULT nullif(current_setting('phasegate.marker_id', true), ''),
   PRIMARY KEY (id, row_index)
 );
+CREATE INDEX ON phasegate.changed_rows (marker_id) WHERE marker_id IS NOT NULL;
 
 -- What the row triggers need of the fence.
 ALTER TABLE phasegate.formats

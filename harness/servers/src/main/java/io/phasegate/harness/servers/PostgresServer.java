@@ -77,17 +77,35 @@ public final class PostgresServer implements StoreServer {
   /** Starts a streaming replica of this server. The parameters are those of {@link #start}. */
   public PostgresServer startStandby(Path directory, List<String> settings)
       throws IOException, InterruptedException {
-    Path standbyDirectory = PostgresInstallation.createDataDirectory(directory);
+    return new PostgresServer(
+        installation, copyFiles(directory, "--write-recovery-conf"), starter, settings);
+  }
+
+  /** Takes a physical backup into a new child of {@code directory}, and returns that child. */
+  public Path createBackup(Path directory) throws IOException {
+    return copyFiles(directory, "--wal-method=stream");
+  }
+
+  private Path copyFiles(Path directory, String option) throws IOException {
+    Path copyDirectory = PostgresInstallation.createDataDirectory(directory);
     installation.runProgram(
         "pg_basebackup",
-        standbyDirectory,
+        copyDirectory,
         "--host=127.0.0.1",
         "--port=" + port,
         "--username=" + USER,
-        "--write-recovery-conf",
+        option,
         "--checkpoint=fast",
         "--no-sync");
-    return new PostgresServer(installation, standbyDirectory, starter, settings);
+    return copyDirectory;
+  }
+
+  /** Restarts this server on the result of {@link #createBackup}, which it consumes. */
+  public void restoreBackup(Path backupDirectory) throws IOException, InterruptedException {
+    close();
+    Files.move(dataDirectory, Path.of(backupDirectory + "-replaced"));
+    Files.move(backupDirectory, dataDirectory);
+    restart();
   }
 
   /** Restarts this server as a standby without a primary. */

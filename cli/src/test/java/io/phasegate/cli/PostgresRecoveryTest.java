@@ -1,0 +1,286 @@
+package io.phasegate.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.client.Phasegate;
+import io.phasegate.client.cache.ReadThroughCache;
+import io.phasegate.client.queue.ConsumerOptions;
+import io.phasegate.client.queue.Queue;
+import io.phasegate.client.queue.QueueConsumer;
+import io.phasegate.client.table.Table;
+import io.phasegate.consensus.SystemDisk;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
+import io.phasegate.core.store.Generations;
+import io.phasegate.harness.servers.PostgresInstallation;
+import io.phasegate.harness.servers.PostgresServer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cluster whose database or coordinator returns with older state. */
+class PostgresRecoveryTest {
+  record OldAccount(String mail) {}
+
+  record Account(String email) {}
+
+  private static final Format<OldAccount> OLD_ACCOUNTS =
+      Format.define("accounts", 1, JsonCodec.of(OldAccount.class));
+  private static final Format<Account> ACCOUNTS =
+      OLD_ACCOUNTS.addVersion(
+          2,
+          JsonCodec.of(Account.class),
+          old -> new Account(old.mail()),
+          account -> new OldAccount(account.email()));
+
+  @TempDir private Path directory;
+  private PostgresCluster cluster;
+
+  @BeforeEach
+  void adoptTable() throws Exception {
+    cluster = new PostgresCluster(directory);
+    cluster.executeSql(
+        "CREATE TABLE accounts (id text PRIMARY KEY, mail text); INSERT INTO accounts VALUES ('a', 'old')");
+    cluster.adoptTable(
+        "accounts",
+        "versions: {1: {mail: {column: mail, type: text}}, 2: {email: {column: email, type: text}}}");
+  }
+
+  @AfterEach
+  void stopCluster() {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hidesLostRowsAndRepeatsNoCounterAfterRestore(boolean restartsCoordinator) throws Exception {
+    try (Phasegate client = connectClient()) {
+      waitForHeartbeat();
+      Path backup = cluster.server.createBackup(directory);
+      long lostRevision = writeAndCacheRow(client, "lost");
+      handleMessage(client, "first");
+      waitForHeartbeat();
+
+      if (restartsCoordinator) {
+        cluster.nodes.stopNode("coordinator-1");
+      }
+      cluster.server.restoreBackup(backup);
+      if (restartsCoordinator) {
+        cluster.nodes.startNode("coordinator-1");
+      }
+
+      assertRecovered(client, lostRevision);
+    }
+  }
+
+  @Test
+  void hidesLostRowsAndRepeatsNoCounterAfterDumpIsRestored() throws Exception {
+    try (Phasegate client = connectClient()) {
+      waitForHeartbeat();
+      Path dump = directory.resolve("dump");
+      runProgram("pg_dump", "--format=custom", "--file=" + dump);
+      long lostRevision = writeAndCacheRow(client, "lost");
+      handleMessage(client, "first");
+
+      // Its transactions could deadlock with the restore.
+      cluster.nodes.stopNode("coordinator-1");
+      runProgram("pg_restore", "--clean", "--single-transaction", dump.toString());
+      // Logical replication copies no sequence.
+      cluster.executeSql(
+          """
+          SELECT setval(oid, 1) FROM pg_class
+          WHERE relkind = 'S' AND relnamespace = 'phasegate'::regnamespace
+          """);
+      cluster.nodes.startNode("coordinator-1");
+
+      assertRecovered(client, lostRevision);
+      assertThat(cluster.executeSql("SELECT last_value FROM phasegate.table_fence"))
+          .allMatch(epoch -> Generations.getGeneration(Long.parseLong(epoch)) > 0);
+    }
+  }
+
+  @Test
+  void keepsColumnOfRowsThatAreRestoredFromBeforeContract() throws Exception {
+    try (Phasegate client = connectClient()) {
+      waitForHeartbeat();
+      Path backup = cluster.server.createBackup(directory);
+      cluster.nodes.runSuccessfully("start accounts --to 2 --contract-after 1ms");
+      cluster.nodes.runSuccessfully("wait accounts --until stable");
+
+      cluster.server.restoreBackup(backup);
+
+      Table<Account> table = client.getTable(ACCOUNTS);
+      table.put("b", new Account("new")).getOrThrow();
+      assertThat(table.get("a").getOrThrow()).contains(new Account("old"));
+      TestCluster.waitUntil(
+          () -> cluster.executeSql("SELECT email FROM accounts WHERE id = 'a'").contains("old"));
+      TestCluster.waitUntil(
+          () ->
+              cluster
+                  .executeSql(
+                      "SELECT attname FROM pg_attribute WHERE attrelid = 'accounts'::regclass AND attname = 'mail'")
+                  .isEmpty());
+      assertThat(table.get("a").getOrThrow()).contains(new Account("old"));
+    }
+  }
+
+  @Test
+  void keepsGenerationThroughRestartAndCacheThroughSynchronousFailover() throws Exception {
+    try (Phasegate client = connectClient()) {
+      writeAndCacheRow(client, "first");
+      waitForHeartbeat();
+      cluster.server.restart();
+      client.getTable(ACCOUNTS).put("a", new Account("second")).getOrThrow();
+      assertThat(Generations.getGeneration(client.getState().getEpoch())).isZero();
+
+      try (PostgresServer standby = cluster.server.startStandby(directory, List.of())) {
+        cluster.executeSql("ALTER SYSTEM SET synchronous_standby_names = '*'");
+        cluster.executeSql("SELECT pg_reload_conf()");
+        TestCluster.waitUntil(
+            () ->
+                cluster
+                    .executeSql("SELECT DISTINCT synchronous FROM phasegate.heartbeats")
+                    .equals(List.of("t")));
+        // The server takes the part of its own standby, so that the address stays the same.
+        cluster.server.restartAsStandby();
+        standby.kill();
+        cluster.executeSql("ALTER SYSTEM RESET synchronous_standby_names");
+        cluster.executeSql("SELECT pg_reload_conf(), pg_promote()");
+      }
+
+      client.getTable(ACCOUNTS).put("a", new Account("third")).getOrThrow();
+      assertThat(Generations.getGeneration(client.getState().getEpoch())).isOne();
+      assertThat(client.getState().getCacheSuspended()).isFalse();
+      assertThat(client.getState().getCacheKeyEpoch()).isZero();
+    }
+  }
+
+  @Test
+  void refusesNewCoordinatorAndResumesOneThatReadsTheFence() throws Exception {
+    long revision;
+    try (Phasegate client = connectClient()) {
+      cluster.nodes.runSuccessfully("start accounts --to 2");
+      cluster.nodes.runSuccessfully("wait accounts --until migrated");
+      revision = writeAndCacheRow(client, "kept");
+    }
+    List<String> controlRows =
+        cluster.executeSql("SELECT drained_fence FROM phasegate.control ORDER BY store");
+    cluster.nodes.stopNodes();
+    new SystemDisk().deleteRecursively(cluster.nodes.config.dataDirectory());
+    try (TestCluster initialized = new TestCluster(cluster.nodes.clusterFile).startAllNodes()) {
+      TestCluster.waitUntil(
+          () -> initialized.runSuccessfully("status").contains("the store belongs to clusterId="));
+    }
+    assertThat(cluster.executeSql("SELECT drained_fence FROM phasegate.control ORDER BY store"))
+        .isEqualTo(controlRows);
+
+    new SystemDisk().deleteRecursively(cluster.nodes.config.dataDirectory());
+    cluster.nodes.startNode("coordinator-1");
+    cluster.nodes.startNode("cache-1");
+    cluster.nodes.runSuccessfully("replica trust-disk coordinator-1 --accept-data-loss");
+
+    try (Phasegate client = connectClient()) {
+      assertThat(client.getTable(ACCOUNTS).get("a").getOrThrow()).contains(new Account("kept"));
+      assertThat(writeAndCacheRow(client, "new")).isGreaterThan(revision);
+      assertThat(cluster.nodes.runSuccessfully("status")).contains("accounts: writes v2");
+    }
+  }
+
+  @Test
+  void reportsErrorOfServerInStatus() throws Exception {
+    cluster.executeSql("ALTER SYSTEM SET fsync = off");
+    cluster.executeSql("SELECT pg_reload_conf()");
+    TestCluster.waitUntil(() -> cluster.nodes.runSuccessfully("status").contains("fsync=off"));
+
+    cluster.executeSql("ALTER SYSTEM RESET fsync");
+    cluster.executeSql("SELECT pg_reload_conf()");
+    TestCluster.waitUntil(() -> !cluster.nodes.runSuccessfully("status").contains("Store errors"));
+  }
+
+  private void assertRecovered(Phasegate client, long lostRevision) throws Exception {
+    assertThat(client.getTable(ACCOUNTS).get("a").getOrThrow()).contains(new Account("old"));
+    assertThat(client.getReadThroughCache(ACCOUNTS, "row:").get("a").getOrThrow())
+        .contains(new Account("old"));
+    assertThat(writeAndCacheRow(client, "new")).isGreaterThan(lostRevision);
+    handleMessage(client, "second");
+    assertThat(
+            cluster.executeSql(
+                """
+                SELECT last_sequence FROM phasegate.partitions
+                UNION ALL SELECT last_sequence FROM phasegate.outbox_counter
+                UNION ALL SELECT max(id) FROM phasegate.producers
+                """))
+        .allMatch(
+            counter ->
+                Long.parseLong(counter)
+                    > Generations.getSequenceFloor(client.getState().getEpoch()));
+    assertThat(Generations.getGeneration(client.getState().getEpoch())).isPositive();
+  }
+
+  private Phasegate connectClient() {
+    return cluster.createBuilder("1").cacheBinding(ACCOUNTS, ACCOUNTS, "row:").connect();
+  }
+
+  /** Returns the revision of the row. */
+  private static long writeAndCacheRow(Phasegate client, String email) throws Exception {
+    long revision = client.getTable(ACCOUNTS).put("a", new Account(email)).getOrThrow();
+    ReadThroughCache<Account> cache = client.getReadThroughCache(ACCOUNTS, "row:");
+    TestCluster.waitUntil(() -> cache.lookUpAsync("a").join().cacheHit());
+    assertThat(cache.get("a").getOrThrow()).contains(new Account(email));
+    return revision;
+  }
+
+  /** Waits until a message's follow-up has written the row {@code key}. */
+  private static void handleMessage(Phasegate client, String key) throws Exception {
+    Table<Account> table = client.getTable(ACCOUNTS);
+    Queue<Account> queue = client.getQueue(ACCOUNTS, "jobs");
+    queue.enqueue(new Account("start")).getOrThrow();
+    QueueConsumer consumer =
+        queue.consume(
+            ConsumerOptions.DEFAULT,
+            message ->
+                message.runOnce(
+                    key,
+                    transaction -> {
+                      if (message.getValue().email().equals("start")) {
+                        transaction.enqueue(queue, new Account("follow-up"));
+                      } else {
+                        transaction.put(table, key, message.getValue());
+                      }
+                    }));
+    try (consumer) {
+      TestCluster.waitUntil(
+          () -> table.get(key).getOrThrow().equals(Optional.of(new Account("follow-up"))));
+    }
+  }
+
+  private void waitForHeartbeat() throws Exception {
+    String query = "SELECT min(heartbeat_count) FROM phasegate.heartbeats";
+    long count = Long.parseLong(cluster.executeSql(query).get(0));
+    TestCluster.waitUntil(() -> Long.parseLong(cluster.executeSql(query).get(0)) > count + 1);
+  }
+
+  private void runProgram(String name, String... arguments) throws Exception {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            PostgresInstallation.findInstallation()
+                .orElseThrow()
+                .binaryDirectory()
+                .resolve(name)
+                .toString(),
+            "--dbname=" + cluster.server.getUri().substring("jdbc:".length()));
+    builder.command().addAll(List.of(arguments));
+    Process process = builder.redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+}
