@@ -13,6 +13,3 @@ stale. A node on another cluster's directory served that cluster's rows.
 | The layout follows the leader's file | Rejected: one outdated file would change it. `cluster reconfigure` is explicit |
 
 The options were reasoned, not measured. The check adds 10 bytes to each request header and one frame to each connection.
-
-**Open.** Redis compares the ID in fenced operations, but not when it raises a fence or invalidates an entry. Recovery from older
-state (`trust-disk`, a database restore) still lowers counters and fences that other stores remember.

@@ -2,6 +2,7 @@ package io.phasegate.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.client.Phasegate;
 import io.phasegate.client.cache.ReadThroughCache;
@@ -15,7 +16,10 @@ import io.phasegate.core.format.JsonCodec;
 import io.phasegate.core.store.Generations;
 import io.phasegate.harness.servers.PostgresInstallation;
 import io.phasegate.harness.servers.PostgresServer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
@@ -87,24 +91,71 @@ class PostgresRecoveryTest {
     try (Phasegate client = connectClient()) {
       waitForHeartbeat();
       Path dump = directory.resolve("dump");
-      runProgram("pg_dump", "--format=custom", "--file=" + dump);
+      runProgram(cluster.server, "pg_dump", "--format=custom", "--file=" + dump);
       long lostRevision = writeAndCacheRow(client, "lost");
       handleMessage(client, "first");
 
       // Its transactions could deadlock with the restore.
       cluster.nodes.stopNode("coordinator-1");
-      runProgram("pg_restore", "--clean", "--single-transaction", dump.toString());
-      // Logical replication copies no sequence.
-      cluster.executeSql(
-          """
-          SELECT setval(oid, 1) FROM pg_class
-          WHERE relkind = 'S' AND relnamespace = 'phasegate'::regnamespace
-          """);
+      runProgram(cluster.server, "pg_restore", "--clean", "--single-transaction", dump.toString());
       cluster.nodes.startNode("coordinator-1");
 
       assertRecovered(client, lostRevision);
-      assertThat(cluster.executeSql("SELECT last_value FROM phasegate.table_fence"))
-          .allMatch(epoch -> Generations.getGeneration(Long.parseLong(epoch)) > 0);
+    }
+  }
+
+  @Test
+  void restoresFenceAndRevisionsAfterCutoverByLogicalReplication() throws Exception {
+    cluster.executeSql("ALTER SYSTEM SET wal_level = logical");
+    cluster.server.restart();
+    try (PostgresServer subscriber =
+            PostgresServer.start(directory, ProcessBuilder::start, List.of());
+        Connection connection = DriverManager.getConnection(subscriber.getUri())) {
+      long revision;
+      try (Phasegate client = connectClient()) {
+        Path dump = directory.resolve("dump");
+        runProgram(cluster.server, "pg_dump", "--schema-only", "--format=custom", "--file=" + dump);
+        runProgram(subscriber, "pg_restore", dump.toString());
+        cluster.executeSql(
+            """
+            DO $$ BEGIN EXECUTE 'CREATE PUBLICATION cutover FOR TABLE accounts, '
+              || (SELECT string_agg(oid::regclass::text, ', ') FROM pg_class
+                WHERE relnamespace = 'phasegate'::regnamespace AND relkind = 'r' AND relpersistence = 'p');
+            END $$
+            """);
+        PostgresCluster.executeSql(
+            connection,
+            "CREATE SUBSCRIPTION cutover CONNECTION '%s' PUBLICATION cutover"
+                .formatted(cluster.server.getUri().substring("jdbc:".length())));
+        revision = writeAndCacheRow(client, "copied");
+      }
+      TestCluster.waitUntil(
+          () ->
+              PostgresCluster.executeSql(
+                      connection,
+                      """
+                      SELECT mail FROM accounts
+                      WHERE NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r')
+                      """)
+                  .contains("copied"));
+      cluster.nodes.stopNodes();
+      PostgresCluster.executeSql(connection, "DROP SUBSCRIPTION cutover");
+      Path file = cluster.nodes.clusterFile;
+      Files.writeString(
+          file, Files.readString(file).replace(cluster.server.getUri(), subscriber.getUri()));
+
+      TestCluster moved = new TestCluster(file).startAllNodes();
+      try (moved;
+          Phasegate client = connectClient()) {
+        assertThat(client.getTable(ACCOUNTS).get("a").getOrThrow()).contains(new Account("copied"));
+        assertThat(writeAndCacheRow(client, "new")).isGreaterThan(revision);
+        handleMessage(client, "after");
+        assertThatThrownBy(
+                () ->
+                    PostgresCluster.executeSql(
+                        connection, "SET phasegate.epoch = 1; DELETE FROM accounts"))
+            .hasMessageContaining("STALE_EPOCH");
+      }
     }
   }
 
@@ -269,7 +320,8 @@ class PostgresRecoveryTest {
     TestCluster.waitUntil(() -> Long.parseLong(cluster.executeSql(query).get(0)) > count + 1);
   }
 
-  private void runProgram(String name, String... arguments) throws Exception {
+  private static void runProgram(PostgresServer server, String name, String... arguments)
+      throws Exception {
     ProcessBuilder builder =
         new ProcessBuilder(
             PostgresInstallation.findInstallation()
@@ -277,7 +329,7 @@ class PostgresRecoveryTest {
                 .binaryDirectory()
                 .resolve(name)
                 .toString(),
-            "--dbname=" + cluster.server.getUri().substring("jdbc:".length()));
+            "--dbname=" + server.getUri().substring("jdbc:".length()));
     builder.command().addAll(List.of(arguments));
     Process process = builder.redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);

@@ -22,11 +22,6 @@ final class FunctionCall {
   static final String ENTRY_KEY_PREFIX = "phasegate:v1:entry:";
 
   private static final int SLOT_COUNT = 16_384;
-  private static final Script STORING_SCRIPT =
-      Script.load("replica.lua", /* allowedWhenFull= */ false);
-  private static final Script UNRESTRICTED_SCRIPT =
-      Script.load("replica.lua", /* allowedWhenFull= */ true);
-
   private static final Set<String> STORING_FUNCTIONS =
       Set.of("fill_entry", "write_entry", "store_copy", "check_memory");
 
@@ -42,8 +37,8 @@ final class FunctionCall {
   }
 
   /** A full server refuses new entries, but must still run every other operation. */
-  Script getScript() {
-    return STORING_FUNCTIONS.contains(name) ? STORING_SCRIPT : UNRESTRICTED_SCRIPT;
+  boolean isAllowedWhenFull() {
+    return !STORING_FUNCTIONS.contains(name);
   }
 
   /** Returns a call, still without the new envelope, that converts one entry. */

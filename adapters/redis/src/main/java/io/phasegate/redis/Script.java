@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A Lua script. Unlike a function library, a server accepts it while its memory is full. */
 record Script(String source, String digest) {
@@ -22,22 +23,39 @@ record Script(String source, String digest) {
       String source =
           (allowedWhenFull ? "#!lua flags=allow-oom\n" : "#!lua\n")
               + new String(input.readAllBytes(), UTF_8);
-      return new Script(source, Base16.digest(source.getBytes(UTF_8)));
+      return create(source);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** Runs the script by its digest, and sends the source if the server does not have it. */
+  /**
+   * Returns this script with a digest of its own for the server process {@code runId}. A restart
+   * empties the script cache, so no later process knows that digest.
+   */
+  Script bindToProcess(String runId) {
+    return create(source + "\n-- " + runId);
+  }
+
+  private static Script create(String source) {
+    return new Script(source, Base16.digest(source.getBytes(UTF_8)));
+  }
+
+  /**
+   * Runs the script by its digest. If the server does not have it, sends the source after {@code
+   * loadCheck} has succeeded.
+   */
   CompletableFuture<List<Object>> runCached(
-      RedisAsyncCommands<byte[], byte[]> commands, byte[]... arguments) {
+      RedisAsyncCommands<byte[], byte[]> commands,
+      Supplier<CompletableFuture<?>> loadCheck,
+      byte[]... arguments) {
     return commands
         .<List<Object>>evalsha(digest, ScriptOutputType.MULTI, new byte[0][], arguments)
         .toCompletableFuture()
         .exceptionallyCompose(
             error ->
                 error instanceof RedisNoScriptException
-                    ? runSource(commands, arguments)
+                    ? loadCheck.get().thenCompose(unused -> runSource(commands, arguments))
                     : CompletableFuture.failedFuture(error));
   }
 

@@ -14,13 +14,18 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The connection to one server. A socket cannot outlive the server process, so the run ID that is
- * read after connecting identifies the process for every later call. Thread-safe.
+ * The connection to one server. The run ID that is read after connecting identifies the process for
+ * every later call. Thread-safe.
  */
 final class ServerConnection {
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Script PERMISSION_CHECK =
       Script.load("permissions.lua", /* allowedWhenFull= */ true);
+
+  private static final Script STORING_SCRIPT =
+      Script.load("replica.lua", /* allowedWhenFull= */ false);
+  private static final Script UNRESTRICTED_SCRIPT =
+      Script.load("replica.lua", /* allowedWhenFull= */ true);
 
   private final RedisClient client;
   private final RedisURI uri;
@@ -30,7 +35,23 @@ final class ServerConnection {
   private volatile long lastReplyNanos;
 
   /** One socket, and the server process at its other end. */
-  record Session(StatefulRedisConnection<byte[], byte[]> connection, String runId) {}
+  record Session(
+      StatefulRedisConnection<byte[], byte[]> connection,
+      String runId,
+      Script storingScript,
+      Script unrestrictedScript) {
+    Session(StatefulRedisConnection<byte[], byte[]> connection, String runId) {
+      this(
+          connection,
+          runId,
+          STORING_SCRIPT.bindToProcess(runId),
+          UNRESTRICTED_SCRIPT.bindToProcess(runId));
+    }
+
+    Script getScript(FunctionCall call) {
+      return call.isAllowedWhenFull() ? unrestrictedScript : storingScript;
+    }
+  }
 
   ServerConnection(RedisClient client, RedisURI uri, Environment environment) {
     this.client = client;
@@ -57,9 +78,12 @@ final class ServerConnection {
     return callSession
         .thenCompose(
             current ->
-                call.getScript()
+                current
+                    .getScript(call)
                     .runCached(
-                        current.connection().async(), call.toArguments(current.runId(), fence)))
+                        current.connection().async(),
+                        () -> checkProcess(current),
+                        call.toArguments(current.runId(), fence)))
         .handle(
             (elements, error) -> {
               if (error != null) {
@@ -78,6 +102,24 @@ final class ServerConnection {
               }
               lastReplyNanos = environment.getMonotonicNanos();
               return new FunctionReply(elements);
+            });
+  }
+
+  /** A proxy can keep the socket open while the server restarts from an old snapshot. */
+  private CompletableFuture<?> checkProcess(Session current) {
+    return current
+        .connection()
+        .async()
+        .info("server")
+        .toCompletableFuture()
+        .thenAccept(
+            info -> {
+              if (info.lines().noneMatch(("run_id:" + current.runId())::equals)) {
+                current.connection().closeAsync();
+                throw new PhasegateException(
+                    ErrorCode.UNAVAILABLE,
+                    "cache server=" + getAddress() + " restarted behind an open connection");
+              }
             });
   }
 

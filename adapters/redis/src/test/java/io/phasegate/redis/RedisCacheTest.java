@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lettuce.core.RedisClient;
+import io.lettuce.core.RedisURI;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.StoreConfig;
@@ -136,6 +138,32 @@ class RedisCacheTest extends CacheConformance {
     delayedFence.complete(new ReplicaStart(createState(1, 1, 1), ++startNumber));
     assertFailure(restoration, ErrorCode.UNAVAILABLE);
     assertFailure(sendRead(1, 1), ErrorCode.UNAVAILABLE);
+  }
+
+  /** The session has the run ID that a connection through a reconnecting proxy would keep. */
+  @Test
+  void refusesCallOfSessionThatOutlivedServerProcess() throws Exception {
+    raiseFence(1, 1, 1);
+    RedisURI uri = RedisURI.create(server.getUri());
+    try (RedisClient client = RedisClient.create()) {
+      String oldRunId = new ServerConnection(client, uri, environment).getRunId().join();
+      restartFromSnapshot();
+      ServerConnection connection = new ServerConnection(client, uri, environment);
+      FunctionCall call = new FunctionCall("inspect_entry").addKey(StoreFixtures.FORMAT, "key");
+      FleetState fence = createState(1, 1, 1);
+      assertThat(awaitResult(connection.callFunction(call, fence)).readText())
+          .isEqualTo("UNFENCED");
+
+      assertFailure(
+          connection.callFunction(
+              connection
+                  .getSession()
+                  .thenApply(
+                      session -> new ServerConnection.Session(session.connection(), oldRunId)),
+              call,
+              fence),
+          ErrorCode.UNAVAILABLE);
+    }
   }
 
   @Test

@@ -1,0 +1,45 @@
+# Telling a restored database from a restarted one
+
+## Problem
+
+After a restore, revisions and outbox sequences repeated, and the cache kept rows that the table had lost. A cutover by logical
+replication reset every sequence, among them the fence. An old primary answered reads, which filled the cache. The coordinator's
+generations repair all of this, but only if the adapter says when to start one.
+
+## Options
+
+All were judged by reasoning; only the last was built.
+
+| Signal | Outcome |
+|---|---|
+| A fence below the completed epoch | Misses every restore within one epoch, which is the usual one |
+| The system identifier and table OIDs | Finds logical copies, but a physical backup has the same ones |
+| The timeline | A restored file system snapshot keeps it, and looks like a crash |
+| The WAL position at start | Other applications advance it before the first contact |
+| The revision sequence | Crash recovery skips up to 32 values, which hides a small loss |
+| Every restart is a restore | Exact, but each restart would empty the cache in front of a cold database |
+| A heartbeat row that the leader remembers (chosen) | Exact to one second, with the identifier and the timeline as further signals |
+
+The leader keeps its last heartbeat in memory, not in the log, which would grow by two entries a second. A leader without one
+treats a restart as a restore. That costs a cold cache when the server and the leader change together, and no wrong answer.
+
+**Every promotion starts a generation.** No check on the old primary can tell that it was replaced, and a lease would put the
+coordinator on the data path. A generation needs neither: the new primary accepts no write until every process has adopted it, and a
+process refuses a fence of an older generation. After a synchronous failover the cache is kept.
+
+**A suspended database answers `STALE_EPOCH`.** With `UNAVAILABLE`, the adapter's retries would hold the old epoch for 15 s, and the
+generation waits for every process to release it.
+
+**The row check shares the transaction of `DROP COLUMN`, but precedes the lock.** A scan under the exclusive lock would stop the
+table for its duration. The second path that drops columns, an expand that reuses an obsolete name, had no check at all.
+
+## Cost
+
+Each transaction reads one more row. A server that restarts while no coordinator runs serves nothing until one does. Letting
+applications vouch for it was rejected: an idle or new process knows nothing of the lost writes.
+
+## Not covered
+
+- A snapshot from after the last heartbeat: less than a second of writes, or more if the leader alone was cut off from the server.
+- An asynchronous old primary that a new leader reaches before the fence of the new generation is complete.
+- A queue that is restored without its table. A message that had no delivery in the backup gets a new sequence, so its steps run again.
