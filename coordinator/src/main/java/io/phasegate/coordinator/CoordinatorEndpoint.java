@@ -78,7 +78,12 @@ final class CoordinatorEndpoint {
         AdminMethods.CAN_DEPLOY,
         (peer, build) -> {
           RequestChecks.checkBuild(build);
-          return queryState(state -> DeploymentCheck.checkBuild(state, build));
+          return replica.queryLeader(
+              leader ->
+                  DeploymentCheck.checkBuild(
+                      leader.getTerm().getState(),
+                      build,
+                      leader.getBackfill()::hasUncheckedFailures));
         });
 
     BackfillEndpoint.register(handlers, replica.getLoop(), () -> replica.getLeader().getBackfill());

@@ -2,7 +2,9 @@ package io.phasegate.coordinator.backfill;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.FencedStore;
+import io.phasegate.core.store.RecordPasses;
 import io.phasegate.protocol.AcquireTaskRequest;
 import io.phasegate.protocol.BackfillCommand;
 import io.phasegate.protocol.BackfillProgress;
@@ -10,6 +12,7 @@ import io.phasegate.protocol.BackfillTask;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.LatencyReport;
 import io.phasegate.protocol.LeaseReport;
 import io.phasegate.protocol.LeaseTerms;
@@ -40,6 +43,7 @@ public final class BackfillService implements AutoCloseable {
   private static final Duration SCHEDULING_INTERVAL = Duration.ofMillis(100);
   private static final Duration BUDGET_WINDOW = Duration.ofSeconds(1);
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(10);
 
   private final BackfillContext context;
   private final AdaptiveBudget budget;
@@ -107,6 +111,11 @@ public final class BackfillService implements AutoCloseable {
    */
   public void repeatFinishedChecks(String format) {
     passes.repeatFinishedChecks(format);
+  }
+
+  /** Returns whether conversions fail in clients, and no worker can check {@code capability}. */
+  public boolean hasUncheckedFailures(FormatCapability capability) {
+    return passes.hasUncheckedFailures(RecordPasses.createCheck(capability));
   }
 
   /** Returns the passes of {@code format}, or of all formats if it is empty. */
@@ -188,10 +197,39 @@ public final class BackfillService implements AutoCloseable {
   }
 
   CompletableFuture<QuarantineResponse> manageQuarantine(QuarantineRequest request) {
-    return trackResponse(
-        new QuarantineAction(
-                context, workers, completedState, getQuarantineOwner(request.getFormat()), request)
-            .execute());
+    return trackResponse(runQuarantineAction(request, context.getNowNanos()));
+  }
+
+  /** A step of any format raises the fence above the completed epoch, until that step completes. */
+  private CompletableFuture<QuarantineResponse> runQuarantineAction(
+      QuarantineRequest request, long startNanos) {
+    FleetState state = completedState;
+    return new QuarantineAction(
+            context, workers, state, getQuarantineOwner(request.getFormat()), request)
+        .execute()
+        .exceptionallyComposeAsync(
+            error ->
+                PhasegateException.from(error).getCode() == ErrorCode.STALE_EPOCH
+                    ? waitForStepAfter(state.getEpoch(), startNanos)
+                        .thenComposeAsync(
+                            unused -> runQuarantineAction(request, startNanos), context.executor())
+                    : CompletableFuture.failedFuture(error),
+            context.executor());
+  }
+
+  private CompletableFuture<Void> waitForStepAfter(long epoch, long startNanos) {
+    if (completedState.getEpoch() > epoch) {
+      return CompletableFuture.allOf();
+    }
+    if (context.hasElapsed(startNanos, STEP_TIMEOUT)) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "the step after epoch="
+              + epoch
+              + " is incomplete; `phasegate status` shows its blockers");
+    }
+    return Futures.createDelay(context.environment(), SCHEDULING_INTERVAL)
+        .thenComposeAsync(unused -> waitForStepAfter(epoch, startNanos), context.executor());
   }
 
   private FormatJob getQuarantineOwner(String key) {

@@ -9,10 +9,12 @@ import io.phasegate.protocol.RecordPass;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -26,6 +28,9 @@ final class PassRegistry {
   private final Map<String, FormatJob> jobs = new TreeMap<>();
   private final Map<String, Long> recheckNanos = new HashMap<>();
 
+  /** The checks during whose existence a client has reported a failed conversion. */
+  private final Set<String> keysWithClientFailures = new HashSet<>();
+
   PassRegistry(BackfillContext context, LeaseScheduler scheduler) {
     this.context = context;
     this.scheduler = scheduler;
@@ -36,6 +41,7 @@ final class PassRegistry {
     requestedPasses.stream()
         .filter(pass -> state.containsFormats(pass.getFormat()))
         .forEach(pass -> passes.put(RecordPasses.formatKey(pass), pass));
+    keysWithClientFailures.retainAll(passes.keySet());
     for (FormatJob job : List.copyOf(jobs.values())) {
       if (!passes.containsKey(job.key) || !job.target.equals(state.getFormatsOrThrow(job.format))) {
         job.close();
@@ -95,7 +101,16 @@ final class PassRegistry {
                             .build()));
   }
 
+  boolean hasUncheckedFailures(RecordPass check) {
+    FormatJob job = jobs.get(RecordPasses.formatKey(check));
+    return job != null
+        && keysWithClientFailures.contains(job.key)
+        && !isFinished(job)
+        && scheduler.lacksWorker(job);
+  }
+
   void repeatFinishedChecks(String format) {
+    streamChecks(format).forEach(job -> keysWithClientFailures.add(job.key));
     Long lastNanos = recheckNanos.get(format);
     if (lastNanos == null || context.hasElapsed(lastNanos, MIN_RECHECK_INTERVAL)) {
       recheckNanos.put(format, context.getNowNanos());

@@ -18,12 +18,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** Answers whether a build can be deployed, or rolled back to, now. */
 public final class DeploymentCheck {
   private DeploymentCheck() {}
 
-  public static CanDeployResponse checkBuild(CoordinatorState state, ServiceBuild build) {
+  /** {@code hasUncheckedFailures} selects the formats whose failed records no worker can list. */
+  public static CanDeployResponse checkBuild(
+      CoordinatorState state,
+      ServiceBuild build,
+      Predicate<FormatCapability> hasUncheckedFailures) {
     CanDeployResponse.Builder response = CanDeployResponse.newBuilder();
     boolean temporary = true;
     for (FormatCapability capability : build.getCapabilitiesList()) {
@@ -47,6 +52,14 @@ public final class DeploymentCheck {
                     .formatted(failureCount, format),
                 "run `phasegate quarantine list %s` and repair them, or correct the converter and raise its revision"
                     .formatted(format)));
+      } else if (hasUncheckedFailures.test(capability)) {
+        temporary = false;
+        response.addBlockers(
+            Blockers.createBlocker(
+                Blocker.Kind.QUARANTINE,
+                "conversions of format=%s have failed, and no backfill worker has the build's converters"
+                    .formatted(format),
+                "run `phasegate worker` with the build's jar, which lists the records that fail"));
       }
       if (refusal.isPresent()) {
         temporary &= willBeAdmitted(state, capability);

@@ -151,12 +151,13 @@ class AdmissionTest extends StateFixture {
   void deploymentCheckSaysWhatMustHappenFirst() {
     registerSession(NEW_BUILD);
     executeCommand(createStart("cart", 2));
-    assertThat(DeploymentCheck.checkBuild(state, OLD_BUILD).getWarningsList())
+    assertThat(DeploymentCheck.checkBuild(state, OLD_BUILD, capability -> false).getWarningsList())
         .singleElement()
         .asString()
         .contains("holds back");
     runReadySteps();
-    assertThat(DeploymentCheck.checkBuild(state, NEW_BUILD).getDeployable()).isTrue();
+    assertThat(DeploymentCheck.checkBuild(state, NEW_BUILD, capability -> false).getDeployable())
+        .isTrue();
     assertThat(getDeploymentAction(OLD_BUILD)).contains("back to version=1");
     assertThat(getDeploymentAction(createBuild("web", "cart", 2)))
         .contains("version=2 and contract");
@@ -187,6 +188,8 @@ class AdmissionTest extends StateFixture {
   }
 
   private String getDeploymentAction(ServiceBuild build) {
-    return DeploymentCheck.checkBuild(state, build).getBlockers(0).getNextAction();
+    return DeploymentCheck.checkBuild(state, build, capability -> false)
+        .getBlockers(0)
+        .getNextAction();
   }
 }

@@ -16,6 +16,7 @@ import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.QuarantineRequest;
 import io.phasegate.protocol.QuarantinedRecord;
 import io.phasegate.protocol.RecordPass;
+import io.phasegate.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -89,6 +90,68 @@ class RecordPassTest extends AccountFixture {
 
     cluster.contractChange(FORMAT);
     cluster.runUntilPhase(FORMAT, Phase.STABLE);
+  }
+
+  @Test
+  void haltForQuarantineSizeEndsWhenRowsAreRewritten() {
+    List<String> keys = IntStream.range(0, 1_200).mapToObj(index -> "broken-" + index).toList();
+    keys.forEach(key -> old.put(key, new AccountV1(Long.MAX_VALUE, "")).getOrThrow());
+    old.stop();
+    Application<AccountV2> current = startApplication("current", STRICT_BUILD);
+    cluster.startChange(FORMAT, 2);
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(cluster.getChangeStatus(FORMAT).getChange().getHaltCause())
+        .isEqualTo(HaltCause.QUARANTINE_SIZE);
+
+    keys.forEach(key -> simulation.awaitResult(current.table.deleteAsync(key)).getOrThrow());
+
+    cluster.contractChange(FORMAT);
+    cluster.runUntilPhase(FORMAT, Phase.STABLE);
+  }
+
+  @Test
+  void canaryThatIsNoBackfillWorkerIsNotDeployableAfterFailedRead() {
+    old.put("broken", new AccountV1(Long.MAX_VALUE, "")).getOrThrow();
+    Application<AccountV2> canary =
+        new Application<>(
+            cluster.startApplication(
+                "canary",
+                builder -> builder.buildName(STRICT_BUILD.toString()).format(STRICT_BUILD)),
+            STRICT_BUILD);
+    assertThatThrownBy(() -> canary.get("broken")).hasMessageContaining("CONVERSION_FAILED");
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(isDeployable(STRICT_BUILD)).isFalse();
+    assertThat(isDeployable(OLD_BUILD)).isTrue();
+
+    startApplication("worker", STRICT_BUILD);
+    simulation.runFor(Duration.ofSeconds(5));
+    repairBalance(7);
+
+    assertThat(isDeployable(STRICT_BUILD)).isTrue();
+  }
+
+  @Test
+  void repairWaitsForStepOfAnotherFormat() {
+    old.put("broken", new AccountV1(Long.MAX_VALUE, "")).getOrThrow();
+    Application<AccountV2> canary = startApplication("canary", STRICT_BUILD);
+    simulation.runFor(Duration.ofSeconds(5));
+    // The registration of a format raises the table's fence, and waits for that of the cache.
+    List<String> coordinators =
+        cluster.getCoordinatorNodes().stream().map(SimulatedNode::getId).toList();
+    simulation.getNetwork().partitionHosts(coordinators, List.of("cache-1", "cache-2", "cache-3"));
+    SimulatedProcess other = simulation.startProcess("other");
+    cluster
+        .createClientBuilder(other)
+        .service("other")
+        .buildName("1")
+        .format(Format.define("other", 1, JsonCodec.of(AccountV1.class)))
+        .connectAsync();
+    simulation.runFor(Duration.ofSeconds(1));
+    other.schedule(Duration.ofSeconds(1), simulation.getNetwork()::healPartitions);
+
+    repairBalance(7);
+
+    assertThat(canary.get("broken")).contains(new AccountV2(7, ""));
   }
 
   @Test
