@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.client.Phasegate;
+import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.node.ClusterInitializer;
@@ -16,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +90,20 @@ class ClusterIdentityTest {
   }
 
   @Test
+  void refusesClientWhoseFileHasAnotherLayout() throws Exception {
+    try (TestCluster cluster = TestCluster.startReplicated(directory)) {
+      writeNote(cluster, "stored");
+
+      assertClientRefused(
+          editFile(cluster, "(\\{id: table-1.*?}), (\\{id: table-2.*?})", "$2, $1"),
+          "table.nodes=[table-2, table-1, table-3]");
+      assertClientRefused(editFile(cluster, "queue: \\{", "$0shards: 5, "), "queue.shards=5");
+      assertClientRefused(
+          editFile(cluster, ", \\{id: cache-[23].*?}", ""), "cache.nodes=[cache-1] instead of");
+    }
+  }
+
+  @Test
   void changesCacheOnlyAfterReconfiguration() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory)) {
       writeNote(cluster, "stored");
@@ -109,10 +125,7 @@ class ClusterIdentityTest {
     Path stagingDirectory = Files.createDirectory(directory.resolve("staging"));
     try (TestCluster staging = TestCluster.startReplicated(stagingDirectory)) {
       writeNote(staging, "staging");
-      TestCluster.waitUntil(
-          () ->
-              !Files.readString(stagingDirectory.resolve("data/table-1/identity.json"))
-                  .contains("0".repeat(16)));
+      waitUntilClusterIdIsStored(stagingDirectory);
     }
     try (TestCluster production = TestCluster.startReplicated(directory)) {
       writeNote(production, "production");
@@ -130,6 +143,28 @@ class ClusterIdentityTest {
                   .body()
                   .contains("it has clusterId="));
       assertThat(readNote(createBuilder().cluster(production.config))).isEqualTo("production");
+    }
+  }
+
+  @Test
+  void servesNoRowOfAnotherClusterFromOnlyReplicaWhileCoordinatorIsDown() throws Exception {
+    Path stagingDirectory = Files.createDirectory(directory.resolve("staging"));
+    try (TestCluster staging = TestCluster.start(stagingDirectory)) {
+      writeNote(staging, "staging");
+      waitUntilClusterIdIsStored(stagingDirectory);
+    }
+    try (TestCluster production = TestCluster.start(directory);
+        Phasegate client = createBuilder().cluster(production.config).connect()) {
+      client.getTable(NOTE).put("key", new Note("production")).getOrThrow();
+      production.stopNodes();
+      Files.move(directory.resolve("data/table-1"), directory.resolve("original"));
+      Files.move(stagingDirectory.resolve("data/table-1"), directory.resolve("data/table-1"));
+      production.startNode("table-1");
+
+      CompletableFuture<WriteResult> write = client.getTable(NOTE).putAsync("other", new Note(""));
+      assertThatThrownBy(() -> client.getTable(NOTE).get("key").getOrThrow())
+          .hasMessageContaining("clusterId=");
+      assertThat(write.join()).isNotInstanceOf(WriteResult.Acknowledged.class);
     }
   }
 
@@ -183,6 +218,16 @@ class ClusterIdentityTest {
     } finally {
       thread.setContextClassLoader(originalLoader);
     }
+  }
+
+  private static void waitUntilClusterIdIsStored(Path clusterDirectory) throws Exception {
+    Path identityFile = clusterDirectory.resolve("data/table-1/identity.json");
+    TestCluster.waitUntil(() -> !Files.readString(identityFile).contains("0".repeat(16)));
+  }
+
+  private static void assertClientRefused(Path clusterFile, String expectedSetting) {
+    assertThatThrownBy(() -> createBuilder().clusterFile(clusterFile).connect())
+        .hasMessageContainingAll("CLUSTER_MISMATCH", expectedSetting);
   }
 
   private Path editFile(TestCluster cluster, String pattern, String replacement)

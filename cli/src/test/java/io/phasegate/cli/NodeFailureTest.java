@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.phasegate.client.Phasegate;
+import io.phasegate.client.queue.Queue;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
+import io.phasegate.client.table.RowMutation;
 import io.phasegate.client.table.Table;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
@@ -15,6 +17,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -114,6 +117,34 @@ class NodeFailureTest {
               result -> assertThat(result.code()).isEqualTo(ErrorCode.INTERRUPTED));
       assertThatThrownBy(() -> callAndInterrupt(() -> cluster.connectClient("web", ITEM)).join())
           .hasMessageContaining("INTERRUPTED");
+    }
+  }
+
+  @Test
+  void interruptEndsEachKindOfDataCall() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory);
+        Phasegate client = cluster.connectClient("web", ITEM)) {
+      Item item = new Item("tea");
+      Table<Item> table = client.getTable(ITEM);
+      Queue<Item> queue = client.getQueue(ITEM, "items");
+      cluster.stopNodes();
+
+      List<Supplier<?>> calls =
+          List.of(
+              () -> table.get("key").getOrThrow(),
+              () -> table.update("key", row -> item).getOrThrow(),
+              () -> table.delete("key").getOrThrow(),
+              () -> client.writeBatch(List.of(RowMutation.put(ITEM, "key", item))).getOrThrow(),
+              () -> client.getCache(ITEM).set("key", item).getOrThrow(),
+              () -> queue.enqueue(item).getOrThrow(),
+              () -> queue.createBatch(List.of(item), Duration.ZERO).send().getOrThrow(),
+              () -> queue.getDeadLetters().list(1));
+
+      assertThat(calls)
+          .allSatisfy(
+              call ->
+                  assertThatThrownBy(() -> callAndInterrupt(call).join())
+                      .hasMessageContaining("INTERRUPTED"));
     }
   }
 

@@ -11,6 +11,9 @@ import io.phasegate.core.format.Format;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -118,12 +121,38 @@ class QuarantineCommandTest {
     }
   }
 
+  @Test
+  void escapesControlCharactersAndSavesPayloadOnlyForOwner() throws IOException {
+    Ratings.writeOldRows(cluster, "\033[2J\r" + (char) 0x9b);
+    try (Phasegate unused = cluster.connectClient("web", Ratings.NEW_FORMAT)) {
+      List<String> outputs = new ArrayList<>();
+      for (JsonNode record : waitForQuarantinedRecords(2)) {
+        String show = "quarantine show rating " + record.path("id").asText();
+        Path payloadFile = directory.resolve("payload-" + outputs.size());
+        outputs.add(cluster.runSuccessfully(show));
+        cluster.runSuccessfully(show + " --output " + payloadFile);
+        assertThat(Files.getPosixFilePermissions(payloadFile))
+            .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+      }
+
+      assertThat(
+              List.of(String.join("", outputs), cluster.runSuccessfully("quarantine list rating")))
+          .allSatisfy(
+              output ->
+                  assertThat(output)
+                      .contains("\\u001b[2J")
+                      .doesNotContainPattern("[\\p{Cc}&&[^\\n]]"));
+    }
+  }
+
   /** Returns the arguments that select the record. */
   private String waitForQuarantinedRecord() {
     return "rating " + waitForQuarantinedRecords(1).at("/0/id").asText();
   }
 
   private JsonNode waitForQuarantinedRecords(int recordCount) {
+    // The list of the check before the switch has other IDs.
+    cluster.runSuccessfully("wait rating --until migrating");
     return await()
         .atMost(TestCluster.TIMEOUT)
         .until(

@@ -233,7 +233,9 @@ class ShapeMergeTest {
             IntStream.range(0, itemCount)
                 .mapToObj(index -> new Item("sku" + index, index % 2 == 0 ? 5 : 10, "note"))
                 .toList());
-    assertThat(convertedCount).hasValueLessThan(50L * itemCount);
+    assertThat(convertedCount)
+        .hasValueGreaterThanOrEqualTo(itemCount)
+        .hasValueLessThan(50L * itemCount);
   }
 
   @Test

@@ -23,6 +23,7 @@ record Upgrade<O, N>(Format<O> oldBuild, Format<N> newBuild) {
    */
   Envelope writeThenEdit(N written, O edited) {
     Envelope stored = newBuild.encode(written, States.ONLY_V1, null);
+    // A serializer with a nonce, or a hash set, gives equal values different bytes.
     assertThat(newBuild.decode(stored))
         .satisfiesAnyOf(
             read ->

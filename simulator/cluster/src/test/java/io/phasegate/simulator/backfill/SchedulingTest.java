@@ -134,6 +134,18 @@ class SchedulingTest {
   }
 
   @Test
+  void appliesAHigherLimitedRateToLeasesThatWaitUnderALowerOne() {
+    BackfillFixture backfill =
+        startBackfill(
+            new SyntheticStore(simulation, 4, 5000, 5000), 2, new BackfillPolicy("", 1, false));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    backfill.setPolicy(new BackfillPolicy("", 10_000, false));
+
+    assertThat(backfill.waitUntilConverted()).isLessThan(Duration.ofSeconds(5));
+  }
+
+  @Test
   void grantsALeaseAgainWhenItMakesNoProgress() {
     SyntheticStore store = new SyntheticStore(simulation, 1, 10, 10);
     store.dropNextScan();

@@ -10,13 +10,17 @@ import io.phasegate.core.Limits;
 import io.phasegate.core.format.Format;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.CacheKey;
+import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.ReplaceCacheReplica;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CacheBindingTest extends AccountFixture {
+  private static final int KEY_COUNT = 100;
   private static final AccountV1 ROW = new AccountV1(1, "");
 
   @Test
@@ -73,6 +77,66 @@ class CacheBindingTest extends AccountFixture {
   }
 
   @Test
+  void keepsHitRatioAfterLossyRollback() {
+    Application<AccountV1> old = startCachingApplication("old", OLD_BUILD);
+    IntStream.range(0, KEY_COUNT)
+        .forEach(index -> old.put("key-" + index, new AccountV1(0, "fax")).getOrThrow());
+    double initialHitRatio = measureHitRatio(old);
+    old.stop();
+    Application<AccountV2> dual = startApplication("dual", DUAL_BUILD);
+    cluster.startChange(FORMAT, 2);
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
+    IntStream.range(0, KEY_COUNT)
+        .forEach(index -> dual.put("key-" + index, new AccountV2(0, "email")).getOrThrow());
+
+    cluster.rollBackChange(FORMAT);
+    cluster.runUntilPhase(FORMAT, Phase.ROLLED_BACK);
+
+    assertThat(measureHitRatio(startCachingApplication("reverted", OLD_BUILD)))
+        .isGreaterThanOrEqualTo(initialHitRatio - 0.02);
+    assertThat(dual.get("key-0").orElseThrow().email()).isEqualTo("email");
+  }
+
+  /** Reads every row once, and then measures a workload in which one operation in five writes. */
+  private double measureHitRatio(Application<AccountV1> application) {
+    ReadThroughCache<AccountV1> cache = application.client.getReadThroughCache(OLD_BUILD, "row:");
+    IntStream.range(0, KEY_COUNT)
+        .forEach(index -> simulation.awaitResult(cache.getAsync("key-" + index)));
+    Random random = new Random(1);
+    int readCount = 0;
+    int hitCount = 0;
+    for (int index = 0; index < 2_000; index++) {
+      simulation.runFor(Duration.ofMillis(2));
+      String key = "key-" + random.nextInt(KEY_COUNT);
+      AccountV1 row = new AccountV1(index, "fax");
+      switch (random.nextInt(10)) {
+        case 0 -> application.put(key, row).getOrThrow();
+        case 1 ->
+            simulation.awaitResult(application.table.updateAsync(key, stored -> row)).getOrThrow();
+        default -> {
+          readCount++;
+          hitCount += simulation.awaitResult(cache.lookUpAsync(key)).cacheHit() ? 1 : 0;
+        }
+      }
+    }
+    return (double) hitCount / readCount;
+  }
+
+  @Test
+  void readThroughCacheNeverReturnsEntryThatWasSetUnderItsKey() {
+    Application<AccountV1> application = startCachingApplication("web", OLD_BUILD);
+    ReadThroughCache<AccountV1> cache = application.client.getReadThroughCache(OLD_BUILD, "row:");
+    application.put("key", ROW).getOrThrow();
+    assertLookup(cache, ROW, /* expectsHit= */ false);
+
+    simulation
+        .awaitResult(startCache("other", OLD_BUILD).setAsync("row:key", new AccountV1(9, "")))
+        .getOrThrow();
+
+    assertThat(simulation.awaitResult(cache.getAsync("key")).getOrThrow()).contains(ROW);
+  }
+
+  @Test
   void bindingOfOtherBuildBreaksNoWrite() {
     Application<AccountV1> old = startApplication("old", OLD_BUILD);
     startCachingApplication("canary", OLD_BUILD).stop();
@@ -81,6 +145,9 @@ class CacheBindingTest extends AccountFixture {
     simulation.awaitResult(cache.setAsync("row:7", ROW)).getOrThrow();
 
     assertThat(simulation.awaitResult(cache.getAsync("row:7")).getOrThrow()).contains(ROW);
+    simulation.awaitResult(cache.deleteAsync("row:7")).getOrThrow();
+    assertThat(simulation.awaitResult(cache.getAsync("row:7")).getOrThrow()).isEmpty();
+    simulation.awaitResult(old.table.deleteAsync("k".repeat(Limits.MAX_KEY_BYTES))).getOrThrow();
     assertThat(old.put("k".repeat(Limits.MAX_KEY_BYTES), ROW))
         .isInstanceOf(WriteResult.Acknowledged.class);
   }

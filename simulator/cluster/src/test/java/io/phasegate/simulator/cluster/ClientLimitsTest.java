@@ -12,6 +12,7 @@ import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +79,33 @@ class ClientLimitsTest extends AccountFixture {
     return IntStream.range(0, putCount)
         .mapToObj(balance -> application.table.putAsync("hot", new AccountV2(balance, "")))
         .toList();
+  }
+
+  @Test
+  void refusesNullValueAtOnceAndHoldsNoSlotForIt() {
+    Cache<AccountV2> cache = application.client.getCache(NEW_BUILD);
+    List<Supplier<CompletableFuture<WriteResult>>> writes =
+        List.of(
+            () -> application.table.putAsync("hot", null),
+            () -> application.table.putIfRevisionAsync("hot", null, 0),
+            () -> application.table.putAsync(null, ACCOUNT),
+            () -> application.table.updateAsync("hot", null),
+            () -> cache.setAsync("hot", null));
+
+    for (Supplier<CompletableFuture<WriteResult>> write : writes) {
+      for (int index = 0; index < 2 * MAX_WAITING_WRITE_COUNT; index++) {
+        try {
+          assertThat(write.get().getNow(null))
+              .as("writeIndex=%d", writes.indexOf(write))
+              .isInstanceOf(WriteResult.Refused.class);
+        } catch (NullPointerException e) {
+          // Either form is a refusal before anything is sent.
+        }
+      }
+    }
+
+    application.put("hot", ACCOUNT).getOrThrow();
+    setEntry(cache, ACCOUNT);
   }
 
   private void dropResponses(StoreKind kind) {

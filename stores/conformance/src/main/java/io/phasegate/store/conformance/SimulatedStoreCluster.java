@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -79,6 +80,10 @@ public final class SimulatedStoreCluster implements AutoCloseable {
 
   public SimulatedProcess getProcess(NodeConfig node) {
     return requireNonNull(runningNodes.get(node)).process();
+  }
+
+  public Optional<String> findUnreadyReason(NodeConfig node) {
+    return requireNonNull(runningNodes.get(node)).service().findUnreadyReason();
   }
 
   public void startNode(NodeConfig node) {

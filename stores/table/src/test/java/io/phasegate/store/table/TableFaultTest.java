@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.runtime.Disk;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.CommitResponse.Outcome;
@@ -37,6 +38,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,7 +75,9 @@ class TableFaultTest extends SimulatedTableFixture {
     AtomicBoolean diskFull = new AtomicBoolean();
     table =
         SimulatedTable.startOnEngine(
-            1, (disk, directory) -> failWritesWhile(diskFull, new MemoryStorage(disk, directory)));
+            1,
+            (disk, directory) ->
+                failWritesWhile(diskFull::get, new MemoryStorage(disk, directory)));
     raiseFence(1, 1, 1);
     long revision = awaitResult(commit(1, createPut("a", OLD_ROW))).getRevision();
 
@@ -87,6 +92,38 @@ class TableFaultTest extends SimulatedTableFixture {
 
     assertThat(awaitResult(delete).getOutcome()).isEqualTo(Outcome.COMMITTED);
     table.cluster.waitUntilReady();
+  }
+
+  @Test
+  void leaderWithFullDiskFailsOverAndThenCatchesUp() {
+    AtomicReference<Disk> fullDisk = new AtomicReference<>();
+    table =
+        SimulatedTable.startOnEngine(
+            1,
+            (disk, directory) ->
+                failWritesWhile(
+                    () -> disk.equals(fullDisk.get()), new MemoryStorage(disk, directory)));
+    raiseFence(1, 1, 1);
+    table.cluster.waitUntilReady();
+    List<NodeConfig> replicas = table.getReplicas("a");
+    Envelope large = createEnvelope(1, "1".repeat(100_000));
+
+    fullDisk.set(table.cluster.getDisk(replicas.get(0)));
+    for (int index = 0; index < 20; index++) {
+      assertThat(awaitResult(commit(1, createPut("{a}" + index, large))).getOutcome())
+          .isEqualTo(Outcome.COMMITTED);
+      table.simulation.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(table.cluster.findUnreadyReason(replicas.get(0)))
+        .get()
+        .asString()
+        .contains("No space left");
+    fullDisk.set(null);
+    table.cluster.waitUntilReady();
+    table.cluster.killNode(replicas.get(1));
+
+    awaitResult(commit(1, createPut("a", OLD_ROW)));
+    assertThat(countRecords()).isEqualTo(Map.of(1, 21L));
   }
 
   @Test
@@ -107,13 +144,14 @@ class TableFaultTest extends SimulatedTableFixture {
     }
   }
 
-  private static KeyValueStorage failWritesWhile(AtomicBoolean diskFull, KeyValueStorage storage) {
+  private static KeyValueStorage failWritesWhile(
+      BooleanSupplier diskFull, KeyValueStorage storage) {
     return (KeyValueStorage)
         Proxy.newProxyInstance(
             KeyValueStorage.class.getClassLoader(),
             new Class<?>[] {KeyValueStorage.class},
             (proxy, method, arguments) -> {
-              if (diskFull.get() && List.of("write", "flush").contains(method.getName())) {
+              if (diskFull.getAsBoolean() && List.of("write", "flush").contains(method.getName())) {
                 throw new UncheckedIOException(new IOException("No space left on device"));
               }
               return method.invoke(storage, arguments);
