@@ -24,38 +24,33 @@ import java.util.TreeMap;
 public final class ConverterRules {
   private ConverterRules() {}
 
-  /**
-   * Returns two builds whose converters to the target version of {@code change} differ, or none.
-   */
+  /** Returns two builds that differ in a converter through which {@code change} passes, or none. */
   public static List<ServiceBuild> findDisagreeingBuilds(MemberRegistry members, Change change) {
-    Map<ConverterIdentity, ServiceBuild> builds = new LinkedHashMap<>();
-    members
-        .streamBuilds()
-        .forEach(
-            build ->
-                findIdentity(build, change)
-                    .ifPresent(identity -> builds.putIfAbsent(identity, build)));
-    for (Map.Entry<ConverterIdentity, ServiceBuild> first : builds.entrySet()) {
-      for (Map.Entry<ConverterIdentity, ServiceBuild> second : builds.entrySet()) {
-        if (!BuildCompatibility.areEquivalent(first.getKey(), second.getKey())) {
-          return List.of(first.getValue(), second.getValue());
+    for (Map<ConverterIdentity, ServiceBuild> builds : groupIdentities(members, change).values()) {
+      for (Map.Entry<ConverterIdentity, ServiceBuild> first : builds.entrySet()) {
+        for (Map.Entry<ConverterIdentity, ServiceBuild> second : builds.entrySet()) {
+          if (!BuildCompatibility.areEquivalent(first.getKey(), second.getKey())) {
+            return List.of(first.getValue(), second.getValue());
+          }
         }
       }
     }
     return List.of();
   }
 
-  /**
-   * Returns the identity that a switch would pin now; empty if the builds disagree or have none.
-   */
-  public static Optional<ConverterIdentity> findCommonIdentity(
-      MemberRegistry members, Change change) {
-    return findDisagreeingBuilds(members, change).isEmpty()
-        ? members
-            .streamBuilds()
-            .flatMap(build -> findIdentity(build, change).stream())
-            .reduce(BuildCompatibility::mergeIdentities)
-        : Optional.empty();
+  /** Returns the converters that a switch would pin now. Requires that the builds agree. */
+  static List<VersionLayout> listCommonConverters(MemberRegistry members, Change change) {
+    return groupIdentities(members, change).entrySet().stream()
+        .map(
+            entry ->
+                VersionLayout.newBuilder()
+                    .setVersion(entry.getKey())
+                    .setConverter(
+                        entry.getValue().keySet().stream()
+                            .reduce(BuildCompatibility::mergeIdentities)
+                            .orElseThrow())
+                    .build())
+        .toList();
   }
 
   /** Returns why {@code build} would miss fields that another build keeps in another residual. */
@@ -145,14 +140,15 @@ public final class ConverterRules {
     List<VersionLayout> layouts = List.copyOf(state.getRegisteredVersionsList());
     state.clearRegisteredVersions();
     int oldestVersion = state.getLiveVersions(0);
+    int newestVersion = Collections.max(state.getLiveVersionsList());
     for (VersionLayout layout : layouts) {
       VersionLayout.Builder entry = layout.toBuilder();
-      if (operation.hasConverter() && operation.getVersion() == layout.getVersion()) {
-        entry.setConverter(operation.getConverter());
-      } else if (layout.getVersion() == oldestVersion
-          || !state.getLiveVersionsList().contains(layout.getVersion())) {
+      if (layout.getVersion() == oldestVersion || layout.getVersion() > newestVersion) {
         entry.clearConverter();
       }
+      operation.getConvertersList().stream()
+          .filter(pinned -> pinned.getVersion() == layout.getVersion())
+          .forEach(pinned -> entry.setConverter(pinned.getConverter()));
       if (layout.getVersion() >= oldestVersion) {
         state.addRegisteredVersions(entry);
       }
@@ -166,9 +162,24 @@ public final class ConverterRules {
         .toList();
   }
 
-  private static Optional<ConverterIdentity> findIdentity(ServiceBuild build, Change change) {
-    return Builds.findLayout(build, change.getFormat(), change.getTargetVersion())
-        .filter(VersionLayout::hasConverter)
-        .map(VersionLayout::getConverter);
+  /**
+   * Returns, for the target version and each version that {@code change} skips, one build with each
+   * identity. A skipped version is never live, but records are converted through it.
+   */
+  private static Map<Integer, Map<ConverterIdentity, ServiceBuild>> groupIdentities(
+      MemberRegistry members, Change change) {
+    Map<Integer, Map<ConverterIdentity, ServiceBuild>> groups = new TreeMap<>();
+    for (ServiceBuild build : members.streamBuilds().toList()) {
+      for (VersionLayout layout : Builds.listLayouts(build, change.getFormat())) {
+        if (layout.hasConverter()
+            && layout.getVersion() > change.getFromVersion()
+            && layout.getVersion() <= change.getTargetVersion()) {
+          groups
+              .computeIfAbsent(layout.getVersion(), version -> new LinkedHashMap<>())
+              .putIfAbsent(layout.getConverter(), build);
+        }
+      }
+    }
+    return groups;
   }
 }

@@ -128,11 +128,11 @@ public final class StepPlanner {
         || !ConverterRules.findDisagreeingBuilds(members, change).isEmpty()) {
       return Optional.empty();
     }
-    Operation.Builder operation =
+    return Optional.of(
         Operations.createOperation(Operation.Kind.SWITCH, change, change.getTargetVersion())
-            .toBuilder();
-    ConverterRules.findCommonIdentity(members, change).ifPresent(operation::setConverter);
-    return Optional.of(operation.build());
+            .toBuilder()
+            .addAllConverters(ConverterRules.listCommonConverters(members, change))
+            .build());
   }
 
   private boolean canContract(Change change, long nowMillis) {

@@ -76,6 +76,28 @@ final class Deployment {
     }
   }
 
+  /**
+   * Deploys the other converters, as a team does whose converter made it roll back. If admitted,
+   * the hotfix replaces the fleet.
+   */
+  void deployHotfix() {
+    converterVariant = converterVariant == 1 ? 2 : 1;
+    Build hotfix = new Build(1, release, converterVariant);
+    startApplication(hotfix)
+        .thenRun(
+            () ->
+                run.simulation.schedule(
+                    Duration.ZERO,
+                    () ->
+                        getApplications().stream()
+                            .filter(
+                                application ->
+                                    application.build.converterVariant()
+                                            != hotfix.converterVariant()
+                                        && !application.participant.process.isPaused())
+                            .forEach(this::stopApplication)));
+  }
+
   CompletableFuture<Application> startApplication(Build build) {
     Participant participant =
         checkers.fleet.getParticipant(run.simulation.startProcess(run.drawElement(HOSTS)));

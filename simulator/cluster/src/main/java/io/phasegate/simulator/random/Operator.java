@@ -8,6 +8,7 @@ import io.phasegate.protocol.EvictMembers;
 import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.PromoteChange;
 import io.phasegate.protocol.ResumeChange;
+import io.phasegate.protocol.RollbackChange;
 import io.phasegate.protocol.StartChange;
 import io.phasegate.simulator.cluster.SimulatedCluster;
 import java.util.List;
@@ -79,6 +80,12 @@ record Operator(RunContext run, SimulatedCluster cluster, FleetObserver fleet) {
                       AdminCommand.newBuilder()
                           .setPromote(PromoteChange.newBuilder().setFormat(format).setHold(hold))));
     }
+  }
+
+  void rollBackChanges(String format) {
+    executeCommand(
+        AdminCommand.newBuilder()
+            .setRollback(RollbackChange.newBuilder().setFormat(format).setToVersion(1)));
   }
 
   void replayDeadLetters() {

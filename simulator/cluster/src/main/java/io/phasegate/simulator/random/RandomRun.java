@@ -145,6 +145,17 @@ final class RandomRun {
             run.incrementCount(
                 recovering ? "steps.committedInRecovery" : "steps.committedAmongFaults");
             disturbStep();
+            if (state.containsFormats(Build.ACCOUNT)
+                && state.getFormatsOrThrow(Build.ACCOUNT).getWriteVersion()
+                    > state.getFormatsOrThrow(Build.ACCOUNT).getLiveVersions(0)
+                && run.drawBoolean(0.1)) {
+              scheduleAction(
+                  run.drawDuration(50, 1000),
+                  () -> {
+                    deployment.deployHotfix();
+                    operator.rollBackChanges(Build.ACCOUNT);
+                  });
+            }
           }
         });
     run.simulation.runFor(Duration.ofSeconds(10L * timeScale));

@@ -74,6 +74,30 @@ class ConverterAdmissionTest extends AccountFixture {
   }
 
   @Test
+  void converterOfSkippedVersionIsComparedAndPinned() {
+    writeOriginalRow();
+    Application<AccountV2> faulty = startApplication("faulty", addThirdVersion(createBuild(1_000)));
+    Application<AccountV2> corrected =
+        startApplication("corrected", addThirdVersion(createBuild(100)));
+    cluster.startChange(FORMAT, 3);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.getChangeStatus(FORMAT).getBlockersList())
+        .extracting(Blocker::getKind)
+        .containsExactly(Blocker.Kind.CONVERTERS);
+
+    corrected.stop();
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
+    assertThatThrownBy(() -> startApplication("early", addThirdVersion(createBuild(100))))
+        .hasMessageContainingAll("NOT_ADMITTED", "version=1 and version=2");
+
+    cluster.rollBackChange(FORMAT);
+    cluster.runUntilPhase(FORMAT, Phase.ROLLED_BACK);
+    faulty.stop();
+    assertThat(startApplication("later", addThirdVersion(createBuild(100))).get("key"))
+        .contains(new AccountV2(2_500, ""));
+  }
+
+  @Test
   void buildsWithDifferentChainsAreRefusedTogether() {
     JsonCodec<AccountV2> codec = JsonCodec.of(AccountV2.class);
     Format<AccountV2> stepwise =
@@ -145,5 +169,10 @@ class ConverterAdmissionTest extends AccountFixture {
         JsonCodec.of(AccountV2.class),
         old -> new AccountV2(old.balance() * factor, ""),
         account -> new AccountV1(account.balance() / factor, ""));
+  }
+
+  private static Format<AccountV2> addThirdVersion(Format<AccountV2> format) {
+    return format.addVersion(
+        3, JsonCodec.of(AccountV2.class), account -> account, account -> account);
   }
 }
