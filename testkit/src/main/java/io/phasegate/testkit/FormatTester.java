@@ -69,17 +69,20 @@ public final class FormatTester {
 
   private static void checkBuildsOverlap(Format<?> oldFormat, Format<?> newFormat) {
     int oldVersion = oldFormat.getNewestVersion();
-    int index = newFormat.getVersions().indexOf(oldVersion);
+
     if (!oldFormat.getName().equals(newFormat.getName())
-        || index < 0
+        || !newFormat.getVersions().contains(oldVersion)
         || newFormat.getNewestVersion() == oldVersion) {
       throw new AssertionError(
           "newBuild=%s must have the newest version of oldBuild=%s and a later one"
               .formatted(newFormat, oldFormat));
     }
-    ReleasedLayouts.checkFields(
-        newFormat.getName(),
-        newFormat.getCapability().getVersions(index),
-        oldFormat.getCapability().getVersions(oldFormat.getVersions().size() - 1).getFieldsMap());
+    for (VersionLayout released : oldFormat.getCapability().getVersionsList()) {
+      int index = newFormat.getVersions().indexOf(released.getVersion());
+      if (index >= 0) {
+        ReleasedLayouts.checkLayout(
+            newFormat.getName(), newFormat.getCapability().getVersions(index), released);
+      }
+    }
   }
 }

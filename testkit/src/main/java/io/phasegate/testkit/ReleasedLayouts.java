@@ -3,7 +3,9 @@ package io.phasegate.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.phasegate.protocol.VersionLayout;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,24 +13,30 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** One JSON file per released version, which maps field paths to types and is never rewritten. */
+/** One JSON file per released version, with its fields and their encodings. */
 record ReleasedLayouts(Path directory, boolean recordsMissingFiles) {
   static final String RECORD_PARAMETER = "phasegate.recordLayouts";
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
+  /**
+   * The property with the descriptions of the extended fingerprint, which release 0.1.0 omitted.
+   */
+  private static final String ENCODINGS_PROPERTY = "#encodings";
+
   void checkLayout(String format, VersionLayout layout) throws IOException {
     Path file = directory.resolve(format + ".v" + layout.getVersion() + ".json");
     if (Files.exists(file)) {
-      checkFields(format, layout, MAPPER.readValue(file.toFile(), new TypeReference<>() {}));
+      ObjectNode released = MAPPER.readValue(file.toFile(), ObjectNode.class);
+      JsonNode encodings = released.remove(ENCODINGS_PROPERTY);
+      checkDescriptions(format, layout, layout.getFieldsMap(), toDescriptions(released));
+      if (encodings != null) {
+        checkDescriptions(format, layout, layout.getEncodingsMap(), toDescriptions(encodings));
+      } else if (recordsMissingFiles) {
+        writeLayout(file, layout);
+      }
     } else if (recordsMissingFiles) {
-      Files.createDirectories(directory);
-      Files.writeString(
-          file,
-          MAPPER
-                  .writerWithDefaultPrettyPrinter()
-                  .writeValueAsString(new TreeMap<>(layout.getFieldsMap()))
-              + "\n");
+      writeLayout(file, layout);
     } else {
       throw new AssertionError(
           "file=%s does not exist; run the test with -D%s=true and commit the file"
@@ -36,11 +44,32 @@ record ReleasedLayouts(Path directory, boolean recordsMissingFiles) {
     }
   }
 
-  static void checkFields(String format, VersionLayout layout, Map<String, String> releasedFields) {
-    assertThat(layout.getFieldsMap())
+  static void checkLayout(String format, VersionLayout layout, VersionLayout released) {
+    checkDescriptions(format, layout, layout.getFieldsMap(), released.getFieldsMap());
+    checkDescriptions(format, layout, layout.getEncodingsMap(), released.getEncodingsMap());
+  }
+
+  private void writeLayout(Path file, VersionLayout layout) throws IOException {
+    Map<String, Object> content = new TreeMap<>(layout.getFieldsMap());
+    content.put(ENCODINGS_PROPERTY, new TreeMap<>(layout.getEncodingsMap()));
+    Files.createDirectories(directory);
+    Files.writeString(
+        file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n");
+  }
+
+  private static Map<String, String> toDescriptions(JsonNode node) {
+    return MAPPER.convertValue(node, new TypeReference<>() {});
+  }
+
+  private static void checkDescriptions(
+      String format,
+      VersionLayout layout,
+      Map<String, String> actual,
+      Map<String, String> released) {
+    assertThat(actual)
         .as(
             "the layout of released version=%d of format=%s changed; add a new version instead",
             layout.getVersion(), format)
-        .containsExactlyInAnyOrderEntriesOf(releasedFields);
+        .containsExactlyInAnyOrderEntriesOf(released);
   }
 }

@@ -2,12 +2,15 @@ package io.phasegate.testkit;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.google.protobuf.Api;
 import com.google.protobuf.Type;
 import io.phasegate.core.format.Converter;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.core.format.ProtobufCodec;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -21,12 +24,16 @@ class FormatTesterTest {
 
   record EditedUserV1(String name, int fax, String email) {}
 
+  record QuotedUserV1(String name, @JsonFormat(shape = JsonFormat.Shape.STRING) int fax) {}
+
   record UserV2(String displayName, List<String> tags) {}
 
   private static final Format<UserV1> OLD_FORMAT =
       Format.define("user", 1, JsonCodec.of(UserV1.class));
   private static final Format<EditedUserV1> EDITED_FORMAT =
       Format.define("user", 1, JsonCodec.of(EditedUserV1.class));
+  private static final Format<QuotedUserV1> QUOTED_FORMAT =
+      Format.define("user", 1, JsonCodec.of(QuotedUserV1.class));
   private static final Build<UserV1> OLD_BUILD = Build.of(OLD_FORMAT, UserV1.class);
   private static final Converter<UserV1, UserV2> UP =
       Converter.of(user -> new UserV2(user.name(), List.of()));
@@ -119,6 +126,35 @@ class FormatTesterTest {
     assertThatThrownBy(() -> recorder.checkReleasedLayouts(EDITED_FORMAT))
         .hasMessageContainingAll("released version=1 of format=user", "email");
     tester.checkReleasedLayouts(OLD_FORMAT);
+  }
+
+  @Test
+  void rejectsChangedEncodingOfSameFields(FormatTester tester, @TempDir Path directory) {
+    FormatTester recorder = new FormatTester(1, 1, new ReleasedLayouts(directory, true));
+    recorder.checkReleasedLayouts(OLD_FORMAT);
+
+    assertThatThrownBy(() -> recorder.checkReleasedLayouts(QUOTED_FORMAT))
+        .hasMessageContainingAll("released version=1", "fax", "STRING");
+    assertThatThrownBy(
+            () ->
+                tester.checkChange(
+                    Build.of(QUOTED_FORMAT, QuotedUserV1.class), createNewBuild(UP, DOWN)))
+        .hasMessageContainingAll("released version=1", "fax", "STRING");
+  }
+
+  @Test
+  void acceptsAndExtendsFileWithoutEncodings(@TempDir Path directory) throws IOException {
+    Files.writeString(
+        directory.resolve("user.v1.json"), "{\"fax\": \"int\", \"name\": \"String\"}");
+    FormatTester tester = new FormatTester(1, 1, new ReleasedLayouts(directory, false));
+    tester.checkReleasedLayouts(QUOTED_FORMAT);
+
+    new FormatTester(1, 1, new ReleasedLayouts(directory, true))
+        .checkReleasedLayouts(QUOTED_FORMAT);
+
+    tester.checkReleasedLayouts(QUOTED_FORMAT);
+    assertThatThrownBy(() -> tester.checkReleasedLayouts(OLD_FORMAT))
+        .hasMessageContaining("STRING");
   }
 
   private static Build<UserV2> createNewBuild(

@@ -6,27 +6,82 @@ import io.phasegate.protocol.ResidualField;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** One direction between two adjacent versions. */
+/**
+ * One direction between two adjacent versions.
+ *
+ * @param dependencies what a residual of {@code source} records for builds that lack that version
+ */
 record Conversion(
     Version source,
     Version target,
     Converter<Object, Object> forward,
-    Converter<Object, Object> backward) {
+    Converter<Object, Object> backward,
+    SourceDependencies dependencies) {
+  Conversion(
+      Version source,
+      Version target,
+      Converter<Object, Object> forward,
+      Converter<Object, Object> backward) {
+    this(source, target, forward, backward, SourceDependencies.NONE);
+  }
+
   Conversion reverse() {
     return new Conversion(target, source, backward, forward);
+  }
+
+  boolean isUpward() {
+    return source.number() < target.number();
   }
 
   Object convertForward(Object sourceValue) {
     Object result =
         Objects.requireNonNull(forward.function.apply(sourceValue), "a converter returned null");
     return source.isProtobuf() && target.isProtobuf()
-        ? UnknownFields.removeIntroducedFields((Message) result, (Message) sourceValue)
+        ? UnknownFields.inheritFields((Message) result, (Message) sourceValue)
         : result;
+  }
+
+  /**
+   * Throws if {@code sourceValue} has an unknown Protobuf field that the contract would discard.
+   * Those of a message that the converter drops are dropped with it.
+   */
+  void checkUnknownFields(Object sourceValue) throws IOException {
+    if (!source.isProtobuf() || !UnknownFields.hasAnyField((Message) sourceValue)) {
+      return;
+    }
+    Object converted = convertForward(sourceValue);
+    for (UnknownFields.Location location : UnknownFields.listLocations((Message) sourceValue)) {
+      if (!affectsResult(UnknownFields.removeFields((Message) sourceValue, location), converted)
+          && affectsResult(
+              UnknownFields.removeOwners((Message) sourceValue, location), converted)) {
+        throw new IOException(
+            "version=%d cannot hold the unknown field=%s; handle it in the converter, or rewrite the record without it"
+                .formatted(target.number(), location));
+      }
+    }
+  }
+
+  private boolean affectsResult(@Nullable Message reduced, Object converted) throws IOException {
+    try {
+      return reduced == null
+          || !FieldDiff.findDifferences(target.shape(), converted, convertForward(reduced))
+              .isEmpty();
+    } catch (CheckedFunction.ImpurityException e) {
+      throw e;
+    } catch (RuntimeException fieldIsRequired) {
+      return true;
+    }
   }
 
   Object convertBackward(Object targetValue) {
     return reverse().convertForward(targetValue);
+  }
+
+  /** Returns what the source version would read if {@code targetValue} were stored in it. */
+  Object computeSourceForm(Object targetValue) throws IOException {
+    return source.normalizeValue(convertBackward(targetValue));
   }
 
   /** Converts {@code sourceValue} and merges the fields of the target version's residual. */
@@ -56,7 +111,9 @@ record Conversion(
           sourceValue,
           fields.isEmpty() ? roundTripped : reverse().restoreAllFields(roundTripped, fields));
     }
-    return ResidualData.newBuilder().addAllFields(fields);
+    return ResidualData.newBuilder()
+        .addAllFields(fields)
+        .addAllDependencies(dependencies.selectDependencies(this, fields, targetValue));
   }
 
   /**

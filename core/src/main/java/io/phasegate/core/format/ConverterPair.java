@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param upConversion the conversion to the newer version
  */
-record ConverterPair(Conversion upConversion, ConverterIdentity identity) {
+record ConverterPair(
+    Conversion upConversion, Conversion downConversion, ConverterIdentity identity) {
   /** Runs the converters of {@code declared} on the seeded samples of both versions. */
   static ConverterPair create(Conversion declared) {
     Version older = declared.source();
@@ -28,12 +29,15 @@ record ConverterPair(Conversion upConversion, ConverterIdentity identity) {
     } catch (CheckedFunction.ImpurityException e) {
       identity.clearSampleDigests().setImpurity(e.toString());
     }
+    Converter<Object, Object> checkedUp = declared.forward().withFunction(up);
+    Converter<Object, Object> checkedDown = declared.backward().withFunction(down);
+    SourceDependencies dependencies =
+        identity.getImpurity().isEmpty()
+            ? DependencyAnalysis.findDependencies(declared.reverse())
+            : SourceDependencies.NONE;
     return new ConverterPair(
-        new Conversion(
-            older,
-            newer,
-            declared.forward().withFunction(up),
-            declared.backward().withFunction(down)),
+        new Conversion(older, newer, checkedUp, checkedDown),
+        new Conversion(newer, older, checkedDown, checkedUp, dependencies),
         identity.build());
   }
 

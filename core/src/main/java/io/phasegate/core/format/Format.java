@@ -164,6 +164,7 @@ public final class Format<T> {
     try {
       Objects.requireNonNull(value, "value is null");
       Version.Encoded written = versions.get(getNewestIndex()).encodeChecked(value);
+      residuals.removeErasedFields(versions.get(getNewestIndex()), written.value());
       if (writeIndex != getNewestIndex()) {
         written = convertValue(written.value(), getNewestIndex(), writeIndex, residuals);
       }
@@ -291,7 +292,7 @@ public final class Format<T> {
     Conversion conversion =
         nextIndex > sourceIndex
             ? upConversions.get(sourceIndex)
-            : upConversions.get(nextIndex).reverse();
+            : converters.get(nextIndex).downConversion();
     Version.Encoded converted = convertOnce(conversion, value, residuals);
     return nextIndex == targetIndex
         ? converted
@@ -301,6 +302,9 @@ public final class Format<T> {
   /** Judges the loss on what readers decode, since a codec may round or omit a field. */
   private static Version.Encoded convertOnce(
       Conversion conversion, Object value, Residuals residuals) throws IOException {
+    if (conversion.isUpward()) {
+      conversion.checkUnknownFields(value);
+    }
     Version.Encoded converted =
         conversion.target().encodeChecked(residuals.convertAndMerge(conversion, value));
     residuals.recordLoss(conversion, value, converted.value());

@@ -48,14 +48,23 @@ final class ResidualMerge {
     this.targetShape = conversion.target().shape();
     this.sourceValue = sourceValue;
     this.merged = converted;
-    this.mergedSourceForm = computeSourceForm(converted);
+    this.mergedSourceForm = conversion.computeSourceForm(converted);
   }
 
   Object restoreFields(List<ResidualField> fields) throws IOException {
     if (tryRestore(fields, Evidence.UNEDITED_SOURCE) != null) {
       restoreSeparately(ElementFilter.filterFields(conversion, merged, fields));
+      restoreElements(fields);
     }
     return merged;
+  }
+
+  private void restoreElements(List<ResidualField> fields) throws IOException {
+    List<UnkeyedLists.Candidates> lists = UnkeyedLists.findCandidates(conversion, merged, fields);
+    if (!lists.isEmpty()) {
+      restoreInvisibleFields(lists.stream().map(UnkeyedLists.Candidates::withoutOmitted).toList());
+      restoreInvisibleFields(lists.stream().map(UnkeyedLists.Candidates::withOmitted).toList());
+    }
   }
 
   /** Restores only fields that leave the source form unchanged, and returns the merged value. */
@@ -138,7 +147,7 @@ final class ResidualMerge {
     Set<List<String>> changedPaths = new HashSet<>();
     try {
       Object candidate = FieldPatch.applyFields(targetShape, merged, fields);
-      Object sourceForm = computeSourceForm(candidate);
+      Object sourceForm = conversion.computeSourceForm(candidate);
       if (conversion.source().isProtobuf() && conversion.target().isProtobuf()) {
         Set<List<String>> replacedMembers =
             OneofSelections.findReplacedMembers(conversion, fields, sourceValue, sourceForm);
@@ -162,11 +171,6 @@ final class ResidualMerge {
     return new Conflict(new ArrayList<>(fields), changedPaths);
   }
 
-  /** Returns what the source version would read if {@code targetValue} were stored in it. */
-  private Object computeSourceForm(Object targetValue) throws IOException {
-    return conversion.source().normalizeValue(conversion.convertBackward(targetValue));
-  }
-
   private Set<List<String>> findChangedSourcePaths(Object sourceForm) throws IOException {
     Set<List<String>> paths = findDifferingPaths(sourceShape, sourceForm, mergedSourceForm);
     if (!paths.isEmpty()) {
@@ -176,7 +180,8 @@ final class ResidualMerge {
       Set<List<String>> ancestors = new HashSet<>();
       pathsUnlikeStored.forEach(path -> ancestors.addAll(listPrefixes(path)));
       paths.removeIf(path -> !ancestors.contains(path) && !isCovered(path, pathsUnlikeStored));
-      paths.removeAll(findDifferingPaths(sourceShape, computeSourceForm(merged), mergedSourceForm));
+      paths.removeAll(
+          findDifferingPaths(sourceShape, conversion.computeSourceForm(merged), mergedSourceForm));
     }
     return paths;
   }

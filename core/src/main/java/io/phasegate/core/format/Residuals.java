@@ -79,6 +79,28 @@ final class Residuals {
     }
   }
 
+  /** Applies the erasures in {@code written} to the residual of a version that this build lacks. */
+  void removeErasedFields(Version newest, Object written) throws IOException {
+    for (int index = residuals.size() - 1; index >= 0; index--) {
+      Residual residual = residuals.get(index);
+      if (residual.getHasDependencies() && residual.getConvertedVersion() == newest.number()) {
+        ResidualData data =
+            SourceDependencies.removeErasedFields(
+                parseData(residual), new ValueNode(newest.shape(), written));
+        if (data.getFieldsCount() == 0) {
+          residuals.remove(index);
+        } else {
+          residuals.set(
+              index,
+              residual.toBuilder()
+                  .setData(data.toByteString())
+                  .setHasDependencies(data.getDependenciesCount() > 0)
+                  .build());
+        }
+      }
+    }
+  }
+
   boolean isLive(Version version) {
     return version.number() >= oldestLiveVersion;
   }
@@ -90,6 +112,7 @@ final class Residuals {
           Residual.newBuilder()
               .setVersion(conversion.source().number())
               .setConvertedVersion(conversion.target().number())
+              .setHasDependencies(data.getDependenciesCount() > 0)
               .setData(data.setEncodingVersion(ENCODING_VERSION).build().toByteString())
               .build());
       residuals.sort(Comparator.comparingInt(Residual::getVersion));

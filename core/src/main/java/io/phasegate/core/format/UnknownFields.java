@@ -1,16 +1,21 @@
 package io.phasegate.core.format;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of a Protobuf message that its type does not declare. */
@@ -27,14 +32,89 @@ final class UnknownFields {
           message -> splitFields(((Message) message).getUnknownFields()),
           "");
 
+  /** The unknown fields with one number in all the messages that {@code path} leads to. */
+  record Location(List<FieldDescriptor> path, int number) {
+    @Override
+    public String toString() {
+      return path.stream().map(field -> field.getName() + ".").collect(Collectors.joining())
+          + number;
+    }
+  }
+
   private UnknownFields() {}
+
+  static Set<Location> listLocations(Message message) {
+    Set<Location> locations = new LinkedHashSet<>();
+    message
+        .getUnknownFields()
+        .asMap()
+        .keySet()
+        .forEach(number -> locations.add(new Location(List.of(), number)));
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      for (Object child : listChildren(message, field)) {
+        for (Location nested : listLocations((Message) child)) {
+          locations.add(
+              new Location(
+                  Stream.concat(Stream.of(field), nested.path().stream()).toList(),
+                  nested.number()));
+        }
+      }
+    }
+    return locations;
+  }
+
+  static Message removeFields(Message message, Location location) {
+    return editMessages(
+        message,
+        location.path(),
+        builder ->
+            builder.setUnknownFields(
+                builder.getUnknownFields().toBuilder().clearField(location.number()).build()));
+  }
+
+  /**
+   * Removes the messages that {@code location} is in. Returns null if that is {@code message}
+   * itself.
+   */
+  static @Nullable Message removeOwners(Message message, Location location) {
+    int lastIndex = location.path().size() - 1;
+    return lastIndex < 0
+        ? null
+        : editMessages(
+            message,
+            location.path().subList(0, lastIndex),
+            builder -> builder.clearField(location.path().get(lastIndex)));
+  }
+
+  private static Message editMessages(
+      Message message, List<FieldDescriptor> path, UnaryOperator<Message.Builder> edit) {
+    if (path.isEmpty()) {
+      return edit.apply(message.toBuilder()).buildPartial();
+    }
+    FieldDescriptor field = path.get(0);
+    List<Message> children =
+        listChildren(message, field).stream()
+            .map(child -> editMessages((Message) child, path.subList(1, path.size()), edit))
+            .toList();
+    return children.isEmpty()
+        ? message
+        : message.toBuilder()
+            .setField(field, field.isRepeated() ? children : children.get(0))
+            .buildPartial();
+  }
+
+  /** Returns a converter's {@code result} with the unknown fields of its {@code argument} only. */
+  static Message inheritFields(Message result, Message argument) {
+    Message cleaned = removeIntroducedFields(result, argument);
+    return hasAnyField(argument) ? copyFields(argument, cleaned) : cleaned;
+  }
 
   /**
    * Removes from a converter's {@code result} the unknown fields that were not unknown in its
    * {@code argument}. A converter that parses the argument's bytes leaves the other version's
    * fields there, where a put would erase them and where they would override an edit of a oneof.
    */
-  static Message removeIntroducedFields(Message result, Message argument) {
+  private static Message removeIntroducedFields(Message result, Message argument) {
     if (!hasAnyField(result)) {
       return result;
     }
@@ -46,6 +126,61 @@ final class UnknownFields {
           return true;
         });
     return retainFields(result, inherited::contains);
+  }
+
+  /**
+   * Copies each unknown field whose number is unused in the corresponding message of {@code
+   * target}.
+   */
+  private static Message copyFields(Message source, Message target) {
+    Descriptor targetType = target.getDescriptorForType();
+    UnknownFieldSet.Builder fields = target.getUnknownFields().toBuilder();
+    source
+        .getUnknownFields()
+        .asMap()
+        .forEach(
+            (number, field) -> {
+              if (targetType.findFieldByNumber(number) == null && !fields.hasField(number)) {
+                fields.addField(number, field);
+              }
+            });
+    Message.Builder builder = target.toBuilder().setUnknownFields(fields.build());
+    for (FieldDescriptor sourceField : source.getDescriptorForType().getFields()) {
+      FieldDescriptor targetField = targetType.findFieldByName(sourceField.getName());
+      if (targetField == null) {
+        continue;
+      }
+      List<?> sources = listChildren(source, sourceField);
+      List<?> targets = listChildren(target, targetField);
+      for (int index = 0; sources.size() == targets.size() && index < sources.size(); index++) {
+        Message sourceChild = (Message) sources.get(index);
+        Message targetChild = (Message) targets.get(index);
+        if (!targetField.isRepeated()) {
+          builder.setField(targetField, copyFields(sourceChild, targetChild));
+        } else if (isSameElement(sourceChild, targetChild)) {
+          builder.setRepeatedField(targetField, index, copyFields(sourceChild, targetChild));
+        }
+      }
+    }
+    return builder.buildPartial();
+  }
+
+  /**
+   * A converter may reorder a list, so elements correspond only if their common scalars are equal.
+   */
+  private static boolean isSameElement(Message source, Message target) {
+    for (FieldDescriptor field : source.getDescriptorForType().getFields()) {
+      FieldDescriptor other = target.getDescriptorForType().findFieldByName(field.getName());
+      boolean isComparable =
+          other != null
+              && other.getJavaType() == field.getJavaType()
+              && field.getJavaType() != FieldDescriptor.JavaType.MESSAGE
+              && field.getJavaType() != FieldDescriptor.JavaType.ENUM;
+      if (isComparable && !source.getField(field).equals(target.getField(other))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   static Message removeAllFields(Message message) {

@@ -6,11 +6,15 @@ import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Date;
@@ -21,6 +25,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ValueDigests {
   private static final int MAX_REFLECTION_DEPTH = 16;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final Set<Class<?>> IMMUTABLE_TYPES =
       Set.of(
@@ -107,7 +115,10 @@ final class ValueDigests {
         // The declared fields may form a cycle, or omit those of a subclass.
         return hashEncoding(shape.codec(), value);
       }
-      long digest = 1;
+      long digest =
+          value instanceof Message message && !message.getUnknownFields().asMap().isEmpty()
+              ? hashScalar(message.getUnknownFields().toByteString())
+              : 1;
       for (StructShape.Field field : struct.getFields()) {
         Object fieldValue = field.getter().apply(value);
         if (fieldValue != null) {
@@ -125,8 +136,34 @@ final class ValueDigests {
         : hashEncoding(shape.codec(), value);
   }
 
+  @SuppressWarnings("JavaUtilDate") // Applications store this type.
   private static long hashScalar(Object value) {
-    return combineDigests(1, value instanceof Long number ? number : value.hashCode());
+    if (value instanceof Long || value instanceof Integer) {
+      return combineDigests(1, ((Number) value).longValue());
+    }
+    if (value instanceof Double number) {
+      return combineDigests(1, Double.doubleToLongBits(number));
+    }
+    if (value instanceof Date date) {
+      return combineDigests(1, date.getTime());
+    }
+    return hashBytes(
+        value instanceof ByteString bytes
+            ? bytes.toByteArray()
+            : value.toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static long hashBytes(byte[] bytes) {
+    long digest = bytes.length + 1L;
+    int index = 0;
+    for (; index <= bytes.length - Long.BYTES; index += Long.BYTES) {
+      digest = combineDigests(digest, (long) LONGS.get(bytes, index));
+    }
+    long tail = 0;
+    for (; index < bytes.length; index++) {
+      tail = (tail << Byte.SIZE) | (bytes[index] & 0xff);
+    }
+    return combineDigests(digest, tail);
   }
 
   private static long hashEncoding(Codec<Object> codec, Object value) {
@@ -139,9 +176,7 @@ final class ValueDigests {
           value instanceof Enum
               || value instanceof EnumValueDescriptor
               || encoding.equals(codec.encode(value));
-      return isRepeatable
-          ? combineDigests(1, Arrays.hashCode(encoding.toByteArray()))
-          : hashByReflection(value, 0);
+      return isRepeatable ? hashScalar(encoding) : hashByReflection(value, 0);
     } catch (IOException | RuntimeException encodedOnlyByItsParent) {
       return hashByReflection(value, 0);
     }
@@ -184,6 +219,17 @@ final class ValueDigests {
     }
     if (value instanceof Optional<?> optional) {
       return combineDigests(1, hashByReflection(optional.orElse(null), depth + 1));
+    }
+    if (value instanceof EnumValueDescriptor constant) {
+      return hashScalar(constant.getNumber());
+    }
+    if (value instanceof JsonNode node && node.isContainerNode()) {
+      return hashByReflection(
+          node.isArray()
+              ? StreamSupport.stream(node.spliterator(), false).toList()
+              : node.properties().stream()
+                  .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+          depth);
     }
     if (value instanceof Enum<?> constant) {
       return hashScalar(constant.name());

@@ -1,26 +1,47 @@
 package io.phasegate.core.format;
 
 import io.phasegate.protocol.Envelope;
-import io.phasegate.protocol.FormatState;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Prints the CPU time of {@link Format#convert} on one thread. docs/formats.md has the command. */
+/**
+ * Prints the CPU time of writes, reads and conversions on one thread. docs/formats.md has the
+ * command. An argument selects the workloads whose names match it.
+ */
 public final class ConversionBenchmark {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-  private static final long ROUND_NANOS = 400_000_000;
-  private static final int WARMUP_ROUND_COUNT = 5;
-  private static final int MEASURED_ROUND_COUNT = 3;
+  private static final long ROUND_NANOS = 50_000_000;
+  private static final int ROUND_COUNT = 12;
+  private static final int RECORD_COUNT = 200;
+  private static final List<String> OPERATIONS =
+      List.of("put", "put switched", "put expanded", "get", "up", "down");
+
+  /** Keeps the compiler from eliminating an operation. */
+  private static final Object[] RESULTS = new Object[RECORD_COUNT];
+
+  record ListingV1(String id, String title, String description, long cents, String fax) {}
+
+  record Listing(String id, String name, String description, long cents, String coupon) {}
 
   private ConversionBenchmark() {}
 
   public static void main(String[] arguments) {
-    Upgrade<Orders.V1, Orders.V2> json =
+    Upgrade<ListingV1, Listing> flat =
+        Upgrade.of(
+            ListingV1.class,
+            Listing.class,
+            old -> new Listing(old.id(), old.title(), old.description(), old.cents(), ""),
+            value ->
+                new ListingV1(value.id(), value.name(), value.description(), value.cents(), ""));
+    Upgrade<Orders.V1, Orders.V2> nested =
         Upgrade.of(
             JsonCodec.of(Orders.V1.class),
             JsonCodec.of(Orders.V2.class).withListKey("items", "sku"),
@@ -32,57 +53,79 @@ public final class ConversionBenchmark {
             ProtobufCodec.of(OrderMessages.V3.getDefaultInstance()),
             ConversionBenchmark::convertUp,
             ConversionBenchmark::convertDown);
-    for (int itemCount : List.of(3, 2000)) {
-      for (String dropped : List.of("", "+47 555 0100")) {
-        String label = dropped.isEmpty() ? " lossless" : " lossy";
-        measureUpgrade("json" + label, json, index -> createOrder(index, itemCount, dropped));
-        measureUpgrade(
-            "protobuf" + label,
-            protobuf,
-            index -> createMessage(createOrder(index, itemCount, dropped)));
-      }
+    Map<String, Runnable> workloads = new LinkedHashMap<>();
+    for (String fax : List.of("", "+47 555 0100")) {
+      String suffix = fax.isEmpty() ? " lossless" : " lossy";
+      workloads.put(
+          "flat" + suffix,
+          () ->
+              measureUpgrade(
+                  flat,
+                  index ->
+                      new ListingV1(
+                          "listing-" + index,
+                          "Oak table " + index,
+                          "Solid wood. ".repeat(12),
+                          index * 99L,
+                          fax)));
+      workloads.put(
+          "nested" + suffix, () -> measureUpgrade(nested, index -> createOrder(index, 3, fax)));
+      workloads.put(
+          "protobuf" + suffix,
+          () -> measureUpgrade(protobuf, index -> createMessage(createOrder(index, 3, fax))));
     }
+    workloads.put(
+        "nested 64 KiB", () -> measureUpgrade(nested, index -> createOrder(index, 2000, "")));
+    System.out.printf("%-18s", "us a record");
+    OPERATIONS.forEach(operation -> System.out.printf("%13s", operation));
+    workloads.forEach(
+        (name, workload) -> {
+          if (arguments.length == 0 || name.matches(arguments[0])) {
+            System.out.printf("%n%-18s", name);
+            workload.run();
+          }
+        });
+    System.out.println();
   }
 
-  private static <O> void measureUpgrade(
-      String label, Upgrade<O, ?> upgrade, IntFunction<O> generator) {
+  /** Prints one column for each of {@link #OPERATIONS}. */
+  private static <O, N> void measureUpgrade(Upgrade<O, N> upgrade, IntFunction<O> generator) {
+    Format<N> format = upgrade.newBuild();
     List<Envelope> oldRecords =
-        IntStream.range(0, 200)
+        IntStream.range(0, RECORD_COUNT)
             .mapToObj(
                 index -> upgrade.oldBuild().encode(generator.apply(index), States.ONLY_V1, null))
             .toList();
-    measureConversion(label + " up", upgrade.newBuild(), oldRecords, States.SWITCHED);
-    measureConversion(
-        label + " down",
-        upgrade.newBuild(),
-        oldRecords.stream()
-            .map(record -> upgrade.newBuild().convert(record, States.SWITCHED))
-            .toList(),
-        States.EXPANDED);
+    List<Envelope> newRecords =
+        oldRecords.stream().map(record -> format.convert(record, States.SWITCHED)).toList();
+    List<N> values = oldRecords.stream().map(format::decode).toList();
+    measureOperation(index -> format.encode(values.get(index), States.CONTRACTED, null));
+    measureOperation(
+        index -> format.encode(values.get(index), States.SWITCHED, newRecords.get(index)));
+    measureOperation(
+        index -> format.encode(values.get(index), States.EXPANDED, oldRecords.get(index)));
+    measureOperation(index -> format.decode(oldRecords.get(index)));
+    measureOperation(index -> format.convert(oldRecords.get(index), States.SWITCHED));
+    measureOperation(index -> format.convert(newRecords.get(index), States.EXPANDED));
   }
 
-  private static void measureConversion(
-      String label, Format<?> format, List<Envelope> records, FormatState state) {
-    System.out.printf("%-24s", label);
-    long outputBytes = 0;
-    long totalCount = 0;
-    for (int round = 0; round < WARMUP_ROUND_COUNT + MEASURED_ROUND_COUNT; round++) {
+  /** Prints the fastest round, since compilation and other processes only add time. */
+  private static void measureOperation(IntFunction<Object> operation) {
+    double minNanos = Double.MAX_VALUE;
+    for (int round = 0; round < ROUND_COUNT; round++) {
       long startNanos = THREADS.getCurrentThreadCpuTime();
       long recordCount = 0;
-      while (THREADS.getCurrentThreadCpuTime() - startNanos < ROUND_NANOS) {
-        for (Envelope record : records) {
-          outputBytes += format.convert(record, state).getSerializedSize();
-        }
-        recordCount += records.size();
+
+      for (;
+          THREADS.getCurrentThreadCpuTime() - startNanos < ROUND_NANOS;
+          recordCount += RECORD_COUNT) {
+        Arrays.setAll(RESULTS, operation);
       }
-      totalCount += recordCount;
-      if (round >= WARMUP_ROUND_COUNT) {
-        System.out.printf(
-            "%9.2f us", (THREADS.getCurrentThreadCpuTime() - startNanos) / 1e3 / recordCount);
-      }
+      minNanos =
+          Math.min(
+              minNanos, (double) (THREADS.getCurrentThreadCpuTime() - startNanos) / recordCount);
     }
-    System.out.printf(
-        "  %d to %d bytes%n", records.get(0).getSerializedSize(), outputBytes / totalCount);
+    System.out.printf("%13.2f", minNanos / 1e3);
   }
 
   private static Orders.V1 createOrder(int index, int itemCount, String fax) {

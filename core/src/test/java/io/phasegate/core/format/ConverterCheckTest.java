@@ -65,6 +65,22 @@ class ConverterCheckTest {
   }
 
   @Test
+  void conversionRefusesModificationThatKeepsHashCode() {
+    Envelope stored = OLD.encode(new Profile("kim", 1, Map.of("pager", "Aa")), PENDING, null);
+    Format<Profile> format =
+        addVersion(
+            old -> {
+              old.settings().replace("pager", "Aa", "BB");
+              return old;
+            });
+
+    assertThatThrownBy(() -> format.convert(stored, SWITCHED))
+        .hasMessageContaining("modifies field=settings");
+    assertThat(getIdentity(addVersion(old -> withName(old, "Aa"))))
+        .isNotEqualTo(getIdentity(addVersion(old -> withName(old, "BB"))));
+  }
+
+  @Test
   void conversionStopsOnceClockOrLookupChangesResult() {
     AtomicLong day = new AtomicLong();
     Format<Profile> format = addVersion(old -> new Profile(old.name(), day.get(), old.settings()));
@@ -111,7 +127,7 @@ class ConverterCheckTest {
   @Test
   void samplesAndDigestsAreStable() {
     assertThat(List.copyOf(getIdentity(addVersion(old -> old)).getSampleDigestsList()).hashCode())
-        .isEqualTo(-1069244835);
+        .isEqualTo(-1838671639);
   }
 
   @Test

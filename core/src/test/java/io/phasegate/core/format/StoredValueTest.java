@@ -215,9 +215,8 @@ class StoredValueTest {
     Envelope stored = createEnvelope(ByteString.fromHex("0801482a"));
     assertThat(format.convert(format.convert(stored, States.SWITCHED), States.EXPANDED))
         .isEqualTo(stored);
-    assertThat(
-            format.convert(
-                format.encode(Int64Value.of(2), States.SWITCHED, stored), States.EXPANDED))
+    Int64Value edited = format.decode(stored).toBuilder().setValue(2).build();
+    assertThat(format.convert(format.encode(edited, States.SWITCHED, stored), States.EXPANDED))
         .isEqualTo(createEnvelope(ByteString.fromHex("0802482a")));
     assertThatThrownBy(
             () ->

@@ -101,8 +101,11 @@ final class RowWrites {
     Envelope envelope = row.get().getEnvelope();
     return replaceable.contains(envelope.getVersion())
         && envelope.getResidualsList().stream()
-            .map(Residual::getVersion)
-            .allMatch(version -> replaceable.contains(version) || keepsResidual(write, version));
+            .allMatch(
+                residual ->
+                    replaceable.contains(residual.getVersion())
+                        || (keepsResidual(write, residual.getVersion())
+                            && !residual.getHasDependencies()));
   }
 
   private static boolean hasEquivalentDigest(RowWrite write, Optional<ScannedRecord> row) {
