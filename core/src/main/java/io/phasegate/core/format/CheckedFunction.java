@@ -61,7 +61,15 @@ final class CheckedFunction implements Function<Object, Object> {
 
   @Override
   public Object apply(Object argument) {
-    Object result = applyTwice(argument);
+    return applyExpecting(argument, null);
+  }
+
+  /**
+   * Applies the function, and skips the second call if the result equals {@code expected}: a round
+   * trip that reproduces its input stores nothing that the function derived.
+   */
+  Object applyExpecting(Object argument, @Nullable Object expected) {
+    Object result = applyChecked(argument, expected);
     int callIndex = callCount++ & Integer.MAX_VALUE;
     if (callIndex < INITIAL_CALL_COUNT || callIndex % REPLAY_INTERVAL == 0) {
       replayReference(callIndex);
@@ -78,14 +86,25 @@ final class CheckedFunction implements Function<Object, Object> {
 
   /** Returns the function's result, or throws if it varies or {@code argument} is modified. */
   Object applyTwice(Object argument) {
-    long[] argumentDigests =
-        ValueDigests.isImmutable(argument) ? null : computeDigests(source, argument);
+    return applyChecked(argument, null);
+  }
+
+  private Object applyChecked(Object argument, @Nullable Object expected) {
+    ArgumentSnapshot snapshot =
+        ValueDigests.isImmutable(argument) ? null : new ArgumentSnapshot(source.shape(), argument);
     Object result = applyOnce(argument);
-    if (argumentDigests != null) {
-      checkDigests(source, argumentDigests, argument, "modifies field=%s of its argument");
+    String modifiedField = snapshot == null ? null : snapshot.findModifiedField();
+    if (modifiedField != null) {
+      throw createImpurity("modifies field=%s of its argument", modifiedField);
+    }
+    boolean hasExactEquals = target.shape().hasExactEquals();
+    if (expected != null && hasExactEquals && expected.equals(result)) {
+      return expected;
     }
     Object repeated = applyOnce(argument);
-    if (!target.shape().hasExactEquals() || !result.equals(repeated)) {
+    if (!(hasExactEquals
+        ? result.equals(repeated)
+        : StructuralEquality.isEqual(result, repeated))) {
       checkDigests(
           target,
           computeDigests(target, result),
@@ -148,10 +167,14 @@ final class CheckedFunction implements Function<Object, Object> {
     Optional<String> field =
         ValueDigests.findDifferingField(version.shape(), expected, computeDigests(version, value));
     if (field.isPresent()) {
-      throw new ImpurityException(
-          "the converter from version=%d to version=%d %s; its result must depend only on its argument, which it must not modify"
-              .formatted(source.number(), target.number(), violation.formatted(field.get())));
+      throw createImpurity(violation, field.get());
     }
+  }
+
+  private ImpurityException createImpurity(String violation, String field) {
+    return new ImpurityException(
+        "the converter from version=%d to version=%d %s; its result must depend only on its argument, which it must not modify"
+            .formatted(source.number(), target.number(), violation.formatted(field)));
   }
 
   private static long[] computeDigests(Version version, Object value) {

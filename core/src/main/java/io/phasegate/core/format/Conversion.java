@@ -36,10 +36,32 @@ record Conversion(
   }
 
   Object convertForward(Object sourceValue) {
+    return convertExpecting(sourceValue, null);
+  }
+
+  /**
+   * Converts {@code targetValue} back, and returns {@code sourceValue} itself if that is the
+   * result.
+   */
+  Object completeRoundTrip(Object sourceValue, Object targetValue) {
+    return reverse().convertExpecting(targetValue, sourceValue);
+  }
+
+  private Object convertExpecting(Object sourceValue, @Nullable Object expected) {
+    Object result = callConverter(sourceValue, expected);
+    return target.isProtobuf() && source.hasUnknownFields(sourceValue)
+        ? UnknownFields.copyFields((Message) sourceValue, (Message) result)
+        : result;
+  }
+
+  private Object callConverter(Object sourceValue, @Nullable Object expected) {
     Object result =
-        Objects.requireNonNull(forward.function.apply(sourceValue), "a converter returned null");
-    return source.isProtobuf() && target.isProtobuf()
-        ? UnknownFields.inheritFields((Message) result, (Message) sourceValue)
+        forward.function instanceof CheckedFunction checked
+            ? checked.applyExpecting(sourceValue, expected)
+            : Objects.requireNonNull(
+                forward.function.apply(sourceValue), "a converter returned null");
+    return source.isProtobuf() && target.hasUnknownFields(result)
+        ? UnknownFields.removeIntroducedFields((Message) result, (Message) sourceValue)
         : result;
   }
 
@@ -48,7 +70,7 @@ record Conversion(
    * Those of a message that the converter drops are dropped with it.
    */
   void checkUnknownFields(Object sourceValue) throws IOException {
-    if (!source.isProtobuf() || !UnknownFields.hasAnyField((Message) sourceValue)) {
+    if (!source.hasUnknownFields(sourceValue)) {
       return;
     }
     Object converted = convertForward(sourceValue);
@@ -97,8 +119,8 @@ record Conversion(
   }
 
   /** Returns what {@code targetValue} lacks of {@code sourceValue}. */
-  ResidualData.Builder computeResidual(Object sourceValue, Object targetValue) throws IOException {
-    Object roundTripped = convertBackward(targetValue);
+  ResidualData computeResidual(Object sourceValue, Object targetValue) throws IOException {
+    Object roundTripped = completeRoundTrip(sourceValue, targetValue);
     List<ResidualField> fields =
         FieldDiff.findDifferences(source.shape(), sourceValue, roundTripped);
     if (forward.lossless && !fields.isEmpty()) {
@@ -111,9 +133,13 @@ record Conversion(
           sourceValue,
           fields.isEmpty() ? roundTripped : reverse().restoreAllFields(roundTripped, fields));
     }
-    return ResidualData.newBuilder()
-        .addAllFields(fields)
-        .addAllDependencies(dependencies.selectDependencies(this, fields, targetValue));
+    return fields.isEmpty()
+        ? ResidualData.getDefaultInstance()
+        : ResidualData.newBuilder()
+            .setEncodingVersion(Residuals.ENCODING_VERSION)
+            .addAllFields(fields)
+            .addAllDependencies(dependencies.selectDependencies(this, fields, targetValue))
+            .build();
   }
 
   /**
@@ -121,10 +147,10 @@ record Conversion(
    * merged like a residual, so that they do not replace a member of a oneof that was set later.
    */
   private Object convertStoredValue(Object sourceValue) throws IOException {
-    Object converted = convertForward(sourceValue);
-    if (!source.isProtobuf() || !UnknownFields.hasAnyField((Message) sourceValue)) {
-      return converted;
+    if (!source.hasUnknownFields(sourceValue)) {
+      return callConverter(sourceValue, null);
     }
+    Object converted = convertForward(sourceValue);
     Object declaredPart = convertForward(UnknownFields.removeAllFields((Message) sourceValue));
     List<ResidualField> fields = FieldDiff.findDifferences(target.shape(), converted, declaredPart);
     return fields.isEmpty()

@@ -45,10 +45,15 @@ record ConverterPair(
       Version source, Version target, CheckedFunction forward, CheckedFunction backward) {
     List<Integer> digests = new ArrayList<>();
     Runnable firstSampleCheck = null;
+    boolean isTargetStructured = target.codec() instanceof StructuredCodec;
+    Version sampleSource =
+        source.codec() instanceof StructuredCodec || isTargetStructured
+            ? source
+            : OpaqueTypes.findSampleSource(source).orElse(source);
     for (int index = 0; index < SampleGenerator.SAMPLE_COUNT; index++) {
       Object sample =
-          source.codec() instanceof StructuredCodec
-              ? SampleGenerator.generateSample(source, index)
+          sampleSource.codec() instanceof StructuredCodec
+              ? SampleGenerator.generateSample(sampleSource, index)
               : convertSample(backward, SampleGenerator.generateSample(target, index));
       Object result = convertSample(forward, sample);
       digests.add(

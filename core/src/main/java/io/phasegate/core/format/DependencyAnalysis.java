@@ -117,7 +117,9 @@ final class DependencyAnalysis {
                     .setValue(
                         collection.codec().encode(collection.fromEntries(new LinkedHashMap<>())))
                     .build()));
-      } else if (!isSelector(node.getValue())) {
+      } else if (isSelector(node.getValue())) {
+        erasures.add(new Edit(template, change.build()));
+      } else {
         for (Sample other : samples) {
           ValueNode replacement = other.older().findNode(path);
           if (replacement != null

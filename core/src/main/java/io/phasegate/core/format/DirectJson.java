@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ sealed interface DirectJson {
   Object readValue(JsonBuffer input) throws IOException, ReflectiveOperationException;
 
   void writeValue(Object value, JsonBuffer output) throws IOException, ReflectiveOperationException;
+
+  /** Returns what reading the written form of {@code value} would, without writing it. */
+  Object copyValue(Object value) throws ReflectiveOperationException;
 
   /** The supported JDK types. */
   enum Scalar implements DirectJson {
@@ -57,6 +61,17 @@ sealed interface DirectJson {
         output.writeLong(this == LONG ? (long) value : (int) value);
       }
     }
+
+    @Override
+    public Object copyValue(Object value) {
+      // The casts refuse an element of another type than its list declares.
+      return switch (this) {
+        case STRING -> String.class.cast(value);
+        case LONG -> Long.class.cast(value);
+        case INTEGER -> Integer.class.cast(value);
+        case BOOLEAN -> Boolean.class.cast(value);
+      };
+    }
   }
 
   /** An enum, written as the name of its constant. */
@@ -73,6 +88,11 @@ sealed interface DirectJson {
     @Override
     public void writeValue(Object value, JsonBuffer output) throws IOException {
       output.writeString(((Enum<?>) value).name());
+    }
+
+    @Override
+    public Object copyValue(Object value) {
+      return Objects.requireNonNull(constantsByName.get(((Enum<?>) value).name()));
     }
   }
 
@@ -100,6 +120,15 @@ sealed interface DirectJson {
         }
       }
       output.writeByte(']');
+    }
+
+    @Override
+    public Object copyValue(Object value) throws ReflectiveOperationException {
+      List<@Nullable Object> values = new ArrayList<>((List<?>) value);
+      for (int index = 0; index < values.size(); index++) {
+        values.set(index, copyNullable(element, values.get(index)));
+      }
+      return values;
     }
   }
 
@@ -130,6 +159,21 @@ sealed interface DirectJson {
       }
       output.writeByte('}');
     }
+
+    @Override
+    public Object copyValue(Object value) throws ReflectiveOperationException {
+      @Nullable Object[] arguments = new Object[components.size()];
+      for (int index = 0; index < arguments.length; index++) {
+        Component component = components.get(index);
+        arguments[index] = copyNullable(component.type(), component.accessor().invoke(value));
+      }
+      return constructor.newInstance(arguments);
+    }
+  }
+
+  private static @Nullable Object copyNullable(DirectJson type, @Nullable Object value)
+      throws ReflectiveOperationException {
+    return value == null ? null : type.copyValue(value);
   }
 
   private static @Nullable Object readNullable(DirectJson type, JsonBuffer input)

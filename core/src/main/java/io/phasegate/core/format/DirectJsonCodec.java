@@ -69,6 +69,15 @@ record DirectJsonCodec(DirectJson type, Codec<Object> fallback) implements Codec
     }
   }
 
+  /** Returns whether the constructors, given the encoded components, build an equal value. */
+  boolean isReconstructible(Object value) {
+    try {
+      return value.equals(type.copyValue(value));
+    } catch (ReflectiveOperationException | RuntimeException leftToJackson) {
+      return false;
+    }
+  }
+
   private static DirectJson describeType(
       ObjectMapper mapper, JavaType type, Set<Class<?>> enclosingRecords)
       throws IOException, NoSuchMethodException {

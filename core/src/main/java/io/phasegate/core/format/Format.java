@@ -158,40 +158,59 @@ public final class Format<T> {
     int writeIndex = getIndex(state.getWriteVersion(), ErrorCode.NOT_ADMITTED);
     Residuals residuals =
         previous == null
-            ? new Residuals(Envelope.getDefaultInstance(), getOldestLiveVersion(state))
+            ? Residuals.createEmpty(getOldestLiveVersion(state))
             : extractHiddenFields(previous, state);
-    ByteString payload;
+    Version.Encoded written;
     try {
       Objects.requireNonNull(value, "value is null");
-      Version.Encoded written = versions.get(getNewestIndex()).encodeChecked(value);
+      written = versions.get(getNewestIndex()).encodeChecked(value);
       residuals.removeErasedFields(versions.get(getNewestIndex()), written.value());
       if (writeIndex != getNewestIndex()) {
         written = convertValue(written.value(), getNewestIndex(), writeIndex, residuals);
       }
-      refreshOlderResiduals(written.value(), writeIndex, residuals);
-      payload = written.payload();
     } catch (IOException | RuntimeException | StackOverflowError e) {
       throw createFailure(getNewestVersion(), state.getWriteVersion(), e);
     }
-    Envelope envelope = createEnvelope(state, payload, residuals);
-    checkRollback(envelope, state);
-    return envelope;
+    if (getOldestLiveVersion(state) < state.getWriteVersion()) {
+      // A value that is too large in itself must not be reported as blocking a rollback.
+      createEnvelope(state.getWriteVersion(), written.payload(), Residuals.createEmpty(0));
+      simulateRollback(written.value(), writeIndex, state, residuals);
+    }
+    return createEnvelope(state.getWriteVersion(), written.payload(), residuals);
   }
 
-  /** Refuses a record that a rollback to any older live version could not convert. */
-  private void checkRollback(Envelope envelope, FormatState state) {
-    for (int index = 0;
-        index < state.getLiveVersionsCount()
-            && state.getLiveVersions(index) < envelope.getVersion();
-        index++) {
-      int version = state.getLiveVersions(index);
+  /**
+   * Converts {@code written} to each older live version, and refuses it if that fails. Removes the
+   * fields that it overrides from the residuals of those versions.
+   */
+  private void simulateRollback(
+      Object written, int writeIndex, FormatState state, Residuals residuals) {
+    Residuals rolledBack = residuals.copyResiduals();
+    Object newer = written;
+    int oldestIndex = getIndex(getOldestLiveVersion(state), ErrorCode.NOT_ADMITTED);
+    for (int index = writeIndex - 1; index >= oldestIndex; index--) {
+      int version = versionNumbers.get(index);
       try {
-        convert(envelope, state.toBuilder().setWriteVersion(version).build());
-      } catch (PhasegateException e) {
+        Version.Encoded older =
+            convertOnce(converters.get(index).downConversion(), newer, rolledBack);
+        if (residuals.hasVersionBelow(versionNumbers.get(index + 1))) {
+          residuals.recordLoss(upConversions.get(index), older.value(), newer);
+        }
+        if (state.getLiveVersionsList().contains(version)) {
+          createEnvelope(version, older.payload(), rolledBack);
+        }
+        newer = older.value();
+      } catch (IOException | RuntimeException | StackOverflowError e) {
+        Failure failure =
+            (e instanceof PhasegateException known
+                        && known.getFailure().getCode() == ErrorCode.LIMIT_EXCEEDED
+                    ? known
+                    : createFailure(state.getWriteVersion(), version, e))
+                .getFailure();
         String message =
             "the value would block a rollback to version=%d, which is live until its contract: %s"
-                .formatted(version, e.getFailure().getMessage());
-        throw new PhasegateException(e.getFailure().toBuilder().setMessage(message).build(), e);
+                .formatted(version, failure.getMessage());
+        throw new PhasegateException(failure.toBuilder().setMessage(message).build(), e);
       }
     }
   }
@@ -228,7 +247,7 @@ public final class Format<T> {
         throw createFailure(envelope.getVersion(), state.getWriteVersion(), e);
       }
     }
-    return createEnvelope(state, payload, residuals);
+    return createEnvelope(state.getWriteVersion(), payload, residuals);
   }
 
   /**
@@ -250,7 +269,7 @@ public final class Format<T> {
       for (Conversion up : upConversions.subList(storedIndex, writeIndex)) {
         Version.Encoded converted = convertOnce(up, value, residuals);
         if (!residuals.isLive(up.source())) {
-          up.convertBackward(converted.value());
+          up.completeRoundTrip(value, converted.value());
         }
         value = converted.value();
         payload = converted.payload();
@@ -258,7 +277,7 @@ public final class Format<T> {
     } catch (IOException | RuntimeException | StackOverflowError e) {
       throw createFailure(envelope.getVersion(), contractedState.getWriteVersion(), e);
     }
-    return createEnvelope(contractedState, payload, residuals);
+    return createEnvelope(contractedState.getWriteVersion(), payload, residuals);
   }
 
   @Override
@@ -311,28 +330,12 @@ public final class Format<T> {
     return converted;
   }
 
-  /** Removes the fields that {@code written} overrides from the residuals of older versions. */
-  private void refreshOlderResiduals(Object written, int writeIndex, Residuals residuals)
-      throws IOException {
-    Object newer = written;
-    for (int index = writeIndex;
-        index > 0 && residuals.hasVersionBelow(versionNumbers.get(index));
-        index--) {
-      Conversion up = upConversions.get(index - 1);
-      Object older = residuals.convertAndMerge(up.reverse(), newer);
-      residuals.recordLoss(up, older, newer);
-      newer = older;
-    }
-  }
-
   private Object decodePayload(int index, Envelope envelope) throws IOException {
     return versions.get(index).decodePayload(envelope.getPayload());
   }
 
-  private static Envelope createEnvelope(
-      FormatState state, ByteString payload, Residuals residuals) {
-    Envelope.Builder builder =
-        Envelope.newBuilder().setVersion(state.getWriteVersion()).setPayload(payload);
+  private static Envelope createEnvelope(int version, ByteString payload, Residuals residuals) {
+    Envelope.Builder builder = Envelope.newBuilder().setVersion(version).setPayload(payload);
     residuals.toList().forEach(builder::addResiduals);
     Envelope envelope = builder.build();
     Limits.checkEnvelope(envelope);

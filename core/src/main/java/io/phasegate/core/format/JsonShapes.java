@@ -194,13 +194,24 @@ final class JsonShapes {
     } else {
       addProperties(struct, bean);
       struct.setDecodingError(bean.findDecodingError());
+      for (BeanPropertyWriter property : bean.getProperties()) {
+        if (type.isRecordType() && ValueDigests.isImmutableType(property.getType().getRawClass())) {
+          struct.markImmutable(Objects.requireNonNull(struct.findField(property.getName())));
+        }
+      }
     }
     return struct;
   }
 
   private void addProperties(StructShape struct, JsonBean bean) throws JsonMappingException {
     List<AnnotatedMember> undeclaredOrigins = new ArrayList<>();
-    Optional.ofNullable(bean.findAnyGetter()).ifPresent(undeclaredOrigins::add);
+    AnnotatedMember anyGetter = bean.findAnyGetter();
+    if (anyGetter != null) {
+      undeclaredOrigins.add(anyGetter);
+      struct.addStateField(
+          new StructShape.Field(
+              JsonBean.UNDECLARED_FIELD, treeShapes.getNodeShape(), anyGetter::getValue, ""));
+    }
     // The nodes of an unwrapped property cannot be told from undeclared ones.
     boolean hasUndeclaredNodes =
         !undeclaredOrigins.isEmpty()

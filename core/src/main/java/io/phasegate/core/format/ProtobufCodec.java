@@ -1,6 +1,7 @@
 package io.phasegate.core.format;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.util.HashSet;
@@ -11,11 +12,15 @@ import java.util.TreeMap;
 public final class ProtobufCodec<T extends Message> extends StructuredCodec<T> {
   private final T defaultInstance;
   private final ProtobufShapes shapes;
+  private final boolean hasPlainType;
 
   private ProtobufCodec(T defaultInstance, ProtobufShapes shapes) {
     super(shapes.getShape(defaultInstance));
     this.defaultInstance = defaultInstance;
     this.shapes = shapes;
+    this.hasPlainType =
+        !(defaultInstance instanceof DynamicMessage)
+            && ProtobufLosses.isPlainType(defaultInstance.getDescriptorForType(), new HashSet<>());
   }
 
   public static <T extends Message> ProtobufCodec<T> of(T defaultInstance) {
@@ -26,6 +31,13 @@ public final class ProtobufCodec<T extends Message> extends StructuredCodec<T> {
   public ProtobufCodec<T> withListKey(String listPath, String keyField) {
     return new ProtobufCodec<>(
         defaultInstance, shapes.withKey(getKeyedElement(listPath, keyField), keyField));
+  }
+
+  /** Returns true only if {@code payload} parses to {@code value}, which has no unknown field. */
+  boolean isKnownDecodable(Message value, ByteString payload) {
+    return hasPlainType
+        && value.isInitialized()
+        && !ProtobufLosses.mayHaveReplacedSurrogate(payload);
   }
 
   Message.Builder createBuilder() {

@@ -10,10 +10,35 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Finds the values that Protobuf's parser or serializer changes without an error. */
 final class ProtobufLosses {
+  /** Below the parser's limit of 100. */
+  private static final int MAX_PLAIN_DEPTH = 50;
+
   private ProtobufLosses() {}
+
+  /**
+   * Returns whether no message of {@code type} has extensions or exceeds the parser's depth limit.
+   */
+  static boolean isPlainType(Descriptor type, Set<Descriptor> ancestors) {
+    if (type.isExtendable() || ancestors.size() == MAX_PLAIN_DEPTH || !ancestors.add(type)) {
+      return false;
+    }
+    boolean isPlain =
+        type.getFields().stream()
+            .allMatch(
+                field ->
+                    field.getJavaType() != FieldDescriptor.JavaType.MESSAGE
+                        || isPlainType(field.getMessageType(), ancestors));
+    ancestors.remove(type);
+    return isPlain;
+  }
+
+  static boolean mayHaveReplacedSurrogate(ByteString payload) {
+    return payload.toString(StandardCharsets.ISO_8859_1).indexOf('?') >= 0;
+  }
 
   /** Throws if parsing {@code payload} truncates an integer or replaces malformed UTF-8. */
   static void checkPayload(Descriptor type, ByteString payload) throws IOException {

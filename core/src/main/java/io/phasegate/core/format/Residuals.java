@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The residuals of one envelope while it is rewritten, in ascending version order. */
 final class Residuals {
-  private static final int ENCODING_VERSION = 1;
+  static final int ENCODING_VERSION = 1;
   private static final int DIGEST_BYTES = 16;
 
   private final List<Residual> residuals = new ArrayList<>();
@@ -32,6 +32,16 @@ final class Residuals {
         residuals.add(residual);
       }
     }
+  }
+
+  static Residuals createEmpty(int oldestLiveVersion) {
+    return new Residuals(Envelope.getDefaultInstance(), oldestLiveVersion);
+  }
+
+  Residuals copyResiduals() {
+    Residuals copy = createEmpty(oldestLiveVersion);
+    copy.residuals.addAll(residuals);
+    return copy;
   }
 
   boolean hasVersionBelow(int version) {
@@ -64,7 +74,11 @@ final class Residuals {
     int version = conversion.source().number();
     if (!notations.isEmpty() && isLive(conversion.source())) {
       replaceResidual(
-          conversion, parseData(findResidual(version)).toBuilder().addAllNotations(notations));
+          conversion,
+          parseData(findResidual(version)).toBuilder()
+              .setEncodingVersion(ENCODING_VERSION)
+              .addAllNotations(notations)
+              .build());
     }
   }
 
@@ -105,7 +119,7 @@ final class Residuals {
     return version.number() >= oldestLiveVersion;
   }
 
-  private void replaceResidual(Conversion conversion, ResidualData.Builder data) {
+  private void replaceResidual(Conversion conversion, ResidualData data) {
     residuals.remove(findResidual(conversion.source().number()));
     if (data.getFieldsCount() > 0 || data.getNotationsCount() > 0) {
       residuals.add(
@@ -113,7 +127,7 @@ final class Residuals {
               .setVersion(conversion.source().number())
               .setConvertedVersion(conversion.target().number())
               .setHasDependencies(data.getDependenciesCount() > 0)
-              .setData(data.setEncodingVersion(ENCODING_VERSION).build().toByteString())
+              .setData(data.toByteString())
               .build());
       residuals.sort(Comparator.comparingInt(Residual::getVersion));
     }

@@ -16,6 +16,10 @@ final class StructShape implements Shape {
   private final Copier copier;
   private final List<Field> declaredFields = new ArrayList<>();
   private final List<Field> comparedFields = new ArrayList<>();
+  private final List<Field> stateFields = new ArrayList<>();
+  private final List<Field> mutableFields = new ArrayList<>();
+  private final List<Field> nestedFields = new ArrayList<>();
+  private boolean comparedAsTree;
   private final Map<String, Field> fields = new HashMap<>();
   private boolean exactEquals = true;
   private @Nullable String decodingError;
@@ -61,10 +65,27 @@ final class StructShape implements Shape {
     fields.put(field.name(), field);
     declaredFields.add(field);
     exactEquals &= field.shape().hasExactEquals();
+    addStateField(field);
+    if ((field.shape() instanceof CollectionShape collection ? collection.element() : field.shape())
+        instanceof StructShape) {
+      nestedFields.add(field);
+    }
+  }
+
+  /** Adds a field for the purity checks only. */
+  void addStateField(Field field) {
+    stateFields.add(field);
+    mutableFields.add(field);
+  }
+
+  /** Declares that no code can replace or modify the value of {@code field}. */
+  void markImmutable(Field field) {
+    mutableFields.remove(field);
   }
 
   /** Adds stored data that the layout does not list, such as Protobuf's unknown fields. */
   void addImplicitField(Field field) {
+    comparedAsTree |= field.name().equals(JsonTreeShapes.TREE_FIELD);
     fields.put(field.name(), field);
     comparedFields.add(field);
   }
@@ -100,6 +121,25 @@ final class StructShape implements Shape {
   /** Returns fields that cover everything that is stored, each part once. */
   List<Field> getComparedFields() {
     return comparedFields;
+  }
+
+  /** Returns the fields whose objects hold the state of a value. */
+  List<Field> getStateFields() {
+    return stateFields;
+  }
+
+  List<Field> getMutableFields() {
+    return mutableFields;
+  }
+
+  /** Returns the fields of the layout that hold a struct or a collection of structs. */
+  List<Field> getNestedFields() {
+    return nestedFields;
+  }
+
+  /** Returns whether the declared fields may form a cycle, or omit those of a subclass. */
+  boolean isComparedAsTree() {
+    return comparedAsTree;
   }
 
   @Nullable Field findField(String name) {

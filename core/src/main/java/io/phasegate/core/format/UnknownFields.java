@@ -103,21 +103,12 @@ final class UnknownFields {
             .buildPartial();
   }
 
-  /** Returns a converter's {@code result} with the unknown fields of its {@code argument} only. */
-  static Message inheritFields(Message result, Message argument) {
-    Message cleaned = removeIntroducedFields(result, argument);
-    return hasAnyField(argument) ? copyFields(argument, cleaned) : cleaned;
-  }
-
   /**
    * Removes from a converter's {@code result} the unknown fields that were not unknown in its
    * {@code argument}. A converter that parses the argument's bytes leaves the other version's
    * fields there, where a put would erase them and where they would override an edit of a oneof.
    */
-  private static Message removeIntroducedFields(Message result, Message argument) {
-    if (!hasAnyField(result)) {
-      return result;
-    }
+  static Message removeIntroducedFields(Message result, Message argument) {
     Set<Map.Entry<Integer, UnknownFieldSet.Field>> inherited = new HashSet<>();
     retainFields(
         argument,
@@ -132,7 +123,7 @@ final class UnknownFields {
    * Copies each unknown field whose number is unused in the corresponding message of {@code
    * target}.
    */
-  private static Message copyFields(Message source, Message target) {
+  static Message copyFields(Message source, Message target) {
     Descriptor targetType = target.getDescriptorForType();
     UnknownFieldSet.Builder fields = target.getUnknownFields().toBuilder();
     source
@@ -188,15 +179,21 @@ final class UnknownFields {
   }
 
   /** Returns whether {@code message} or a message within it has an unknown field. */
-  static boolean hasAnyField(Message message) {
-    if (!isEmpty(message.getUnknownFields())) {
+  static boolean hasAnyField(StructShape shape, Object message) {
+    if (!isEmpty(((Message) message).getUnknownFields())) {
       return true;
     }
-    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-      for (Object child : listChildren(message, field)) {
-        if (hasAnyField((Message) child)) {
-          return true;
+    for (StructShape.Field field : shape.getNestedFields()) {
+      Object value = field.getter().apply(message);
+      if (value instanceof List<?> elements) {
+        StructShape element = (StructShape) ((CollectionShape) field.shape()).element();
+        for (int index = 0; index < elements.size(); index++) {
+          if (hasAnyField(element, elements.get(index))) {
+            return true;
+          }
         }
+      } else if (value != null && hasAnyField((StructShape) field.shape(), value)) {
+        return true;
       }
     }
     return false;

@@ -19,7 +19,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Date;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -34,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * iteration order of maps and sets, or a codec's nonce. Pinned converter identities depend on it.
  */
 final class ValueDigests {
+  /** The field name in a message about a value that has no fields. */
+  static final String WHOLE_VALUE = "<value>";
+
   private static final int MAX_REFLECTION_DEPTH = 16;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -65,7 +67,11 @@ final class ValueDigests {
 
   /** Returns whether no code can modify {@code value} or anything that it contains. */
   static boolean isImmutable(Object value) {
-    return IMMUTABILITY.get(value.getClass());
+    return isImmutableType(value.getClass());
+  }
+
+  static boolean isImmutableType(Class<?> type) {
+    return IMMUTABILITY.get(type);
   }
 
   private static boolean isImmutable(Class<?> type, Set<Class<?>> visitedTypes) {
@@ -86,9 +92,9 @@ final class ValueDigests {
     if (!(shape instanceof StructShape struct)) {
       return new long[] {computeDigest(shape, value)};
     }
-    long[] digests = new long[struct.getFields().size()];
+    long[] digests = new long[struct.getStateFields().size()];
     int index = 0;
-    for (StructShape.Field field : struct.getFields()) {
+    for (StructShape.Field field : struct.getStateFields()) {
       digests[index++] = computeDigest(field.shape(), field.getter().apply(value));
     }
     return digests;
@@ -102,8 +108,8 @@ final class ValueDigests {
     }
     return Optional.of(
         shape instanceof StructShape struct
-            ? List.copyOf(struct.getFields()).get(index).name()
-            : "<value>");
+            ? struct.getStateFields().get(index).name()
+            : WHOLE_VALUE);
   }
 
   static long computeDigest(Shape shape, @Nullable Object value) {
@@ -111,15 +117,14 @@ final class ValueDigests {
       return 0;
     }
     if (shape instanceof StructShape struct) {
-      if (struct.findField(JsonTreeShapes.TREE_FIELD) != null) {
-        // The declared fields may form a cycle, or omit those of a subclass.
+      if (struct.isComparedAsTree()) {
         return hashEncoding(shape.codec(), value);
       }
       long digest =
           value instanceof Message message && !message.getUnknownFields().asMap().isEmpty()
               ? hashScalar(message.getUnknownFields().toByteString())
               : 1;
-      for (StructShape.Field field : struct.getFields()) {
+      for (StructShape.Field field : struct.getStateFields()) {
         Object fieldValue = field.getter().apply(value);
         if (fieldValue != null) {
           digest +=
@@ -131,7 +136,7 @@ final class ValueDigests {
     if (shape instanceof CollectionShape collection) {
       return hashElements(value, element -> computeDigest(collection.element(), element));
     }
-    return IMMUTABLE_TYPES.contains(value.getClass())
+    return value instanceof String || IMMUTABLE_TYPES.contains(value.getClass())
         ? hashScalar(value)
         : hashEncoding(shape.codec(), value);
   }

@@ -36,6 +36,9 @@ record Version(int number, Codec<Object> codec, Shape shape, JsonComparison comp
   /** Encodes {@code value}, and throws unless the payload decodes without a loss. */
   Encoded encodeChecked(Object value) throws IOException {
     ByteString payload = codec.encode(value);
+    if (isKnownDecodable(value, payload)) {
+      return new Encoded(payload, value);
+    }
     try {
       Object decoded = decodePayload(payload);
       if (shape.hasExactEquals() && value.equals(decoded)) {
@@ -50,6 +53,20 @@ record Version(int number, Codec<Object> codec, Shape shape, JsonComparison comp
       throw new IOException(
           "version=%d cannot read back the value that it encodes: %s".formatted(number, e), e);
     }
+  }
+
+  /** Returns true only if decoding {@code payload} would give {@code value}, at a lower cost. */
+  private boolean isKnownDecodable(Object value, ByteString payload) {
+    if (shape.codec() instanceof DirectJsonCodec direct) {
+      return shape.hasExactEquals() && direct.isReconstructible(value);
+    }
+    return (Codec<?>) codec instanceof ProtobufCodec<?> protobuf
+        && !hasUnknownFields(value)
+        && protobuf.isKnownDecodable((Message) value, payload);
+  }
+
+  boolean hasUnknownFields(Object value) {
+    return isProtobuf() && UnknownFields.hasAnyField((StructShape) shape, value);
   }
 
   /** Returns what a reader gets for {@code value}, for example null for an omitted empty list. */

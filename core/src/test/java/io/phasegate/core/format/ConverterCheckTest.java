@@ -3,17 +3,22 @@ package io.phasegate.core.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.google.protobuf.ByteString;
 import io.phasegate.core.store.BuildCompatibility;
 import io.phasegate.protocol.ConverterIdentity;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FormatState;
+import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +26,13 @@ class ConverterCheckTest {
   record Profile(String name, long score, Map<String, String> settings) {}
 
   record RenamedProfile(Map<String, String> settings, long score, String name) {}
+
+  record Shelf(List<String> items) {}
+
+  static final class Basket {
+    public List<Shelf> shelves = List.of();
+    @JsonAnyGetter @JsonAnySetter final Map<String, Object> undeclared = new HashMap<>();
+  }
 
   private static final Format<Profile> OLD =
       Format.define("profile", 1, JsonCodec.of(Profile.class));
@@ -128,6 +140,76 @@ class ConverterCheckTest {
   void samplesAndDigestsAreStable() {
     assertThat(List.copyOf(getIdentity(addVersion(old -> old)).getSampleDigestsList()).hashCode())
         .isEqualTo(-1838671639);
+  }
+
+  @Test
+  void identityFollowsBehaviourBetweenOpaqueCodecs() {
+    record NonceCodec<T>(Codec<T> inner) implements Codec<T> {
+      @Override
+      public ByteString encode(T value) throws IOException {
+        return ByteString.copyFromUtf8(UUID.randomUUID().toString()).concat(inner.encode(value));
+      }
+
+      @Override
+      public T decode(ByteString payload) throws IOException {
+        return inner.decode(payload.substring(36));
+      }
+    }
+    class NumberCodec implements Codec<Long> {
+      @Override
+      public ByteString encode(Long value) {
+        return ByteString.copyFromUtf8(value.toString());
+      }
+
+      @Override
+      public Long decode(ByteString payload) {
+        return Long.valueOf(payload.toStringUtf8());
+      }
+    }
+
+    for (Codec<Long> codec :
+        List.of(new NonceCodec<>(JsonCodec.of(Long.class)), new NumberCodec())) {
+      LongFunction<ConverterIdentity> identity =
+          factor ->
+              getIdentity(
+                  Format.define("price", 1, codec)
+                      .addVersion(
+                          2,
+                          codec,
+                          Converter.<Long, Long>of(dollars -> dollars * factor).declareLossless(),
+                          Converter.<Long, Long>of(cents -> cents / factor).declareLossless()));
+      assertThat(identity.apply(100)).isEqualTo(identity.apply(100));
+      assertThat(BuildCompatibility.areEquivalent(identity.apply(100), identity.apply(10)))
+          .isFalse();
+    }
+  }
+
+  @Test
+  void conversionRefusesModificationOfNestedListOrUndeclaredProperty() {
+    Format<Basket> format =
+        Upgrade.of(
+                Basket.class,
+                Basket.class,
+                old -> {
+                  old.undeclared.remove("pager");
+                  old.shelves.forEach(
+                      shelf -> shelf.items().replaceAll(item -> item.replace("pear", "plum")));
+                  return old;
+                },
+                value -> value)
+            .newBuild();
+
+    Map.of("{\"pager\":1}", "#undeclared", "{\"shelves\":[{\"items\":[\"pear\"]}]}", "shelves")
+        .forEach(
+            (payload, field) ->
+                assertThatThrownBy(
+                        () ->
+                            format.decode(
+                                Envelope.newBuilder()
+                                    .setVersion(1)
+                                    .setPayload(ByteString.copyFromUtf8(payload))
+                                    .build()))
+                    .hasMessageContaining("modifies field=" + field));
   }
 
   @Test

@@ -116,6 +116,17 @@ class DirectJsonCodecTest {
   }
 
   @Test
+  void copiesValueAsEncodingAndDecodingWould() throws Exception {
+    DirectJson type = ((DirectJsonCodec) codec).type();
+    for (int index = 0; index < 10_000; index++) {
+      Sample sample = generateSample();
+
+      assertThat(type.copyValue(sample))
+          .isEqualTo(MAPPER.readValue(codec.encode(sample).toByteArray(), Sample.class));
+    }
+  }
+
+  @Test
   void handlesPayloadsAroundTheSizeOfTheReusedBuffer() throws IOException {
     Codec<Object> parts = createCodec(Part.class);
     for (int length = 4_000; length < 4_200; length++) {

@@ -4,6 +4,8 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Date;
@@ -15,6 +17,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 
@@ -69,6 +72,19 @@ final class GeneratedJsonType {
               "@JsonDeserialize(as = TreeSet.class)",
               "Set<String>",
               count -> new LinkedHashSet<>(List.of("z", "a" + count))),
+          new Leaf(
+              "", "BigInteger", count -> BigInteger.TEN.pow(30).add(BigInteger.valueOf(count))),
+          new Leaf("", "java.net.URI", count -> URI.create("urn:item:" + count)),
+          new Leaf("", "Map<Long, Boolean>", count -> Map.of((long) count, count % 2 == 0)),
+          new Leaf(
+              "",
+              "java.util.concurrent.TimeUnit",
+              count -> List.of(TimeUnit.values()).get(count % 7)),
+          new Leaf(
+              "@JsonFormat(shape = JsonFormat.Shape.NUMBER)",
+              "java.util.concurrent.TimeUnit",
+              count -> List.of(TimeUnit.values()).get(count % 7)),
+          new Leaf("@JsonAlias(\"alias\")", "List<Long>", count -> List.of((long) count, 0L)),
           new Leaf("@JsonInclude(JsonInclude.Include.NON_EMPTY)", "String", count -> "t" + count));
 
   private record Leaf(String annotation, String type, IntFunction<Object> generator) {}

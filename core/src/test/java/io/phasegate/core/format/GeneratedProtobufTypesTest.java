@@ -12,6 +12,9 @@ import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import com.google.protobuf.TextFormat;
+import com.google.protobuf.UnknownFieldSet;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.Envelope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -41,6 +44,91 @@ class GeneratedProtobufTypesTest {
         throw new AssertionError("seed=" + seed + ": " + e, e);
       }
     }
+  }
+
+  /** The old payload has fields that its version does not declare, at any depth. */
+  @ParameterizedTest
+  @CsvSource({"proto2,true", "proto2,false", "proto3,true", "proto3,false"})
+  void keepsOrRefusesEveryUnknownField(String syntax, boolean keepsUnknownFields) throws Exception {
+    int convertedCount = 0;
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + TYPE_COUNT; seed++) {
+      List<Message> prototypes = new ArrayList<>();
+      for (int version = 0; version <= 2; version++) {
+        prototypes.add(generateType(syntax, version, new Random(seed)));
+      }
+      ProtobufHistory history = new ProtobufHistory(prototypes, keepsUnknownFields);
+      Format<Object> format = history.getUpgrade().newBuild();
+      Random random = new Random(seed);
+      history.editModel(1, random);
+      Message legacy = addUnknownFields((Message) history.editModel(1, random), random);
+      Envelope stored =
+          Envelope.newBuilder().setVersion(1).setPayload(legacy.toByteString()).build();
+      Envelope migrated;
+      try {
+        migrated = format.convert(stored, States.SWITCHED);
+      } catch (PhasegateException e) {
+        assertThat(e).as("seed=%d", seed).hasMessageContaining("cannot hold the unknown field");
+        continue;
+      }
+      convertedCount++;
+      assertThat(history.getUpgrade().oldBuild().decode(format.convert(migrated, States.EXPANDED)))
+          .as("seed=%d", seed)
+          .isEqualTo(legacy);
+      assertThat(format.decode(format.convert(migrated, States.CONTRACTED)))
+          .as("seed=%d", seed)
+          .isEqualTo(removeOldFields(legacy, prototypes.get(2)));
+    }
+    assertThat(convertedCount).isGreaterThan(TYPE_COUNT / 2);
+  }
+
+  private static Message addUnknownFields(Message message, Random random) {
+    Message.Builder builder = message.toBuilder();
+    message
+        .getAllFields()
+        .forEach(
+            (field, value) -> {
+              if (field.getType() == FieldDescriptor.Type.MESSAGE) {
+                builder.setField(
+                    field,
+                    value instanceof List<?> elements
+                        ? elements.stream()
+                            .map(element -> addUnknownFields((Message) element, random))
+                            .toList()
+                        : addUnknownFields((Message) value, random));
+              }
+            });
+    if (random.nextBoolean()) {
+      builder.setUnknownFields(
+          UnknownFieldSet.newBuilder()
+              .mergeVarintField(FIELD_COUNT + 1 + random.nextInt(3), random.nextInt())
+              .build());
+    }
+    return builder.build();
+  }
+
+  /** Returns {@code old} as {@code prototype}'s type, with its unknown fields. */
+  private static Message removeOldFields(Message old, Message prototype) {
+    Message.Builder builder =
+        prototype.newBuilderForType().setUnknownFields(old.getUnknownFields());
+    old.getAllFields()
+        .forEach(
+            (oldField, value) -> {
+              FieldDescriptor field =
+                  prototype.getDescriptorForType().findFieldByNumber(oldField.getNumber());
+              if (field != null && field.getType() != FieldDescriptor.Type.MESSAGE) {
+                builder.setField(field, value);
+              } else if (field != null) {
+                Message child = DynamicMessage.getDefaultInstance(field.getMessageType());
+                builder.setField(
+                    field,
+                    value instanceof List<?> elements
+                        ? elements.stream()
+                            .map(element -> removeOldFields((Message) element, child))
+                            .toList()
+                        : removeOldFields((Message) value, child));
+              }
+            });
+    return builder.build();
   }
 
   /** Version 0 has the fields of both versions. Fields 2 to 4 form a oneof. */
