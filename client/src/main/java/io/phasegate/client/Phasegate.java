@@ -168,7 +168,7 @@ public final class Phasegate implements AutoCloseable {
 
   public CompletableFuture<WriteResult> writeBatchAsync(List<RowMutation> mutations) {
     mutations.forEach(mutation -> checkDeclared(mutation.getFormat()));
-    return getRowCommitter().writeRows(mutations);
+    return runner.completeOnApplicationThread(getRowCommitter().writeRows(mutations));
   }
 
   /**
@@ -468,7 +468,9 @@ public final class Phasegate implements AutoCloseable {
         }
 
         CompletableFuture<Phasegate> connection =
-            session.requestAdmission(connectTimeout).thenApply(unused -> client);
+            session
+                .requestAdmission(connectTimeout)
+                .thenApplyAsync(unused -> client, resources.environment.getApplicationExecutor());
         connection.whenComplete(
             (unused, error) -> {
               if (connection.isCancelled()) {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -37,7 +38,24 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final CpuSampler cpuSampler = new CpuSampler();
   private final RetransmissionSampler retransmissionSampler =
       new RetransmissionSampler(Path.of("/proc/net/snmp"));
+  private final ApplicationPool applicationPool = new ApplicationPool();
   private final EventLoop timer = createEventLoop("timer");
+  private final Executor applicationExecutor;
+
+  public SystemEnvironment() {
+    applicationExecutor = applicationPool;
+  }
+
+  /**
+   * Creates an environment that runs application code on {@code applicationExecutor}. {@code
+   * Runnable::run} runs it on the I/O threads, which saves a thread switch for each asynchronous
+   * call and raised cache reads by half (journal/application-threads.md). That is not the default
+   * because one slow converter or callback then delays other calls; use it if all of them are short
+   * and never block.
+   */
+  public SystemEnvironment(Executor applicationExecutor) {
+    this.applicationExecutor = applicationExecutor;
+  }
 
   @Override
   public long getMonotonicNanos() {
@@ -82,6 +100,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     return createPool(name, threadCount, new BackgroundThreadFactory(THREAD_NAME_PREFIX + name));
   }
 
+  @Override
+  public Executor getApplicationExecutor() {
+    return applicationExecutor;
+  }
+
   private static ThreadFactory createThreadFactory(String name) {
     return new DefaultThreadFactory(THREAD_NAME_PREFIX + name, /* daemon= */ true);
   }
@@ -109,10 +132,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     return retransmissionSampler.sampleRatio();
   }
 
-  /** Stops the shared timer. Loops and pools are closed by their creators. */
+  /** Stops the shared threads. Loops and pools are closed by their creators. */
   @Override
   public void close() {
     timer.close();
+    applicationPool.close();
   }
 
   private static class Pool implements WorkerPool {

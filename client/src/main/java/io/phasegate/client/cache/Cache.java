@@ -5,6 +5,7 @@ import io.phasegate.client.operation.BlockingCalls;
 import io.phasegate.client.operation.Destination;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
+import io.phasegate.client.operation.PendingRead;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.client.table.ValueSnapshot;
@@ -16,13 +17,14 @@ import io.phasegate.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Entries of one format that have no table behind them, such as logins. Thread-safe.
  *
  * <p>An entry can be evicted at any time. A read never returns a value that an acknowledged {@code
  * set} or {@code delete} has replaced. The futures of the asynchronous methods never fail, and
- * complete on an I/O thread, so their callbacks must not block.
+ * complete on an application thread, so their callbacks may block.
  */
 public final class Cache<T> {
 
@@ -48,31 +50,42 @@ public final class Cache<T> {
   }
 
   public ReadResult<T> get(String key) {
-    return BlockingCalls.awaitResult(() -> getAsync(key), ReadResult::fromError);
+    return PendingRead.awaitResult(() -> startRead(key), ReadResult::fromError);
   }
 
   public CompletableFuture<ReadResult<T>> getAsync(String key) {
-    return runner.runWithRetries(
-        Destination.forKey(OperationType.CACHE_READ, format, key, quorum.getGroupCount()),
-        attempt -> readEntry(attempt, key),
+    return startRead(key).decodeAsync(runner.getApplicationExecutor());
+  }
+
+  private PendingRead<ReadResult<T>> startRead(String key) {
+    return new PendingRead<>(
+        runner.runWithRetries(
+            Destination.forKey(OperationType.CACHE_READ, format, key, quorum.getGroupCount()),
+            attempt -> readEntry(attempt, key),
+            error -> () -> ReadResult.fromError(error)),
         ReadResult::fromError);
   }
 
   /** Stores {@code value} with no expiry. */
   public WriteResult set(String key, T value) {
-    return BlockingCalls.awaitResult(() -> setAsync(key, value), WriteResult::fromError);
+    return BlockingCalls.awaitResult(() -> writeEntry(key, value, 0), WriteResult::fromError);
   }
 
   /** Stores {@code value} until {@code ttl} has passed. */
   public WriteResult set(String key, T value, Duration ttl) {
-    return BlockingCalls.awaitResult(() -> setAsync(key, value, ttl), WriteResult::fromError);
+    return BlockingCalls.awaitResult(
+        () -> writeExpiringEntry(key, value, ttl), WriteResult::fromError);
   }
 
   public CompletableFuture<WriteResult> setAsync(String key, T value) {
-    return writeEntry(key, value, 0);
+    return runner.completeOnApplicationThread(writeEntry(key, value, 0));
   }
 
   public CompletableFuture<WriteResult> setAsync(String key, T value, Duration ttl) {
+    return runner.completeOnApplicationThread(writeExpiringEntry(key, value, ttl));
+  }
+
+  private CompletableFuture<WriteResult> writeExpiringEntry(String key, T value, Duration ttl) {
     if (ttl.compareTo(Duration.ofMillis(1)) < 0 || ttl.compareTo(MAX_TTL) > 0) {
       return CompletableFuture.completedFuture(
           new WriteResult.Refused(
@@ -83,31 +96,35 @@ public final class Cache<T> {
   }
 
   public WriteResult delete(String key) {
-    return BlockingCalls.awaitResult(() -> deleteAsync(key), WriteResult::fromError);
+    return BlockingCalls.awaitResult(() -> deleteEntry(key), WriteResult::fromError);
   }
 
   public CompletableFuture<WriteResult> deleteAsync(String key) {
+    return runner.completeOnApplicationThread(deleteEntry(key));
+  }
+
+  private CompletableFuture<WriteResult> deleteEntry(String key) {
     return runner.runWithRetries(
         Destination.forKey(OperationType.CACHE_WRITE, format, key, quorum.getGroupCount()),
         attempt -> quorum.deleteEntry(attempt, format, key),
         WriteResult::fromError);
   }
 
-  private CompletableFuture<ReadResult<T>> readEntry(Attempt attempt, String key) {
+  private CompletableFuture<Supplier<ReadResult<T>>> readEntry(Attempt attempt, String key) {
     return quorum.readEntry(
         attempt,
         format,
         key,
         replies -> ReadRules.findCurrentReply(replies) != null,
-        replies -> CompletableFuture.completedFuture(createResult(attempt, key, replies)),
+        replies -> CompletableFuture.completedFuture(createDecoding(attempt, key, replies)),
         CompletableFuture::failedFuture);
   }
 
-  private ReadResult<T> createResult(Attempt attempt, String key, Replies replies) {
+  private Supplier<ReadResult<T>> createDecoding(Attempt attempt, String key, Replies replies) {
     EntryReply current = ReadRules.findCurrentReply(replies);
     return current != null && Replies.hasEnvelope(current) && !current.getTableBacked()
-        ? decoder.decodeHit(attempt, replies.getGroup(), key, current)
-        : new ReadResult.Miss<>();
+        ? decoder.deferDecoding(attempt, replies.getGroup(), key, current)
+        : ReadResult.Miss::new;
   }
 
   private CompletableFuture<WriteResult> writeEntry(String key, T value, long ttlMillis) {

@@ -8,6 +8,7 @@ import io.phasegate.core.format.Format;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +24,11 @@ final class HitDecoder<T> {
     this.runner = runner;
     this.format = format;
     this.conversionLimiter = conversionLimiter;
+  }
+
+  Supplier<ReadResult<T>> deferDecoding(
+      Attempt attempt, ReplicaGroup group, String key, EntryReply hit) {
+    return () -> decodeHit(attempt, group, key, hit);
   }
 
   ReadResult<T> decodeHit(Attempt attempt, ReplicaGroup group, String key, EntryReply hit) {

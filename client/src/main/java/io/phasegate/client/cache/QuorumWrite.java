@@ -102,14 +102,17 @@ final class QuorumWrite {
       raiseRequestedOrder(replies);
       return runRounds();
     }
-    EntryCommand write =
-        writeFactory
-            .apply(
-                previous != null && Replies.hasEnvelope(previous)
-                    ? Replies.parseEnvelope(previous)
-                    : null)
-            .setOrder(order)
-            .build();
+    if (previous == null || !Replies.hasEnvelope(previous)) {
+      return sendWrite(writeFactory.apply(null).setOrder(order).build(), replies);
+    }
+    // The merge runs converters.
+    Envelope stored = Replies.parseEnvelope(previous);
+    return CompletableFuture.supplyAsync(
+            () -> writeFactory.apply(stored), environment.getApplicationExecutor())
+        .thenCompose(write -> sendWrite(write.setOrder(order).build(), replies));
+  }
+
+  private CompletableFuture<Long> sendWrite(EntryCommand write, Replies replies) {
     writeSent = true;
     return group.startCall(
         new QuorumCall<>(

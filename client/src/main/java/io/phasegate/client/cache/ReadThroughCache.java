@@ -1,10 +1,10 @@
 package io.phasegate.client.cache;
 
 import io.phasegate.client.operation.Attempt;
-import io.phasegate.client.operation.BlockingCalls;
 import io.phasegate.client.operation.Destination;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
+import io.phasegate.client.operation.PendingRead;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,16 +60,28 @@ public final class ReadThroughCache<T> {
   }
 
   public ReadResult<T> get(String rowKey) {
-    return BlockingCalls.awaitResult(() -> getAsync(rowKey), ReadResult::fromError);
+    return PendingRead.awaitResult(() -> startRead(rowKey), this::toFailedLookup).result();
   }
 
-  /** The future never fails, and completes on an I/O thread, so its callbacks must not block. */
+  /** The future never fails, and completes on an application thread, so its callbacks may block. */
   public CompletableFuture<ReadResult<T>> getAsync(String rowKey) {
     return lookUpAsync(rowKey).thenApply(Lookup::result);
   }
 
   /** Like {@link #getAsync}, and also reports whether the read was a cache hit. */
   public CompletableFuture<Lookup<T>> lookUpAsync(String rowKey) {
+    return startRead(rowKey).decodeAsync(runner.getApplicationExecutor());
+  }
+
+  private PendingRead<Lookup<T>> startRead(String rowKey) {
+    return new PendingRead<>(fetchRow(rowKey), this::toFailedLookup);
+  }
+
+  private Lookup<T> toFailedLookup(Throwable error) {
+    return new Lookup<>(ReadResult.fromError(error), false);
+  }
+
+  private CompletableFuture<Supplier<Lookup<T>>> fetchRow(String rowKey) {
     return runner.run(
         // A read falls back from the cache to the table, so only the table shard can stall it.
         Destination.forKey(
@@ -78,7 +91,7 @@ public final class ReadThroughCache<T> {
                     && Limits.isWithinKeyLimit(createCacheKey(attempt, rowKey))
                 ? readEntry(attempt, rowKey, 1)
                 : readRow(attempt, rowKey, null),
-        error -> new Lookup<>(ReadResult.fromError(error), false));
+        error -> () -> toFailedLookup(error));
   }
 
   /** Until the binding's step is complete, a writer of an older epoch may skip the invalidation. */
@@ -96,7 +109,8 @@ public final class ReadThroughCache<T> {
     return false;
   }
 
-  private CompletableFuture<Lookup<T>> readEntry(Attempt attempt, String rowKey, int readCount) {
+  private CompletableFuture<Supplier<Lookup<T>>> readEntry(
+      Attempt attempt, String rowKey, int readCount) {
     return quorum.readEntry(
         attempt,
         source.cacheFormat,
@@ -106,7 +120,7 @@ public final class ReadThroughCache<T> {
         failure -> readRow(attempt, rowKey, null));
   }
 
-  private CompletableFuture<Lookup<T>> handleReplies(
+  private CompletableFuture<Supplier<Lookup<T>>> handleReplies(
       Attempt attempt, String rowKey, Replies replies, int readCount) {
     EntryReply hit = ReadRules.findRowEntry(replies);
     if (hit != null && !source.isComplete(hit)) {
@@ -115,9 +129,11 @@ public final class ReadThroughCache<T> {
     if (hit != null) {
       replies.handleAllReplies(all -> refillReplicas(attempt, rowKey, all));
       return CompletableFuture.completedFuture(
-          new Lookup<>(
-              decoder.decodeHit(attempt, replies.getGroup(), createCacheKey(attempt, rowKey), hit),
-              true));
+          () ->
+              new Lookup<>(
+                  decoder.decodeHit(
+                      attempt, replies.getGroup(), createCacheKey(attempt, rowKey), hit),
+                  true));
     }
     if (readCount < MAX_READ_COUNT
         && absentRowHashes.get(getSlot(rowKey)) != rowKey.hashCode()
@@ -141,7 +157,8 @@ public final class ReadThroughCache<T> {
   private boolean refillReplicas(Attempt attempt, String rowKey, Replies replies) {
     boolean isDue = isFillNeeded(replies) && quorum.refillLimiter.tryAcquire();
     if (isDue) {
-      readRow(attempt, rowKey, replies);
+      readRow(attempt, rowKey, replies)
+          .thenApplyAsync(Supplier::get, runner.getApplicationExecutor());
     }
     return isDue;
   }
@@ -150,28 +167,33 @@ public final class ReadThroughCache<T> {
    * Reads the table, and offers the row to the replicas that gave {@code replies} unless that is
    * null.
    */
-  private CompletableFuture<Lookup<T>> readRow(
+  private CompletableFuture<Supplier<Lookup<T>>> readRow(
       Attempt attempt, String rowKey, @Nullable Replies replies) {
     // The tokens are taken first, so an invalidation either precedes the table read or revokes
     // them.
     List<FillToken> tokens = replies == null ? List.of() : replies.getGroup().listTokens();
     return source
         .readRow(attempt, rowKey)
-        .thenApply(
-            row -> {
-              if (!row.hasEnvelope()) {
-                absentRowHashes.set(getSlot(rowKey), rowKey.hashCode());
-                return new Lookup<>(new ReadResult.Miss<>(), false);
-              }
-              absentRowHashes.compareAndSet(getSlot(rowKey), rowKey.hashCode(), 0);
-              T value = source.decodeRow(runner.getMetrics(), row.getEnvelope());
-              if (replies != null) {
-                fillReplicas(attempt, replies, tokens, rowKey, row, value);
-              }
-              return new Lookup<>(
-                  new ReadResult.Value<>(value, row.getRevision(), row.getEnvelope().getVersion()),
-                  false);
-            });
+        .thenApply(row -> () -> decodeAndFill(attempt, rowKey, row, replies, tokens));
+  }
+
+  private Lookup<T> decodeAndFill(
+      Attempt attempt,
+      String rowKey,
+      GetRowResponse row,
+      @Nullable Replies replies,
+      List<FillToken> tokens) {
+    if (!row.hasEnvelope()) {
+      absentRowHashes.set(getSlot(rowKey), rowKey.hashCode());
+      return new Lookup<>(new ReadResult.Miss<>(), false);
+    }
+    absentRowHashes.compareAndSet(getSlot(rowKey), rowKey.hashCode(), 0);
+    T value = source.decodeRow(runner.getMetrics(), row.getEnvelope());
+    if (replies != null) {
+      fillReplicas(attempt, replies, tokens, rowKey, row, value);
+    }
+    return new Lookup<>(
+        new ReadResult.Value<>(value, row.getRevision(), row.getEnvelope().getVersion()), false);
   }
 
   private String createCacheKey(Attempt attempt, String rowKey) {

@@ -8,6 +8,7 @@ import io.phasegate.protocol.FleetState;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +108,17 @@ public final class OperationRunner {
     return openOperations.drained;
   }
 
+  /** Returns a future with the outcome of {@code future}, whose callbacks may be slow or block. */
+  public <R> CompletableFuture<R> completeOnApplicationThread(CompletableFuture<R> future) {
+    return future.isDone()
+        ? future
+        : future.whenCompleteAsync((value, error) -> {}, getApplicationExecutor());
+  }
+
+  public Executor getApplicationExecutor() {
+    return environment.getApplicationExecutor();
+  }
+
   public Environment getEnvironment() {
     return environment;
   }
@@ -170,6 +182,11 @@ public final class OperationRunner {
       return startWithDeadline(destination);
     }
 
+    /** An attempt under a new state runs converters, so an I/O thread must not start it. */
+    private void submitAttempt() {
+      getApplicationExecutor().execute(this::startAttempt);
+    }
+
     private void startAttempt() {
       Epoch epoch;
       try {
@@ -227,7 +244,7 @@ public final class OperationRunner {
       Optional.ofNullable(retryPolicy)
           .flatMap(policy -> policy.findBackoff(failure))
           .ifPresentOrElse(
-              backoff -> environment.schedule(backoff, this::startAttempt), () -> fail(failure));
+              backoff -> environment.schedule(backoff, this::submitAttempt), () -> fail(failure));
     }
 
     private void retryAttempt(Attempt refusedAttempt) {
@@ -236,10 +253,10 @@ public final class OperationRunner {
         retryPolicy = new RetryPolicy(environment);
       }
       if (!isAdmitted() || getState().getEpoch() > refusedAttempt.state().getEpoch()) {
-        startAttempt();
+        submitAttempt();
       } else {
         // A sealed cache replica map refuses operations until the next step replaces it.
-        environment.schedule(UNCHANGED_STATE_BACKOFF, this::startAttempt);
+        environment.schedule(UNCHANGED_STATE_BACKOFF, this::submitAttempt);
       }
     }
 

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 
 /**
  * Runs the blocking body of an asynchronous step on the thread that waits for the step. The body
- * therefore never runs on an I/O thread, and sees its handler's thread-local state.
+ * therefore occupies no shared thread, and sees its handler's thread-local state.
  */
 final class CallerThread {
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();

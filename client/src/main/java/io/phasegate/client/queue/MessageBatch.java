@@ -54,11 +54,15 @@ public final class MessageBatch<T> {
 
   /** Enqueues the messages, unless an earlier call did. */
   public WriteResult send() {
-    return BlockingCalls.awaitResult(this::sendAsync, WriteResult::fromError);
+    return BlockingCalls.awaitResult(this::startSend, WriteResult::fromError);
   }
 
   /** The asynchronous form of {@link #send}. The future never fails. */
   public CompletableFuture<WriteResult> sendAsync() {
+    return runner.completeOnApplicationThread(startSend());
+  }
+
+  private CompletableFuture<WriteResult> startSend() {
     unrefusedSendCount.incrementAndGet();
     // The shard is chosen later, with the message IDs.
     Destination destination =

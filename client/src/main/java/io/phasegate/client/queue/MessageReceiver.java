@@ -85,7 +85,8 @@ final class MessageReceiver<T> {
     PhasegateException failure = PhasegateException.from(error);
     if (!(failure.getCause() instanceof MessageSettledException)) {
       // The future absorbs an exception from the listener, which must not end the consumer.
-      CompletableFuture.completedFuture(failure).thenAccept(options.errorListener());
+      CompletableFuture.completedFuture(failure)
+          .thenAcceptAsync(options.errorListener(), client.getRunner().getApplicationExecutor());
     }
   }
 
@@ -127,7 +128,8 @@ final class MessageReceiver<T> {
     }
     return delivery
         .fenceEarlierDeliveries()
-        .thenCompose(unused -> runHandler(delivery))
+        .thenComposeAsync(
+            unused -> runHandler(delivery), client.getRunner().getApplicationExecutor())
         .exceptionally(
             fenceError -> {
               reportFailure(fenceError);

@@ -17,8 +17,8 @@ import java.util.concurrent.TimeUnit;
  * A durable named queue of one format, in the application's type whatever version is stored.
  * Thread-safe. Messages are spread over partitions, so they have no total order.
  *
- * <p>An enqueue's future reports every outcome as a result and never fails. It completes on an I/O
- * thread, so its callbacks must not block.
+ * <p>An enqueue's future reports every outcome as a result and never fails. It completes on an
+ * application thread, so its callbacks may block.
  */
 public final class Queue<T> {
   private final QueueClient client;
@@ -80,7 +80,7 @@ public final class Queue<T> {
     return consumer;
   }
 
-  /** Starts a consumer that uses no thread of its own. */
+  /** Starts a consumer that calls {@code handler} on the shared application threads. */
   public QueueConsumer consumeAsync(ConsumerOptions options, AsyncMessageHandler<T> handler) {
     QueueConsumer consumer = QueueConsumer.start(client, this, options, handler);
     client.addConsumer(consumer);

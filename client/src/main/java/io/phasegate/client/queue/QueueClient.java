@@ -27,6 +27,7 @@ public final class QueueClient {
 
   private final OperationRunner runner;
   private final ConcurrencyLimiter fenceLimiter;
+  private final RowLocks rowLocks;
   private final AtomicBoolean suspectRunning = new AtomicBoolean();
   private final Stores stores;
   private final Supplier<RowCommitter> committer;
@@ -50,6 +51,7 @@ public final class QueueClient {
         new ConcurrencyLimiter(
             MAX_CONCURRENT_FENCE_COUNT,
             task -> runner.getEnvironment().schedule(Duration.ZERO, task));
+    this.rowLocks = new RowLocks(runner.getEnvironment());
     this.stores = stores;
     this.committer = committer;
     this.formatCheck = formatCheck;
@@ -93,6 +95,10 @@ public final class QueueClient {
 
   RowCommitter getCommitter() {
     return committer.get();
+  }
+
+  RowLocks getRowLocks() {
+    return rowLocks;
   }
 
   ConcurrencyLimiter getFenceLimiter() {

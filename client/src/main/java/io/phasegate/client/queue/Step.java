@@ -2,6 +2,7 @@ package io.phasegate.client.queue;
 
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
+import io.phasegate.client.table.RowCommitter;
 import io.phasegate.client.table.RowMutation;
 import io.phasegate.client.table.ValueSnapshot;
 import io.phasegate.core.PhasegateException;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of an exactly-once step, with a result of type {@code R} if it has a result format. */
 final class Step<R> {
-  private static final int MAX_CONFLICT_COUNT = 100;
 
   private final QueueClient client;
   private final OperationRunner runner;
@@ -32,7 +32,9 @@ final class Step<R> {
   private final InboxMarkerId markerId;
   private final int shard;
   private final @Nullable Format<R> resultFormat;
+  private final StepLocks locks;
   private int conflictCount;
+  private int backoffCount;
 
   Step(
       QueueClient client,
@@ -49,6 +51,7 @@ final class Step<R> {
             .findCommittedShard(name)
             .orElseGet(() -> client.getStores().getTable().getShard(key));
     this.resultFormat = resultFormat;
+    this.locks = new StepLocks(client.getRowLocks());
   }
 
   /** Returns the result of the run that committed, if it stored one of the result format. */
@@ -62,42 +65,55 @@ final class Step<R> {
       Function<Transaction, CompletableFuture<R>> body) {
     // An empty commit is a duplicate, which invalidates the first commit's keys again.
     return delivery.findCommittedShard(markerId.getStep()).isPresent()
-        ? commitTransaction(new Transaction(), null).thenApply(this::decodeStoredResult)
-        : runBody(body);
+        ? commitTransaction(List.of(), List.of(), null).thenApply(this::decodeStoredResult)
+        : runBody(body).whenComplete((result, error) -> locks.releaseLocks());
   }
 
   private CompletableFuture<Optional<R>> runBody(Function<Transaction, CompletableFuture<R>> body) {
-    long startNanos = runner.getEnvironment().getMonotonicNanos();
-    Transaction transaction = new Transaction();
-    return body.apply(transaction)
+    Transaction transaction = new Transaction(client.getCommitter(), locks);
+    return CompletableFuture.completedFuture(transaction)
+        .thenCompose(body)
         .thenCompose(
             result ->
-                commitTransaction(
-                        transaction, Objects.requireNonNull(result, "the step's result is null"))
-                    .thenCompose(
-                        response ->
-                            switch (response.getOutcome()) {
-                              case COMMITTED ->
-                                  relayFollowUps(transaction, response.getFirstOutboxSequence())
-                                      .thenApply(unused -> Optional.of(result));
-                              case CONFLICT ->
-                                  waitAfterConflict(startNanos)
-                                      .thenCompose(unused -> runBody(body));
-                              default ->
-                                  CompletableFuture.completedFuture(decodeStoredResult(response));
-                            }));
+                finishRun(
+                    body,
+                    transaction,
+                    Objects.requireNonNull(result, "the step's result is null")));
+  }
+
+  private CompletableFuture<Optional<R>> finishRun(
+      Function<Transaction, CompletableFuture<R>> body, Transaction transaction, R result) {
+    List<RowMutation> mutations = transaction.sealMutations();
+    long startNanos = runner.getEnvironment().getMonotonicNanos();
+    return commitTransaction(mutations, transaction.getFollowUps(), result)
+        .thenCompose(
+            response -> {
+              if (response.getOutcome() == CommitResponse.Outcome.CONFLICT) {
+                return runner
+                    .completeOnApplicationThread(
+                        waitAfterConflict(mutations.get(response.getConflictIndex()), startNanos))
+                    .thenCompose(unused -> runBody(body));
+              }
+              locks.releaseAfterCommit(mutations);
+              return response.getOutcome() == CommitResponse.Outcome.COMMITTED
+                  ? relayFollowUps(transaction, response.getFirstOutboxSequence())
+                      .thenApply(unused -> Optional.of(result))
+                  : CompletableFuture.completedFuture(decodeStoredResult(response));
+            });
   }
 
   private CompletableFuture<CommitResponse> commitTransaction(
-      Transaction transaction, @Nullable R result) {
-    List<RowMutation> mutations = transaction.sealMutations();
+      List<RowMutation> mutations, List<FollowUp<?>> followUps, @Nullable R result) {
     ValueSnapshot<R> snapshot =
         resultFormat == null || result == null
             ? null
             : ValueSnapshot.capture(resultFormat, result, runner.getState());
-    return delivery
-        .recordStepShard(shard)
-        .thenCompose(unused -> sendCommit(mutations, transaction.getFollowUps(), snapshot));
+    CompletableFuture<Void> ready =
+        delivery.recordStepShard(shard).thenCompose(unused -> locks.lockForCommit(mutations));
+    return runner.completeOnApplicationThread(
+        runner
+            .completeOnApplicationThread(ready)
+            .thenCompose(unused -> sendCommit(mutations, followUps, snapshot)));
   }
 
   private CompletableFuture<CommitResponse> sendCommit(
@@ -163,20 +179,23 @@ final class Step<R> {
                   unused -> relay.removeEntry(followUp.queue().getFormat().getName(), sequence))
               .exceptionally(error -> Empty.getDefaultInstance()));
     }
-    return Futures.whenAllComplete(relays);
+    return runner.completeOnApplicationThread(Futures.whenAllComplete(relays));
   }
 
-  private CompletableFuture<Void> waitAfterConflict(long startNanos) {
-    if (++conflictCount == MAX_CONFLICT_COUNT) {
+  private CompletableFuture<Void> waitAfterConflict(RowMutation mutation, long commitStartNanos) {
+    if (++conflictCount == RowCommitter.MAX_CONFLICT_COUNT) {
       throw new PhasegateException(
-          ErrorCode.CONFLICT,
-          "step=%s of messageId=%s reached conflictCount=%d"
-              .formatted(markerId.getStep(), delivery.getMessageId(), conflictCount));
+          ErrorCode.OVERLOADED,
+          "step=%s of messageId=%s lost key=%s to concurrent writes conflictCount=%d times"
+              .formatted(
+                  markerId.getStep(), delivery.getMessageId(), mutation.getKey(), conflictCount));
     }
-    return client
-        .getCommitter()
-        .startConflictBackoff(
-            runner.getEnvironment().getMonotonicNanos() - startNanos, conflictCount);
+    return locks.lockAfterConflict(mutation)
+        ? CompletableFuture.allOf()
+        : client
+            .getCommitter()
+            .startConflictBackoff(
+                runner.getEnvironment().getMonotonicNanos() - commitStartNanos, backoffCount++);
   }
 
   private List<Integer> getResultVersions() {

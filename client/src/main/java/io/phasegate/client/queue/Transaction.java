@@ -2,6 +2,7 @@ package io.phasegate.client.queue;
 
 import io.phasegate.client.operation.BlockingCalls;
 import io.phasegate.client.result.ReadResult;
+import io.phasegate.client.table.RowCommitter;
 import io.phasegate.client.table.RowMutation;
 import io.phasegate.client.table.Table;
 import io.phasegate.core.Limits;
@@ -25,16 +26,19 @@ import java.util.function.Function;
 public final class Transaction {
   private static final int MAX_FOLLOW_UP_COUNT = 1_000;
 
-  private record RowId(String format, String key) {}
-
   private record RowRead(Format<?> format, long revision) {}
 
+  private final RowCommitter committer;
+  private final StepLocks locks;
   private final Map<RowId, RowRead> reads = new LinkedHashMap<>();
   private final Map<RowId, RowMutation> writes = new LinkedHashMap<>();
   private final List<FollowUp<?>> followUps = new ArrayList<>();
   private boolean sealed;
 
-  Transaction() {}
+  Transaction(RowCommitter committer, StepLocks locks) {
+    this.committer = committer;
+    this.locks = locks;
+  }
 
   /** Returns the row's value, or empty if it is absent. */
   public <T> Optional<T> get(Table<T> table, String key) {
@@ -43,8 +47,8 @@ public final class Transaction {
 
   public <T> CompletableFuture<Optional<T>> getAsync(Table<T> table, String key) {
     RowId row = checkUnwritten(table.getFormat(), key);
-    return table
-        .getAsync(key)
+    return lockForFirstRead(row)
+        .thenCompose(locked -> locked ? committer.reserveRow(table, key) : table.getAsync(key))
         .thenApply(
             result -> {
               Optional<T> value = result.getOrThrow();
@@ -93,6 +97,13 @@ public final class Transaction {
 
   synchronized List<FollowUp<?>> getFollowUps() {
     return List.copyOf(followUps);
+  }
+
+  /** A second reservation of a row would wait for the first. */
+  private synchronized CompletableFuture<Boolean> lockForFirstRead(RowId row) {
+    return reads.containsKey(row)
+        ? CompletableFuture.completedFuture(false)
+        : locks.lockForRead(row);
   }
 
   private synchronized void addRead(RowId row, RowRead read) {

@@ -9,7 +9,8 @@ public sealed interface WriteResult {
   /**
    * The write took effect.
    *
-   * @param revision the revision of the written record, or 0 if the store assigns none
+   * @param revision the revision of the written record, or 0 if the store assigns none. Writes that
+   *     a later one replaced in the same commit share the revision before that one's.
    * @param epoch the epoch of the request that the store accepted
    * @param storedVersion the format version that was written; 0 unless exactly one record was
    */

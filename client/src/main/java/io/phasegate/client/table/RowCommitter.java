@@ -5,6 +5,7 @@ import io.phasegate.client.operation.Deadline;
 import io.phasegate.client.operation.Destination;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
+import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
@@ -21,10 +22,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** The one path by which tables and message handlers write rows. Thread-safe. */
 public final class RowCommitter {
-  private static final int MAX_CONFLICT_COUNT = 1000;
+  /** The lost exchanges after which a write fails with OVERLOADED. */
+  public static final int MAX_CONFLICT_COUNT = 1000;
+
   private static final int MIN_BACKOFF_CONFLICT_COUNT = 32;
   private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -91,6 +95,11 @@ public final class RowCommitter {
                     .thenApply(unused -> exchange.response()));
   }
 
+  /** Like {@link Table#getAsync}, and delays other writers of the row until the next commit. */
+  public <T> CompletableFuture<ReadResult<T>> reserveRow(Table<T> rows, String key) {
+    return rows.startRead(key, table::reserveRow).decodeAsync(runner.getApplicationExecutor());
+  }
+
   /** Commits {@code mutations} as one foreground write. The future never fails. */
   public CompletableFuture<WriteResult> writeRows(List<RowMutation> mutations) {
     if (mutations.isEmpty()) {
@@ -148,6 +157,7 @@ public final class RowCommitter {
     private final List<RowMutation> mutations;
     private final BiConsumer<Attempt, CommitRequest.Builder> extension;
     private int conflictCount;
+    private int conflictIndex = -1;
 
     Commit(
         int shard,
@@ -184,6 +194,7 @@ public final class RowCommitter {
                 if (error != null) {
                   decided.completeExceptionally(error);
                 } else if (isRetryableConflict(exchange)) {
+                  conflictIndex = exchange.response().getConflictIndex();
                   retryExchange(environment.getMonotonicNanos() - startNanos);
                 } else {
                   decided.complete(exchange);
@@ -194,11 +205,16 @@ public final class RowCommitter {
     private CompletableFuture<CommitRequest> createRequest(Attempt attempt) {
       mutations.forEach(this::checkShard);
       List<CompletableFuture<RowWrite.Builder>> writes =
-          mutations.stream()
-              .map(
-                  mutation ->
+          IntStream.range(0, mutations.size())
+              .mapToObj(
+                  index ->
                       new RowEncoder(
-                          table, runner.getMetrics(), attempt, mutation, mutations.size() == 1))
+                          table,
+                          runner.getMetrics(),
+                          runner.getApplicationExecutor(),
+                          attempt,
+                          mutations.get(index),
+                          mutations.size() == 1 || index == conflictIndex))
               .map(encoder -> encoder.createWrite(conflictCount))
               .toList();
       return Futures.collectResults(writes)
@@ -256,7 +272,8 @@ public final class RowCommitter {
 
     private void retryExchange(long exchangeNanos) {
       if (++conflictCount < MAX_CONFLICT_COUNT) {
-        startConflictBackoff(exchangeNanos, conflictCount - 1).thenRun(this::runExchange);
+        startConflictBackoff(exchangeNanos, conflictCount - 1)
+            .thenRunAsync(this::runExchange, runner.getApplicationExecutor());
       } else {
         decided.completeExceptionally(
             new PhasegateException(

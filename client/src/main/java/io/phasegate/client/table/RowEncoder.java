@@ -15,22 +15,24 @@ import io.phasegate.protocol.GetRowResponse;
 import io.phasegate.protocol.RowWrite;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Turns a mutation into a store write, under the weakest condition that loses no stored field. A
  * put that needs nothing from the stored row is conditional only on the row's versions, and one
  * that keeps hidden fields only on those fields, so concurrent puts of a hot key do not conflict.
  *
- * @param onlyMutation whether the commit has no other row. Otherwise it makes no reservation,
- *     because two commits could wait for each other's.
+ * @param reservable whether a read reserves the row. A commit reserves at most one, because two
+ *     commits could otherwise wait for each other's.
  */
 record RowEncoder(
     TableStore table,
     ClientMetrics metrics,
+    Executor applicationExecutor,
     Attempt attempt,
     RowMutation mutation,
-    boolean onlyMutation) {
-  static final long UNASSIGNED_REVISION = Long.MAX_VALUE;
+    boolean reservable) {
+  private static final long UNASSIGNED_REVISION = Long.MAX_VALUE;
 
   static GetRowRequest createReadRequest(Attempt attempt, Format<?> format, String key) {
     Limits.checkKey(key);
@@ -66,9 +68,9 @@ record RowEncoder(
             .setSharedReservation(!action.readsValue())
             .build();
     // A write on a known revision would only give the other writers time to replace that revision.
-    boolean reserves = onlyMutation && !write.hasExpectedRevision();
+    boolean reserves = reservable && !write.hasExpectedRevision();
     return clearUnknownOutcome(reserves ? table.reserveRow(request) : table.getRow(request))
-        .thenApply(
+        .thenApplyAsync(
             row -> {
               try {
                 return mergeRow(write, action, row);
@@ -78,7 +80,8 @@ record RowEncoder(
                 }
                 throw refusal;
               }
-            });
+            },
+            applicationExecutor);
   }
 
   private static CompletableFuture<GetRowResponse> clearUnknownOutcome(

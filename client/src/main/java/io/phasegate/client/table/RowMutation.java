@@ -56,7 +56,7 @@ public final class RowMutation {
 
   /**
    * Atomically stores {@code function} of the current value, which is empty for an absent row. The
-   * function can run several times, on an I/O thread, so it must not block or have side effects.
+   * function can run several times, on another thread, so it must have no side effects.
    */
   public static <T> RowMutation update(
       Format<T> format, String key, Function<Optional<T>, T> function) {
@@ -87,6 +87,16 @@ public final class RowMutation {
 
   public String getKey() {
     return key;
+  }
+
+  /** Returns whether the mutation computes the row's value from the stored one. */
+  public boolean isUpdate() {
+    return action instanceof Write write && write.readsValue();
+  }
+
+  /** Returns whether the mutation is only a condition. */
+  public boolean isCheck() {
+    return action instanceof Check;
   }
 
   static <T> Encoder createUpdateEncoder(Format<T> format, Function<Optional<T>, T> function) {

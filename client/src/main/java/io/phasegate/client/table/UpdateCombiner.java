@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +28,16 @@ final class UpdateCombiner {
   private static final int MAX_WAITING_UPDATE_COUNT = 10_000;
 
   private final RowCommitter committer;
+  private final Executor applicationExecutor;
   private final Format<?> format;
   private final boolean readsValue;
 
   /** Has an entry for each key with a batch in progress. */
   private final Map<String, Queue<Update>> waitingUpdates = new HashMap<>();
 
-  UpdateCombiner(RowCommitter committer, Format<?> format, boolean readsValue) {
+  UpdateCombiner(
+      RowCommitter committer, Executor applicationExecutor, Format<?> format, boolean readsValue) {
+    this.applicationExecutor = applicationExecutor;
     this.readsValue = readsValue;
     this.committer = committer;
     this.format = format;
@@ -126,7 +130,7 @@ final class UpdateCombiner {
     private void completeUpdates(WriteResult result) {
       Update next = pollUpdateOrRemoveKey(key);
       if (next != null) {
-        new Batch(key, next).start();
+        applicationExecutor.execute(new Batch(key, next)::start);
       }
       for (Update update : updates) {
         update.result.complete(getOwnResult(update, result));
@@ -135,7 +139,8 @@ final class UpdateCombiner {
 
     /**
      * The row's revision belongs to the last value alone. With it, the writer of a replaced value
-     * could pass a revision check and overwrite a value that it has never seen.
+     * could pass a revision check and overwrite a value that it has never seen. The revision before
+     * it keeps the order of the writes, and the row never has it again.
      */
     private WriteResult getOwnResult(Update update, WriteResult batchResult) {
       if (update.refusal != null) {
@@ -144,7 +149,7 @@ final class UpdateCombiner {
       return !update.equals(lastApplied)
               && batchResult instanceof WriteResult.Acknowledged committed
           ? new WriteResult.Acknowledged(
-              RowEncoder.UNASSIGNED_REVISION, committed.epoch(), committed.storedVersion())
+              committed.revision() - 1, committed.epoch(), committed.storedVersion())
           : batchResult;
     }
   }

@@ -1,6 +1,7 @@
 package io.phasegate.core.runtime;
 
 import java.time.Duration;
+import java.util.concurrent.Executor;
 
 /**
  * The only source of time, randomness and threads for code that the simulator runs. Thread-safe.
@@ -33,6 +34,14 @@ public interface Environment {
    */
   default WorkerPool createBackgroundPool(String name, int threadCount) {
     return createWorkerPool(name, threadCount);
+  }
+
+  /**
+   * Returns the executor for application code, such as converters and callbacks. Its tasks may be
+   * slow or block, and do not wait for each other. The default suits a single-threaded simulation.
+   */
+  default Executor getApplicationExecutor() {
+    return Runnable::run;
   }
 
   /** Returns the number of processors, from which callers derive thread counts. */

@@ -35,9 +35,7 @@ final class WriteHistory {
       refused = result instanceof WriteResult.Refused;
       if (result instanceof WriteResult.Acknowledged acknowledged) {
         acknowledgementTime = run.generateId();
-        // A write that a later one replaced in the same commit has no revision of its own.
-        boolean hasRevision = ordersByRevision && acknowledged.revision() != Long.MAX_VALUE;
-        revision = hasRevision ? acknowledged.revision() : 0;
+        revision = ordersByRevision ? acknowledged.revision() : 0;
       }
     }
 

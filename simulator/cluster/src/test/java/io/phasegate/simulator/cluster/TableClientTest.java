@@ -95,9 +95,9 @@ class TableClientTest extends AccountFixture {
     CompletableFuture<WriteResult> last =
         application.table.updateAsync("key", AccountFixture::incrementBalance);
 
-    // Only a write that is replaced within its commit gets a revision that no row has.
-    assertThat(simulation.awaitResult(first).getOrThrow()).isEqualTo(Long.MAX_VALUE);
-    assertThat(simulation.awaitResult(last).getOrThrow()).isLessThan(Long.MAX_VALUE);
+    assertThat(simulation.awaitResult(first).getOrThrow())
+        .isPositive()
+        .isLessThan(simulation.awaitResult(last).getOrThrow());
     assertRefused(simulation.awaitResult(failing), ErrorCode.INVALID_ARGUMENT);
     assertThat(application.get("key").orElseThrow().balance()).isEqualTo(2);
   }
@@ -112,6 +112,7 @@ class TableClientTest extends AccountFixture {
 
     assertThat(results).allMatch(result -> result.getNow(null) instanceof WriteResult.Acknowledged);
     assertThat(application.get("hot").orElseThrow().balance()).isEqualTo(1000);
+    assertThat(results.stream().map(result -> result.join().getOrThrow()).toList()).isSorted();
     long replacedRevision = ((WriteResult.Acknowledged) results.get(998).join()).revision();
     long lastRevision = ((WriteResult.Acknowledged) results.get(999).join()).revision();
     assertRefused(

@@ -2,6 +2,7 @@ package io.phasegate.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.client.cache.Cache;
 import io.phasegate.client.queue.MessageBatch;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.client.table.RowMutation;
@@ -68,6 +69,17 @@ class ValueSnapshotTest extends QueueFixture {
                 .getValue()
                 .recipients())
         .containsExactly("c");
+  }
+
+  @Test
+  void storesValueOfCacheEntry() {
+    Cache<Mailing> cache = worker.client.getCache(MAILING);
+    CompletableFuture<WriteResult> write = cache.setAsync("entry", refillBuffer("a"));
+    buffer.clear();
+    simulation.awaitResult(write).getOrThrow();
+
+    assertThat(simulation.awaitResult(cache.getAsync("entry")).getOrThrow())
+        .contains(new Mailing(List.of("a")));
   }
 
   private Mailing refillBuffer(String recipient) {

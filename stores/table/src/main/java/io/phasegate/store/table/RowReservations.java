@@ -87,11 +87,21 @@ final class RowReservations {
   }
 
   /**
-   * Runs {@code commit}, which waits only if it is a blind write, and then ends its reservation.
+   * Runs {@code commit}, which waits only if it is a blind write of one row, and then ends its
+   * reservations.
    */
   <R> CompletableFuture<R> runCommit(CommitRequest request, Supplier<CompletableFuture<R>> commit) {
     if (request.getWritesCount() != 1) {
-      return commit.get();
+      List<Reservation> held =
+          request.getWritesList().stream()
+              .flatMap(
+                  write ->
+                      findReader(new RowId(write.getFormat(), write.getKey()), request.getHeader())
+                          .stream())
+              .toList();
+      CompletableFuture<R> response = commit.get();
+      response.whenComplete((value, error) -> held.forEach(this::releaseReservation));
+      return response;
     }
     RowWrite write = request.getWrites(0);
     RowId row = new RowId(write.getFormat(), write.getKey());
