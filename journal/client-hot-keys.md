@@ -81,3 +81,23 @@ the winner without writing it, which needs the same stored evidence as the diges
 Still limited to one winner per exchange: updates, commits of several rows that change the hidden fields, puts whose
 residual's checksum changes with each value, and every merging put on PostgreSQL, whose adapter ignores all three
 mechanisms.
+
+## Steps
+
+Steps on one row read it without a reservation and retried against each other, so most runs of a body were wasted, and
+a step failed after 100 conflicts. A step that conflicts now waits in a queue for that row in its session, and the head
+of the queue reserves the row like an update. Later steps join at their read of the row.
+
+Locking every step's key was rejected, because the key only selects a shard. Reserving at every read was rejected,
+because it would serialize the readers of a settings row. For the same reason, a holder that only reads the row releases
+the steps that joined at their read.
+
+`HandlerBenchmark hot-row` ran 256 handlers in 4 sessions, in three alternating pairs, at a load average of 30 to 80.
+
+| | Messages/s | Step p99 (ms) |
+|---|---|---|
+| Retries with backoff | 176, 147, 139 | 4,882, 5,809, 6,279 |
+| Ordered, with the thread switches of `application-threads.md` | 240, 282, 210 | 1,108, 1,083, 1,470 |
+
+Neither had an error in these runs of 1,000 messages. The rate is still one step for each read and commit. Going beyond
+that needs several markers in one commit, which is not built.

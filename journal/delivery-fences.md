@@ -12,7 +12,17 @@ ignored too, because the later delivery may have committed steps that only it ca
 | A failure's settlement lists them | One more point read; on PostgreSQL also an advisory lock | One write in every table shard |
 | Each step first records its shard in the queue | Also one more durable write per shard | One write in each recorded shard |
 
-Both are built. The first is used up to 64 shards. These costs are counted from the code, not timed, so the
-threshold is a judgement.
+Both are built. The first is used up to 64 shards. The threshold is a judgement.
+
+`HandlerBenchmark steps recorded-steps` timed first deliveries of one step that reads and writes a row, with 32 handlers
+and three replicas in one JVM. The machine's load average was 30 to 96, so the ranges overlap.
+
+| Variant | Round trips of the step | Step p50 in three runs (ms) |
+|---|---|---|
+| Before fences (09811aa) | 2 | 15.2, 12.0, 13.4 |
+| Shards listed in the settlement (80effa1) | 2 | 6.8, 10.1, 13.7 |
+| Shards recorded first (80effa1, same JVMs) | 3 | 11.9, 15.9, 18.2 |
+
+The default's extra point read is below the noise. Recording first adds 4 to 6 ms, one durable write on that machine.
 
 Lease extension keeps the lease's value and maps it to the moved schedule entry, so a repeated request is harmless.

@@ -125,7 +125,7 @@ public final class HandlerBenchmark {
       Cache<Counter> cache, long endNanos, LongAdder readCount, CompletableFuture<Void> ended) {
     cache
         .getAsync("key")
-        .thenAccept(result -> result.getOrThrow().orElseThrow())
+        .thenApply(result -> result.getOrThrow().orElseThrow())
         .whenComplete(
             (unused, error) -> {
               readCount.increment();

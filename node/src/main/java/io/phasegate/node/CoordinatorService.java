@@ -32,7 +32,10 @@ public final class CoordinatorService {
         disk,
         raftOptions,
         termListener.andThen(
-            term ->
-                term.addEndListener(StoreMaintenance.start(context.environment(), stores)::close)));
+            term -> {
+              StoreMaintenance maintenance = StoreMaintenance.start(context.environment(), stores);
+              term.setMaintenanceErrors(maintenance::listErrors);
+              term.addEndListener(maintenance::close);
+            }));
   }
 }

@@ -13,12 +13,13 @@ import io.phasegate.protocol.FenceDeliveriesResponse;
 import io.phasegate.protocol.InboxMarker;
 import io.phasegate.protocol.InboxMarkerId;
 import io.phasegate.protocol.InboxWatermark;
+import io.phasegate.protocol.SettledRange;
 import io.phasegate.protocol.StoredMarker;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 
-/** The markers of handled messages, and the watermarks behind which they are removed. */
+/** The markers of handled messages, and the settled ranges that replace them. */
 final class Inbox {
   /** Fails if the marker exists, its message is settled or its delivery is fenced. */
   static final String MARKER_CONDITION = "marker";
@@ -74,7 +75,7 @@ final class Inbox {
             new InputRows<>(List.of(marker), InboxMarker::getResult).toRelation(),
             MARKER_CONDITION));
     // After the insertion: if that succeeded because the marker was removed, this statement's
-    // snapshot contains the watermark that removed it.
+    // snapshot contains the settled range that removed it.
     pipeline.addCondition(
         MARKER_CONDITION,
         Sql.of(
@@ -158,8 +159,8 @@ final class Inbox {
   private static Sql createSupersededCondition(String source, long sequence, int deliveryCount) {
     return Sql.of(
         """
-        (EXISTS (SELECT FROM phasegate.watermarks
-          WHERE source = $1 AND $2 < settled_below AND $2 <> ALL(unsettled_sequences))
+        (coalesce((SELECT start_sequence <= $2 FROM phasegate.settled_ranges
+          WHERE source = $1 AND end_sequence > $2 ORDER BY end_sequence LIMIT 1), false)
         OR EXISTS (SELECT FROM phasegate.markers
           WHERE source = $1 AND sequence = $2 AND step = '' AND min_delivery_count > $3))
         """,
@@ -176,35 +177,26 @@ final class Inbox {
       Pipeline pipeline, AdvanceWatermarksRequest request) throws SQLException {
     int removedCount = 0;
     for (InboxWatermark reported : request.getWatermarksList()) {
-      InboxWatermark stored = loadWatermark(pipeline, reported.getSource());
-      InboxWatermark merged = InboxWatermarks.merge(stored, reported);
-      Sql unsettled = Sql.bindLongs(merged.getUnsettledSequencesList());
-      pipeline.addStatement(
-          Sql.of(
-              """
-          INSERT INTO phasegate.watermarks AS t VALUES ($1, $2, $3) ON CONFLICT (source) DO UPDATE
-          SET settled_below = excluded.settled_below, unsettled_sequences = excluded.unsettled_sequences
-          WHERE phasegate.require_condition(
-            t.settled_below = $4 AND t.unsettled_sequences = $5, 'the watermark changed')
-          """,
-              merged.getSource(),
-              merged.getSettledBelow(),
-              unsettled,
-              stored.getSettledBelow(),
-              Sql.bindLongs(stored.getUnsettledSequencesList())));
+      String source = reported.getSource();
+      List<SettledRange> ranges = InboxWatermarks.listRanges(reported);
+      // No message has sequence 0, so its lock orders the changes of the source's ranges.
+      pipeline.addStatement(Sql.of("SELECT pg_advisory_xact_lock($1)", computeLockId(source, 0)));
+      ranges.forEach(range -> pipeline.addStatement(createRangeUnion(source, range)));
       Sql removal =
           Sql.of(
               """
           WITH removed AS (
             DELETE FROM phasegate.markers WHERE ctid = ANY(ARRAY(
-              SELECT ctid FROM phasegate.markers
-              WHERE source = $1 AND sequence < $2 AND sequence <> ALL($3) LIMIT $4))
+              SELECT found.ctid FROM unnest($2, $3) settled(start_sequence, end_sequence), LATERAL (
+                SELECT ctid FROM phasegate.markers WHERE source = $1
+                  AND sequence >= start_sequence AND sequence < end_sequence LIMIT $4) found
+              LIMIT $4))
             RETURNING 1)
           SELECT count(*) FROM removed
           """,
-              merged.getSource(),
-              merged.getSettledBelow(),
-              unsettled,
+              source,
+              Sql.bindLongs(ranges.stream().map(SettledRange::getStart).toList()),
+              Sql.bindLongs(ranges.stream().map(SettledRange::getEnd).toList()),
               MAX_REMOVED_MARKER_COUNT - removedCount);
       removedCount += pipeline.commitQuery(removal, row -> row.getInt(1)).get(0);
     }
@@ -216,20 +208,21 @@ final class Inbox {
         .build();
   }
 
-  /** Commits {@code pipeline} with the read of a watermark. */
-  private static InboxWatermark loadWatermark(Pipeline pipeline, String source)
-      throws SQLException {
-    List<InboxWatermark> rows =
-        pipeline.commitQuery(
-            Sql.of(
-                "SELECT settled_below, unsettled_sequences FROM phasegate.watermarks WHERE source = $1",
-                source),
-            row ->
-                InboxWatermark.newBuilder()
-                    .setSettledBelow(row.getLong(1))
-                    .addAllUnsettledSequences(ResultColumns.readList(row, 2, Long[].class))
-                    .build());
-    return rows.isEmpty() ? InboxWatermark.getDefaultInstance() : rows.get(0);
+  /** Returns a statement that replaces the ranges which touch {@code range} with their union. */
+  private static Sql createRangeUnion(String source, SettledRange range) {
+    return Sql.of(
+        """
+        WITH touching AS (
+          DELETE FROM phasegate.settled_ranges WHERE source = $1 AND start_sequence <= $3
+            AND end_sequence BETWEEN $2 AND coalesce((SELECT min(end_sequence)
+              FROM phasegate.settled_ranges WHERE source = $1 AND end_sequence >= $3), $3)
+          RETURNING start_sequence, end_sequence)
+        INSERT INTO phasegate.settled_ranges
+        SELECT $1, least(min(start_sequence), $2), greatest(max(end_sequence), $3) FROM touching
+        """,
+        source,
+        range.getStart(),
+        range.getEnd());
   }
 
   private static StoredMarker readMarker(ResultSet row) throws SQLException {

@@ -1,11 +1,14 @@
 package io.phasegate.postgres;
 
 import io.phasegate.core.store.QueueRules;
+import io.phasegate.core.store.SettledRangeBuilder;
 import io.phasegate.protocol.DeadLetterEntry;
 import io.phasegate.protocol.DescribeQueuesResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ListDeadLettersRequest;
 import io.phasegate.protocol.ListDeadLettersResponse;
+import io.phasegate.protocol.ListSettledRangesRequest;
+import io.phasegate.protocol.ListSettledRangesResponse;
 import io.phasegate.protocol.PartitionStatus;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.QueuedMessage;
@@ -14,7 +17,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 
-/** The counts, watermarks and dead letters of queue partitions. */
+/** The counts, settled ranges and dead letters of queue partitions. */
 final class Partitions {
   /** The columns that {@link #readMessage} needs. */
   static final Sql MESSAGE_COLUMNS =
@@ -78,20 +81,49 @@ final class Partitions {
     return Empty.getDefaultInstance();
   }
 
-  /** One statement reads each counter and its messages, so they come from one snapshot. */
+  /** One statement reads the counter and the messages, so they come from one snapshot. */
+  static ListSettledRangesResponse listSettledRanges(
+      Pipeline pipeline, ListSettledRangesRequest request) throws SQLException {
+    QueueRules.checkRequest(request);
+    Sql query =
+        Sql.of(
+            """
+        SELECT coalesce((SELECT last_sequence FROM phasegate.partitions WHERE $1), 0),
+          ARRAY(SELECT sequence FROM phasegate.messages
+            WHERE $1 AND sequence >= $2 ORDER BY sequence LIMIT $3)
+        """,
+            matchPartition(request.getPartition()),
+            request.getStartSequence(),
+            QueueRules.SETTLED_RANGE_PAGE_COUNT);
+    return pipeline
+        .commitQuery(query, row -> readSettledRanges(row, request.getStartSequence()))
+        .get(0);
+  }
+
+  private static ListSettledRangesResponse readSettledRanges(ResultSet row, long startSequence)
+      throws SQLException {
+    List<Long> unsettled = ResultColumns.readList(row, 2, Long[].class);
+    SettledRangeBuilder ranges = new SettledRangeBuilder(startSequence);
+    unsettled.forEach(sequence -> ranges.excludeRange(sequence, sequence + 1));
+    ListSettledRangesResponse.Builder response = ListSettledRangesResponse.newBuilder();
+    if (unsettled.size() < QueueRules.SETTLED_RANGE_PAGE_COUNT) {
+      return response.addAllRanges(ranges.build(row.getLong(1) + 1)).build();
+    }
+    long nextSequence = unsettled.get(unsettled.size() - 1) + 1;
+    return response.addAllRanges(ranges.build(nextSequence)).setNextSequence(nextSequence).build();
+  }
+
   static DescribeQueuesResponse describeQueues(Pipeline pipeline) throws SQLException {
     Sql messages = Sql.of("phasegate.messages WHERE format = p.format AND queue = p.queue");
     Sql query =
         Sql.of(
             """
-        SELECT format, queue, last_sequence,
+        SELECT format, queue,
           (SELECT count(*) FROM $1 AND ready_at IS NOT NULL),
-          (SELECT count(*) FROM $1 AND sequence IS NOT NULL AND ready_at IS NULL),
-          ARRAY(SELECT sequence FROM $1 AND sequence IS NOT NULL ORDER BY sequence LIMIT $2)
+          (SELECT count(*) FROM $1 AND sequence IS NOT NULL AND ready_at IS NULL)
         FROM phasegate.partitions p ORDER BY format, queue
         """,
-            messages,
-            QueueRules.MAX_UNSETTLED_COUNT + 1);
+            messages);
     List<PartitionStatus> groups = WaitingGroups.addCountQuery(pipeline);
     DescribeQueuesResponse.Builder response =
         DescribeQueuesResponse.newBuilder()
@@ -105,16 +137,12 @@ final class Partitions {
   }
 
   private static PartitionStatus readStatus(ResultSet row) throws SQLException {
-    List<Long> unsettled = ResultColumns.readList(row, 6, Long[].class);
-    int listedCount = Math.min(unsettled.size(), QueueRules.MAX_UNSETTLED_COUNT);
+
     return PartitionStatus.newBuilder()
         .setPartition(
             QueuePartition.newBuilder().setFormat(row.getString(1)).setQueue(row.getString(2)))
-        .setSettledBelow(
-            listedCount < unsettled.size() ? unsettled.get(listedCount) : row.getLong(3) + 1)
-        .setPendingCount(row.getLong(4))
-        .setDeadLetterCount(row.getLong(5))
-        .addAllUnsettledSequences(unsettled.subList(0, listedCount))
+        .setPendingCount(row.getLong(3))
+        .setDeadLetterCount(row.getLong(4))
         .build();
   }
 }

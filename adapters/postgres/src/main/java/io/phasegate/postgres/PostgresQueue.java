@@ -15,6 +15,8 @@ import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.InspectRecordResponse;
 import io.phasegate.protocol.ListDeadLettersRequest;
 import io.phasegate.protocol.ListDeadLettersResponse;
+import io.phasegate.protocol.ListSettledRangesRequest;
+import io.phasegate.protocol.ListSettledRangesResponse;
 import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.ProducerId;
 import io.phasegate.protocol.ReceiveRequest;
@@ -131,6 +133,13 @@ final class PostgresQueue extends PostgresStore implements QueueStore {
   public CompletableFuture<Empty> replayDeadLetters(ReplayDeadLettersRequest request) {
     return callUnfenced(
         CallClass.BACKGROUND, pipeline -> Partitions.replayDeadLetters(pipeline, request));
+  }
+
+  @Override
+  public CompletableFuture<ListSettledRangesResponse> listSettledRanges(
+      ListSettledRangesRequest request) {
+    return callUnfenced(
+        CallClass.BACKGROUND, pipeline -> Partitions.listSettledRanges(pipeline, request));
   }
 
   @Override

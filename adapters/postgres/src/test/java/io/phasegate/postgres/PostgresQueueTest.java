@@ -14,6 +14,7 @@ import io.phasegate.protocol.Settlement;
 import io.phasegate.store.conformance.QueueConformance;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -74,7 +75,7 @@ class PostgresQueueTest extends QueueConformance {
     enqueuePayloads("3");
     List<ReceivedMessage> early = receiveMessages(createReceive(1));
     settleMessages(Settlement.Action.ACKNOWLEDGE, early);
-    long settledBelow = getStatus().getSettledBelow();
+    List<Long> settled = listSettledSequences();
 
     database.executeSql("INSERT INTO commit_permits DEFAULT VALUES");
     awaitResult(delayed);
@@ -82,7 +83,7 @@ class PostgresQueueTest extends QueueConformance {
     List<ReceivedMessage> late = receiveMessages(createReceive(1));
     assertThat(getPayloads(early)).containsExactly("1", "3");
     assertThat(getPayloads(late)).containsExactly("2");
-    assertThat(late.get(0).getMessage().getSequence()).isGreaterThanOrEqualTo(settledBelow);
+    assertThat(late.get(0).getMessage().getSequence()).isGreaterThan(Collections.max(settled));
   }
 
   @Test

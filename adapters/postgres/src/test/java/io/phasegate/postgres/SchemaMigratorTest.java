@@ -64,6 +64,20 @@ class SchemaMigratorTest extends TableFixture {
   }
 
   @Test
+  void convertsWatermarksToSettledRanges() throws SQLException {
+    migrateSchema(INITIAL_SCRIPT);
+    executeSql(
+        "INSERT INTO phasegate.watermarks VALUES ('a', 9, '{3,4,8}'), ('b', 2, '{}'), ('c', 0, '{}')");
+
+    raiseFence(1, 1, 1);
+
+    assertThat(
+            executeSql(
+                "SELECT source || int8range(start_sequence, end_sequence) FROM phasegate.settled_ranges ORDER BY 1"))
+        .containsExactly("a[0,3)", "a[5,8)", "b[0,2)");
+  }
+
+  @Test
   void changesNothingIfOneScriptFails() throws SQLException {
     migrateSchema(INITIAL_SCRIPT);
     String creation = "CREATE TABLE phasegate.added ()";

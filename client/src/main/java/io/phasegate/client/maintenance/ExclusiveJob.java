@@ -1,9 +1,13 @@
 package io.phasegate.client.maintenance;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.StoreError;
+import io.phasegate.protocol.StoreKind;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,10 +17,22 @@ final class ExclusiveJob {
 
   private final String description;
   private final AtomicBoolean running = new AtomicBoolean();
-  private volatile boolean failing;
+  private volatile @Nullable String failure;
 
   ExclusiveJob(String description) {
     this.description = description;
+  }
+
+  /** Returns the failure of the latest run, as an error of {@code shard} of {@code store}. */
+  Optional<StoreError> findError(StoreKind store, int shard) {
+    return Optional.ofNullable(failure)
+        .map(
+            message ->
+                StoreError.newBuilder()
+                    .setStore(store)
+                    .setShard(shard)
+                    .setMessage(message)
+                    .build());
   }
 
   /** Starts {@code run} unless a run is in progress. Logs the first of consecutive failures. */
@@ -28,13 +44,16 @@ final class ExclusiveJob {
         .thenCompose(unused -> run.get())
         .whenComplete(
             (result, error) -> {
-              if (error != null && !failing) {
-                LOGGER.warn(
-                    "{} failed and will be repeated: {}",
-                    description,
-                    PhasegateException.from(error).getMessage());
+              String message =
+                  error == null
+                      ? null
+                      : description
+                          + " failed and will be repeated: "
+                          + PhasegateException.from(error).getMessage();
+              if (message != null && failure == null) {
+                LOGGER.warn("{}", message);
               }
-              failing = error != null;
+              failure = message;
               running.set(false);
             });
   }

@@ -5,17 +5,14 @@ import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.queue.OutboxRelay;
 import io.phasegate.core.store.Stores;
 import io.phasegate.core.store.TableStore;
-import io.phasegate.protocol.AdvanceWatermarksRequest;
 import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.Empty;
-import io.phasegate.protocol.InboxWatermark;
 import io.phasegate.protocol.ListPendingWorkRequest;
 import io.phasegate.protocol.ListPendingWorkResponse;
 import io.phasegate.protocol.PendingInvalidation;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -33,23 +30,23 @@ final class ShardMaintenance {
   private final Stores stores;
   private final TableStore table;
   private final @Nullable CacheQuorum cache;
-  private final WatermarkCollector watermarks;
+  private final MarkerCleanup markerCleanup;
   private final int shard;
   private final Map<String, ExclusiveJob> jobs = new ConcurrentHashMap<>();
-  private final Map<String, InboxWatermark> appliedWatermarks = new ConcurrentHashMap<>();
+
   private volatile long invalidationIdLimit;
 
   ShardMaintenance(
       OperationRunner runner,
       Stores stores,
       @Nullable CacheQuorum cache,
-      WatermarkCollector watermarks,
+      MarkerCleanup markerCleanup,
       int shard) {
     this.runner = runner;
     this.stores = stores;
     this.table = stores.getTable();
     this.cache = cache;
-    this.watermarks = watermarks;
+    this.markerCleanup = markerCleanup;
     this.shard = shard;
   }
 
@@ -86,10 +83,7 @@ final class ShardMaintenance {
           "Outbox relay for format=" + format,
           () -> new OutboxRelay(runner, stores, shard).relayStoredEntries(format));
     }
-    if (work.getInboxSourcesCount() > 0) {
-      watermarks.refreshIfDue();
-      startJob("Watermark update", () -> advanceWatermarks(work.getInboxSourcesList()));
-    }
+    markerCleanup.startRound(work.getInboxSourcesList());
   }
 
   private void startJob(String name, Supplier<CompletableFuture<?>> run) {
@@ -112,30 +106,5 @@ final class ShardMaintenance {
     return quorum
         .invalidate(runner.getState(), keys)
         .thenCompose(unused -> table.completePendingWork(completion));
-  }
-
-  /** Sends the changed watermarks of all {@code sources} in one request. */
-  private CompletableFuture<Void> advanceWatermarks(List<String> sources) {
-    List<InboxWatermark> changed =
-        sources.stream()
-            .flatMap(source -> watermarks.findWatermark(source).stream())
-            .filter(
-                watermark ->
-                    !Objects.equals(watermark, appliedWatermarks.get(watermark.getSource())))
-            .toList();
-    if (changed.isEmpty()) {
-      return CompletableFuture.allOf();
-    }
-    return table
-        .advanceWatermarks(
-            AdvanceWatermarksRequest.newBuilder().setShard(shard).addAllWatermarks(changed).build())
-        .thenCompose(
-            response -> {
-              if (response.getTruncated()) {
-                return advanceWatermarks(sources);
-              }
-              changed.forEach(watermark -> appliedWatermarks.put(watermark.getSource(), watermark));
-              return CompletableFuture.allOf();
-            });
   }
 }

@@ -11,6 +11,7 @@ import io.phasegate.protocol.ReplayDeadLettersRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -22,8 +23,14 @@ import java.util.function.Predicate;
 public final class DeadLetters {
   private final QueueStore store;
   private final QueuePartition firstPartition;
+  private final Executor applicationExecutor;
 
   public DeadLetters(QueueStore store, String format, String queue) {
+    this(store, format, queue, Runnable::run);
+  }
+
+  DeadLetters(QueueStore store, String format, String queue, Executor applicationExecutor) {
+    this.applicationExecutor = applicationExecutor;
     QueueRules.checkName("queue", queue);
     this.store = store;
     this.firstPartition = QueuePartition.newBuilder().setFormat(format).setQueue(queue).build();
@@ -44,7 +51,8 @@ public final class DeadLetters {
               listed.addAll(page.subList(0, Math.min(page.size(), maxCount - listed.size())));
               return CompletableFuture.completedFuture(listed.size() < maxCount);
             })
-        .thenApply(unused -> List.copyOf(listed));
+        .thenApply(unused -> List.copyOf(listed))
+        .whenCompleteAsync((result, error) -> {}, applicationExecutor);
   }
 
   /**
@@ -75,7 +83,8 @@ public final class DeadLetters {
                           .build())
                   .thenApply(unused -> true);
             })
-        .thenApply(unused -> replayedCount.get());
+        .thenApply(unused -> replayedCount.get())
+        .whenCompleteAsync((result, error) -> {}, applicationExecutor);
   }
 
   public long replayAll() {
@@ -95,6 +104,7 @@ public final class DeadLetters {
       return CompletableFuture.allOf();
     }
     return readPage(shard, afterSequence)
+        .whenCompleteAsync((page, error) -> {}, applicationExecutor)
         .thenCompose(
             page ->
                 visitor

@@ -88,7 +88,8 @@ public final class Queue<T> {
   }
 
   public DeadLetters getDeadLetters() {
-    return new DeadLetters(client.getStore(), format.getName(), name);
+    return new DeadLetters(
+        client.getStore(), format.getName(), name, client.getRunner().getApplicationExecutor());
   }
 
   public Format<T> getFormat() {

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,7 @@ public final class HealthMonitor {
   }
 
   public List<StoreError> listStoreErrors() {
-    return List.copyOf(storeErrors);
+    return Stream.concat(storeErrors.stream(), term.listMaintenanceErrors().stream()).toList();
   }
 
   public List<UnreadyNode> listUnreadyNodes() {

@@ -80,15 +80,8 @@ public final class QueueMonitor {
           schedulePoll(store, (shard + 1) % shardCount);
           store
               .describeQueues(DescribeQueuesRequest.newBuilder().setShard(shard).build())
-              .thenAcceptAsync(response -> recordCounts(shard, response.getPartitionsList()), term);
+              .thenAcceptAsync(
+                  response -> partitionsByShard.put(shard, response.getPartitionsList()), term);
         });
-  }
-
-  private void recordCounts(int shard, List<PartitionStatus> partitions) {
-    partitionsByShard.put(
-        shard,
-        partitions.stream()
-            .map(status -> status.toBuilder().clearUnsettledSequences().build())
-            .toList());
   }
 }

@@ -6,12 +6,14 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.protocol.AdminResult;
+import io.phasegate.protocol.StoreError;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +31,7 @@ public final class LeaderTerm implements Executor {
   private final List<Runnable> endListeners = new ArrayList<>();
   private Consumer<LogCommand.Builder> commandObserver = command -> {};
   private Runnable evaluator = () -> {};
+  private Supplier<List<StoreError>> maintenanceErrors = List::of;
   private boolean evaluationQueued;
   private boolean ended;
 
@@ -97,6 +100,15 @@ public final class LeaderTerm implements Executor {
 
   public void schedule(Duration delay, Runnable task) {
     loop.schedule(delay, () -> runUnlessEnded(task));
+  }
+
+  /** Sets the source of the errors of the store maintenance that runs during this term. */
+  public void setMaintenanceErrors(Supplier<List<StoreError>> source) {
+    maintenanceErrors = source;
+  }
+
+  public List<StoreError> listMaintenanceErrors() {
+    return maintenanceErrors.get();
   }
 
   public void addEndListener(Runnable listener) {

@@ -9,6 +9,7 @@ import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.ListDeadLettersRequest;
+import io.phasegate.protocol.ListSettledRangesRequest;
 import io.phasegate.protocol.ProducerId;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.QueuedMessage;
@@ -30,7 +31,9 @@ public final class QueueRules {
   /** The limit of messages in one receive, settlement, listing or replay. */
   public static final int MAX_PAGE_COUNT = 1_000;
 
-  public static final int MAX_UNSETTLED_COUNT = 4_096;
+  /** The number of settled ranges at which a store ends a page. */
+  public static final int SETTLED_RANGE_PAGE_COUNT = 4_096;
+
   public static final int MAX_REASON_LENGTH = 1_024;
   public static final int MAX_STEP_COUNT = 64;
   public static final int MAX_AWAIT_MILLIS = 10_000;
@@ -177,6 +180,10 @@ public final class QueueRules {
       checkDelay(settlement.getDelayMillis());
       Limits.checkSize("reasonLength", settlement.getReason().length(), MAX_REASON_LENGTH);
     }
+  }
+
+  public static void checkRequest(ListSettledRangesRequest request) {
+    checkRange("startSequence", request.getStartSequence(), 0, Long.MAX_VALUE);
   }
 
   public static void checkRequest(ListDeadLettersRequest request) {

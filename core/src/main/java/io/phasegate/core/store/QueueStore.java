@@ -8,6 +8,8 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.ListDeadLettersRequest;
 import io.phasegate.protocol.ListDeadLettersResponse;
+import io.phasegate.protocol.ListSettledRangesRequest;
+import io.phasegate.protocol.ListSettledRangesResponse;
 import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.ProducerId;
 import io.phasegate.protocol.ReceiveRequest;
@@ -67,6 +69,9 @@ public interface QueueStore extends FencedStore {
    */
   CompletableFuture<Empty> replayDeadLetters(ReplayDeadLettersRequest request);
 
-  /** Returns the counts and the settled watermark of each partition in a shard. */
+  /** Returns a page of the sequences of a partition that can never be delivered again. */
+  CompletableFuture<ListSettledRangesResponse> listSettledRanges(ListSettledRangesRequest request);
+
+  /** Returns the counts of each partition in a shard. */
   CompletableFuture<DescribeQueuesResponse> describeQueues(DescribeQueuesRequest request);
 }

@@ -13,18 +13,18 @@ class InboxWatermarksTest {
   private final Random random = new Random(1);
 
   @Test
-  void mergeSettlesExactlyWhatEitherWatermarkSettles() {
+  void listsExactlyTheSettledSequences() {
     for (int round = 0; round < 2_000; round++) {
-      InboxWatermark stored = generateWatermark();
-      InboxWatermark reported = generateWatermark();
+      InboxWatermark watermark = generateWatermark();
 
-      InboxWatermark merged = InboxWatermarks.merge(stored, reported);
-
-      assertThat(merged.getUnsettledSequencesList()).isSorted().doesNotHaveDuplicates();
-      for (long sequence = 0; sequence <= SEQUENCE_LIMIT; sequence++) {
-        assertThat(InboxWatermarks.isSettled(merged, sequence))
-            .isEqualTo(declaresSettled(stored, sequence) || declaresSettled(reported, sequence));
-      }
+      assertThat(
+              InboxWatermarks.listRanges(watermark).stream()
+                  .flatMapToLong(range -> LongStream.range(range.getStart(), range.getEnd()))
+                  .toArray())
+          .containsExactly(
+              LongStream.rangeClosed(0, SEQUENCE_LIMIT)
+                  .filter(sequence -> declaresSettled(watermark, sequence))
+                  .toArray());
     }
   }
 

@@ -17,3 +17,18 @@ CREATE INDEX messages_ready ON phasegate.messages (format, queue, ready_at, inse
 CREATE INDEX messages_waiting
   ON phasegate.messages (format, queue, sha256(requirement), ready_at, insertion_index)
   WHERE ready_at IS NOT NULL AND requirement <> '';
+
+-- The messages that will never be delivered again. The ranges of a source do not touch, and
+-- exclude end_sequence.
+CREATE TABLE phasegate.settled_ranges (
+  source text,
+  start_sequence bigint NOT NULL,
+  end_sequence bigint,
+  PRIMARY KEY (source, end_sequence)
+);
+INSERT INTO phasegate.settled_ranges
+SELECT source, lower(settled), upper(settled) FROM phasegate.watermarks, unnest(
+  int8multirange(int8range(0, settled_below)) - coalesce(
+    (SELECT range_agg(int8range(sequence, sequence + 1)) FROM unnest(unsettled_sequences) sequence),
+    int8multirange())) settled;
+DROP TABLE phasegate.watermarks;

@@ -11,6 +11,7 @@ import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static io.phasegate.store.conformance.StoreFixtures.createHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.core.store.QueueRules;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.protocol.ConsumerProfile;
 import io.phasegate.protocol.ConsumerRequirement;
@@ -20,6 +21,8 @@ import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.ListDeadLettersRequest;
+import io.phasegate.protocol.ListSettledRangesRequest;
+import io.phasegate.protocol.ListSettledRangesResponse;
 import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.PartitionStatus;
 import io.phasegate.protocol.ProducerId;
@@ -312,19 +315,33 @@ public abstract class QueueConformance extends FencedStoreConformance {
 
   @Test
   @Tag("C7")
-  void advancesWatermarkPastDeadLetterButNotPastUnsettledMessages() {
+  void listsSettledMessagesBehindDeadLetterAndNoOthers() {
     enqueuePayloads("1", "2", "3", "4", "5");
     List<ReceivedMessage> received = receiveMessages(createReceive(1).setMaxCount(4));
     settleMessages(Action.DEAD_LETTER, received.subList(0, 1));
     settleMessages(Action.ACKNOWLEDGE, List.of(received.get(1), received.get(3)));
 
-    PartitionStatus status = getStatus();
-
-    assertThat(
-            LongStream.range(1, status.getSettledBelow())
-                .filter(sequence -> !status.getUnsettledSequencesList().contains(sequence)))
+    assertThat(listSettledSequences())
         .containsExactly(
             received.get(1).getMessage().getSequence(), received.get(3).getMessage().getSequence());
+  }
+
+  @Test
+  void listsSettledMessagesBehindSeveralPagesOfUnsettledOnes() {
+    enqueuePayloads(Collections.nCopies(QueueRules.MAX_ENQUEUE_COUNT, "0").toArray(String[]::new));
+    List<Long> expected = new ArrayList<>();
+    for (List<ReceivedMessage> page = receiveMessages(createReceive(1));
+        !page.isEmpty();
+        page = receiveMessages(createReceive(1))) {
+      List<ReceivedMessage> acknowledged =
+          page.stream().filter(received -> received.getMessage().getSequence() % 2 == 0).toList();
+      settleMessages(Action.ACKNOWLEDGE, acknowledged);
+      acknowledged.forEach(received -> expected.add(received.getMessage().getSequence()));
+    }
+
+    assertThat(listSettledSequences())
+        .hasSizeGreaterThan(QueueRules.SETTLED_RANGE_PAGE_COUNT)
+        .isEqualTo(expected);
   }
 
   @Test
@@ -441,6 +458,26 @@ public abstract class QueueConformance extends FencedStoreConformance {
 
   protected final void settleMessages(Action action, List<ReceivedMessage> messages) {
     awaitResult(getStore().settleMessages(createSettlement(1, action, messages)));
+  }
+
+  protected final List<Long> listSettledSequences() {
+    List<Long> sequences = new ArrayList<>();
+    ListSettledRangesResponse page =
+        ListSettledRangesResponse.newBuilder().setNextSequence(1).build();
+    while (page.hasNextSequence()) {
+      page =
+          awaitResult(
+              getStore()
+                  .listSettledRanges(
+                      ListSettledRangesRequest.newBuilder()
+                          .setPartition(PARTITION)
+                          .setStartSequence(page.getNextSequence())
+                          .build()));
+      page.getRangesList()
+          .forEach(
+              range -> LongStream.range(range.getStart(), range.getEnd()).forEach(sequences::add));
+    }
+    return sequences;
   }
 
   protected final PartitionStatus getStatus() {

@@ -29,9 +29,13 @@ import io.phasegate.protocol.ListPendingWorkResponse;
 import io.phasegate.protocol.OutboxEntry;
 import io.phasegate.protocol.OutboxMessage;
 import io.phasegate.protocol.PendingInvalidation;
+import io.phasegate.protocol.SettledRange;
 import io.phasegate.protocol.StoredMarker;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -118,6 +122,48 @@ public abstract class TableConformance extends TableRowConformance {
     assertThat(countRecords()).isEmpty();
     assertThat(listPendingWork().getInboxSourcesList()).isEmpty();
     assertThat(commit(createStep(600)).getOutcome()).isEqualTo(Outcome.COMMITTED);
+  }
+
+  @Test
+  void removesExactlyTheMarkersOfRangesThatArriveInAnyOrder() {
+    raiseFence(1, 1, 1);
+    int sequenceCount = 100;
+    LongStream.range(1, sequenceCount)
+        .forEach(sequence -> commit(createStep(sequence).clearWrites()));
+    Random random = new Random(1);
+    BitSet settled = new BitSet();
+    for (int round = 0; round < 40; round++) {
+      int start = 1 + random.nextInt(sequenceCount - 1);
+      int end = Math.min(sequenceCount, start + 1 + random.nextInt(6));
+      int previousCount = settled.cardinality();
+      settled.set(start, end);
+
+      assertThat(
+              sendWatermark(
+                  InboxWatermark.newBuilder()
+                      .addRanges(SettledRange.newBuilder().setStart(start).setEnd(end))))
+          .isEqualTo(settled.cardinality() - previousCount);
+    }
+    for (int sequence = 1; sequence < sequenceCount; sequence++) {
+      assertThat(commit(createStep(sequence)).getOutcome())
+          .isEqualTo(settled.get(sequence) ? Outcome.SETTLED : Outcome.DUPLICATE);
+    }
+  }
+
+  @Test
+  void mergesMoreRangesThanOneRequestRemoves() {
+    raiseFence(1, 1, 1);
+    List<Long> marked = List.of(1L, 1_501L, 2_999L);
+    marked.forEach(sequence -> commit(createStep(sequence).clearWrites()));
+    assertThat(
+            advanceWatermark(
+                3_000,
+                LongStream.range(0, 1_500).mapToObj(index -> 2 * index + 1).toArray(Long[]::new)))
+        .isZero();
+
+    assertThat(advanceWatermark(3_000)).isEqualTo(marked.size());
+    assertThat(marked)
+        .allMatch(sequence -> commit(createStep(sequence)).getOutcome() == Outcome.SETTLED);
   }
 
   @Test
@@ -269,14 +315,17 @@ public abstract class TableConformance extends TableRowConformance {
 
   /** Returns the number of removed markers. */
   private int advanceWatermark(long settledBelow, Long... unsettledSequences) {
+    return sendWatermark(
+        InboxWatermark.newBuilder()
+            .setSettledBelow(settledBelow)
+            .addAllUnsettledSequences(List.of(unsettledSequences)));
+  }
+
+  private int sendWatermark(InboxWatermark.Builder watermark) {
     AdvanceWatermarksRequest request =
         AdvanceWatermarksRequest.newBuilder()
             .setShard(getStore().getShard(KEY))
-            .addWatermarks(
-                InboxWatermark.newBuilder()
-                    .setSource(SOURCE)
-                    .setSettledBelow(settledBelow)
-                    .addAllUnsettledSequences(List.of(unsettledSequences)))
+            .addWatermarks(watermark.setSource(SOURCE))
             .build();
     int removedCount = 0;
     AdvanceWatermarksResponse response;

@@ -11,6 +11,8 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.ListDeadLettersRequest;
 import io.phasegate.protocol.ListDeadLettersResponse;
+import io.phasegate.protocol.ListSettledRangesRequest;
+import io.phasegate.protocol.ListSettledRangesResponse;
 import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.ProducerId;
 import io.phasegate.protocol.ReceiveRequest;
@@ -78,6 +80,12 @@ public final class QueueDriver extends ReplicatedStoreDriver implements QueueSto
   @Override
   public CompletableFuture<Empty> replayDeadLetters(ReplayDeadLettersRequest request) {
     return call(request.getPartition().getShard(), QueueMethods.REPLAY_DEAD_LETTERS, request);
+  }
+
+  @Override
+  public CompletableFuture<ListSettledRangesResponse> listSettledRanges(
+      ListSettledRangesRequest request) {
+    return call(request.getPartition().getShard(), QueueMethods.LIST_SETTLED_RANGES, request);
   }
 
   @Override

@@ -8,6 +8,8 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.ListDeadLettersRequest;
 import io.phasegate.protocol.ListDeadLettersResponse;
+import io.phasegate.protocol.ListSettledRangesRequest;
+import io.phasegate.protocol.ListSettledRangesResponse;
 import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.ProducerId;
 import io.phasegate.protocol.ReceiveRequest;
@@ -101,6 +103,16 @@ public final class QueueMethods {
           DescribeQueuesResponse.parser(),
           Priority.FOREGROUND,
           StoreMethods.ALL_ROLES);
+
+  public static final RpcMethod<ListSettledRangesRequest, ListSettledRangesResponse>
+      LIST_SETTLED_RANGES =
+          new RpcMethod<>(
+              509,
+              "queue.listSettledRanges",
+              ListSettledRangesRequest.parser(),
+              ListSettledRangesResponse.parser(),
+              Priority.FOREGROUND,
+              StoreMethods.ALL_ROLES);
 
   private QueueMethods() {}
 }

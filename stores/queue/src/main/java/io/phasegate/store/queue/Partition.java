@@ -9,6 +9,7 @@ import io.phasegate.protocol.DeadLetterEntry;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ListDeadLettersResponse;
+import io.phasegate.protocol.ListSettledRangesResponse;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.PartitionStatus;
 import io.phasegate.protocol.QueuePartition;
@@ -296,25 +297,16 @@ final class Partition {
     return response.build();
   }
 
+  ListSettledRangesResponse listSettledRanges(long startSequence) {
+    return unsettled.listSettledRanges(startSequence, state.getLastSequence() + 1);
+  }
+
   PartitionStatus computeStatus() {
-    List<Long> sequences = unsettled.listLowest(QueueRules.MAX_UNSETTLED_COUNT + 1);
-    int exceptionCount = Math.min(sequences.size(), QueueRules.MAX_UNSETTLED_COUNT);
-    long settledBelow =
-        exceptionCount < sequences.size()
-            ? sequences.get(exceptionCount)
-            : state.getLastSequence() + 1;
-    // A backlog directly below the watermark needs no exceptions if the watermark precedes it.
-    while (exceptionCount > 0 && sequences.get(exceptionCount - 1) == settledBelow - 1) {
-      exceptionCount--;
-      settledBelow--;
-    }
     return PartitionStatus.newBuilder()
         .setPartition(state.getPartition())
         .setPendingCount(state.getPendingCount())
         .setDeadLetterCount(state.getDeadLetterCount())
         .addAllWaiting(waiting.listGroups())
-        .setSettledBelow(settledBelow)
-        .addAllUnsettledSequences(sequences.subList(0, exceptionCount))
         .build();
   }
 

@@ -71,6 +71,10 @@ final class QueueLogic implements ShardLogic {
         request -> request.getPartition().getShard(),
         queue::replayDeadLetters);
     operations.addRead(
+        QueueMethods.LIST_SETTLED_RANGES,
+        request -> request.getPartition().getShard(),
+        queue::listSettledRanges);
+    operations.addRead(
         QueueMethods.DESCRIBE_QUEUES,
         DescribeQueuesRequest::getShard,
         (transaction, request) -> queue.describeQueues(transaction));

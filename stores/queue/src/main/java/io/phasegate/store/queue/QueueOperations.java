@@ -7,6 +7,8 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.ListDeadLettersRequest;
 import io.phasegate.protocol.ListDeadLettersResponse;
+import io.phasegate.protocol.ListSettledRangesRequest;
+import io.phasegate.protocol.ListSettledRangesResponse;
 import io.phasegate.protocol.ProducerId;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.ReceiveRequest;
@@ -83,6 +85,13 @@ final class QueueOperations {
     request.getSequencesList().forEach(partition::replayDeadLetter);
     partition.saveChanges();
     return Empty.getDefaultInstance();
+  }
+
+  ListSettledRangesResponse listSettledRanges(
+      ShardTransaction transaction, ListSettledRangesRequest request) {
+    QueueRules.checkRequest(request);
+    return new Partition(transaction, request.getPartition())
+        .listSettledRanges(request.getStartSequence());
   }
 
   DescribeQueuesResponse describeQueues(ShardTransaction transaction) {

@@ -1,22 +1,26 @@
 package io.phasegate.store.queue;
 
+import io.phasegate.core.store.QueueRules;
+import io.phasegate.core.store.SettledRangeBuilder;
+import io.phasegate.protocol.ListSettledRangesResponse;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.store.replicated.Keys;
 import io.phasegate.store.replicated.ShardTransaction;
 import io.phasegate.store.replicated.storage.Cursor;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
  * The sequences of a partition that can still be delivered, as bitmaps of 1,024 sequences. The
- * watermark is read from these, because a scan of the messages would pass a tombstone for each one
- * that was settled after the oldest dead letter.
+ * settled ranges are read from these, because a scan of the messages would pass a tombstone for
+ * each one that was settled after the oldest dead letter.
  */
 final class UnsettledSequences {
   private static final int BLOCK_SIZE = 1_024;
+
+  /** Bounds the time for which one page occupies the shard's loop. */
+  private static final int MAX_PAGE_BLOCK_COUNT = 512;
 
   private final ShardTransaction transaction;
   private final byte[] prefix;
@@ -47,18 +51,33 @@ final class UnsettledSequences {
         });
   }
 
-  /** Returns the lowest {@code maxCount} stored sequences, in ascending order. */
-  List<Long> listLowest(int maxCount) {
-    List<Long> sequences = new ArrayList<>();
-    try (Cursor cursor = transaction.openCursor(prefix, Keys.getPrefixEnd(prefix))) {
-      while (sequences.size() < maxCount && cursor.advance()) {
+  /**
+   * Returns a page of the sequences from {@code start} to before {@code end} that are not stored.
+   */
+  ListSettledRangesResponse listSettledRanges(long start, long end) {
+    SettledRangeBuilder ranges = new SettledRangeBuilder(start);
+    try (Cursor cursor =
+        transaction.openCursor(
+            QueueKeys.appendLong(prefix, start / BLOCK_SIZE), Keys.getPrefixEnd(prefix))) {
+      for (int blockCount = 0; cursor.advance(); blockCount++) {
         long firstSequence = QueueKeys.readLastLong(cursor.getKey()) * BLOCK_SIZE;
-        BitSet.valueOf(cursor.getValue()).stream()
-            .limit(maxCount - sequences.size())
-            .forEach(offset -> sequences.add(firstSequence + offset));
+        if (blockCount == MAX_PAGE_BLOCK_COUNT
+            || ranges.getRangeCount() >= QueueRules.SETTLED_RANGE_PAGE_COUNT) {
+          return ListSettledRangesResponse.newBuilder()
+              .addAllRanges(ranges.build(firstSequence))
+              .setNextSequence(firstSequence)
+              .build();
+        }
+        BitSet bits = BitSet.valueOf(cursor.getValue());
+        int offset = bits.nextSetBit(0);
+        while (offset >= 0) {
+          int endOffset = bits.nextClearBit(offset);
+          ranges.excludeRange(firstSequence + offset, firstSequence + endOffset);
+          offset = bits.nextSetBit(endOffset);
+        }
       }
     }
-    return sequences;
+    return ListSettledRangesResponse.newBuilder().addAllRanges(ranges.build(end)).build();
   }
 
   private BitSet loadBlock(long sequence) {

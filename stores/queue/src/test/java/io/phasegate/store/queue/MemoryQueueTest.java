@@ -8,20 +8,16 @@ import static io.phasegate.store.conformance.StoreFixtures.createHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.core.config.NodeConfig;
-import io.phasegate.core.store.QueueRules;
 import io.phasegate.protocol.AwaitMessagesResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.OpenProducerRequest;
-import io.phasegate.protocol.PartitionStatus;
 import io.phasegate.protocol.ProducerId;
 import io.phasegate.protocol.ReceivedMessage;
-import io.phasegate.protocol.Settlement.Action;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -128,24 +124,6 @@ class MemoryQueueTest extends RocksQueueTest {
 
     assertThat(waiters.stream().map(this::awaitResult).filter(AwaitMessagesResponse::getReady))
         .hasSize(1);
-  }
-
-  @Test
-  void stopsWatermarkAtLimitOfExceptions() {
-    int unsettledCount = QueueRules.MAX_UNSETTLED_COUNT + 10;
-    enqueuePayloads(Collections.nCopies(2 * unsettledCount, "0").toArray(String[]::new));
-    for (List<ReceivedMessage> page = pollMessages(); !page.isEmpty(); page = pollMessages()) {
-      settleMessages(
-          Action.ACKNOWLEDGE,
-          page.stream().filter(received -> received.getMessage().getSequence() % 2 == 0).toList());
-    }
-
-    PartitionStatus status = getStatus();
-
-    assertThat(status.getUnsettledSequencesList())
-        .hasSize(QueueRules.MAX_UNSETTLED_COUNT)
-        .allMatch(sequence -> sequence % 2 == 1);
-    assertThat(status.getSettledBelow()).isEqualTo(2L * QueueRules.MAX_UNSETTLED_COUNT + 1);
   }
 
   @ParameterizedTest

@@ -14,6 +14,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.ListDeadLettersRequest;
 import io.phasegate.protocol.ListPendingWorkRequest;
+import io.phasegate.protocol.ListSettledRangesRequest;
 import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.RaiseFenceRequest;
@@ -39,6 +40,7 @@ final class RequestHeaders {
           ConfirmProposalRequest.getDescriptor(),
           CountVersionsRequest.getDescriptor(),
           DescribeQueuesRequest.getDescriptor(),
+          ListSettledRangesRequest.getDescriptor(),
           HistoryPositionRequest.getDescriptor(),
           InspectRecordRequest.getDescriptor(),
           ListDeadLettersRequest.getDescriptor(),

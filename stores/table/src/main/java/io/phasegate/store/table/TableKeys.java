@@ -15,9 +15,10 @@ final class TableKeys {
   static final char MARKER = 'm';
   static final char OUTBOX = 'o';
   static final char OUTBOX_SEQUENCE = 's';
-  static final char REMOVAL_WATERMARK = 'v';
-  static final char WATERMARK_BOUND = 'b';
-  static final char WATERMARK = 'w';
+  static final char SETTLED_RANGE = 'e';
+  static final char SETTLED_BOUND = 'b';
+  static final char LEGACY_REMOVAL_WATERMARK = 'v';
+  static final char LEGACY_WATERMARK = 'w';
   private static final char ROW = 'r';
 
   private TableKeys() {}

@@ -70,7 +70,7 @@ final class TableLogic implements ShardLogic {
     operations.addWrite(
         TableMethods.ADVANCE_WATERMARKS,
         AdvanceWatermarksRequest::getShard,
-        Inbox::advanceWatermarks);
+        MarkerRemoval::advanceWatermarks);
     operations.addRead(TableMethods.LIST_OUTBOX, ListOutboxRequest::getShard, Outbox::listEntries);
     operations.addRead(
         TableMethods.LIST_PENDING_WORK,
