@@ -46,6 +46,10 @@ Two cleanly stopped replicas of three wait while the third is down. Three ways t
 No rule can tell the last two situations apart from the disks alone, so a clean stop cannot be proved. `trust-disk` is the
 operator's statement of it.
 
+A review agreed, and considered a witness outside the disks: the coordinator logs each start of a store node, and confirms that a
+marker is of the latest. That is safe only if no node ever votes before its start is logged, so a coordinator outage would keep
+every restarted replica out. It also cannot serve the coordinator's own group.
+
 ## What the fault tests found
 
 | Found by | Defect | Fix |

@@ -30,3 +30,11 @@ appeared that have nothing to do with old data:
 - `quarantine repair` failed with `STALE_EPOCH` while another format's step had raised the fence. It now waits for that step.
 - With no backfill worker of the new build, which is the default, `can-deploy` passed a build whose reads failed. It now refuses.
   Refusing also while a worker's check runs was rejected: a refused write counts as a failure too, and a check can take a day.
+
+Three comparisons with 0.1.0 were run once, and are not tests:
+
+| Comparison | Result |
+|---|---|
+| 500 generated JSON types and 41 Protobuf types | Each accepted type has its old fingerprint. 866 envelopes written by 0.1.0 read and convert to the same values. 64 types are refused now or were then; 0.1.0 had completed a history for 2 of them. |
+| The old tutorial, as source and as classes, on twelve nodes upgraded at MIGRATED | The same output |
+| Three Redis servers that keep running through the upgrade | Entries stay readable, and are replaced, invalidated and converted |

@@ -16,6 +16,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -143,6 +144,12 @@ class ClusterIdentityTest {
                   .body()
                   .contains("it has clusterId="));
       assertThat(readNote(createBuilder().cluster(production.config))).isEqualTo("production");
+      for (String nodeId : List.of("table-2", "table-3")) {
+        HttpRequest peerRequest =
+            HttpRequest.newBuilder(production.getHttpUri(nodeId, "/ready")).build();
+        TestCluster.waitUntil(
+            () -> http.send(peerRequest, HttpResponse.BodyHandlers.ofString()).statusCode() == 200);
+      }
     }
   }
 
