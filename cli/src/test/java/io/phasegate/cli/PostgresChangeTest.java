@@ -79,6 +79,33 @@ class PostgresChangeTest {
   }
 
   @Test
+  void cachesRowsOnlyAfterEnforce() throws Exception {
+    Format<Account> accounts = defineFormat("accounts");
+    try (PostgresCluster cluster = new PostgresCluster(directory)) {
+      cluster.executeSql(
+          "CREATE TABLE accounts (id text PRIMARY KEY, mail text); INSERT INTO accounts VALUES ('a', 'kim'), ('b', 'lee')");
+      cluster.nodes.runSuccessfully(
+          "baseline "
+              + cluster.writeFile(
+                  "{format: accounts, table: accounts, keyColumns: [id], baselineVersion: 1, %s}"
+                      .formatted(RENAMED_COLUMN)));
+      try (Phasegate client =
+          cluster.createBuilder("1").cacheBinding(accounts, accounts, "row:").connect()) {
+        ReadThroughCache<Account> cache = client.getReadThroughCache(accounts, "row:");
+        for (int readCount = 0; readCount < 500; readCount++) {
+          assertThat(cache.lookUpAsync("a").join().cacheHit()).isFalse();
+        }
+        cluster.executeSql("DELETE FROM accounts WHERE id = 'a'");
+
+        cluster.nodes.runSuccessfully("enforce accounts");
+
+        assertThat(cache.get("a").getOrThrow()).isEmpty();
+        await().atMost(TestCluster.TIMEOUT).until(() -> cache.lookUpAsync("b").join().cacheHit());
+      }
+    }
+  }
+
+  @Test
   void advancesOtherFormatsWhileViewBlocksContract() throws Exception {
     try (PostgresCluster cluster = new PostgresCluster(directory)) {
       TestCluster nodes = cluster.nodes;

@@ -9,6 +9,7 @@ import io.phasegate.protocol.ListRowsRequest;
 import io.phasegate.protocol.ListRowsResponse;
 import io.phasegate.protocol.Row;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 
 /** Reads rows by key. */
@@ -17,8 +18,9 @@ final class RowReads {
 
   static GetRowResponse getRow(FencedSession session, GetRowRequest request) throws SQLException {
     Limits.checkKey(request.getKey());
-    Optional<StoredRecord> row =
-        session.getRowTable(request.getFormat()).findRecord(session.pipeline(), request.getKey());
+    RecordTable table = session.getRowTable(request.getFormat());
+    List<Boolean> enforced = addEnforcementQuery(session, request.getFormat());
+    Optional<StoredRecord> row = table.findRecord(session.pipeline(), request.getKey());
     if (row.isEmpty()) {
       return GetRowResponse.getDefaultInstance();
     }
@@ -28,7 +30,21 @@ final class RowReads {
     return GetRowResponse.newBuilder()
         .setRevision(row.get().revision())
         .setEnvelope(envelope)
+        .setUncacheable(!enforced.contains(true))
         .build();
+  }
+
+  /** Enforce raises no fence, so a cached catalog does not show it. */
+  private static List<Boolean> addEnforcementQuery(FencedSession session, String format) {
+    return session.catalog().findDefinition(format).orElseThrow().enforced()
+        ? List.of(true)
+        : session
+            .pipeline()
+            .addQuery(
+                Sql.of(
+                    "SELECT (definition::json ->> 'enforced')::boolean FROM phasegate.formats WHERE format = $1",
+                    format),
+                row -> row.getBoolean(1));
   }
 
   /** Lists in key order, in which an update cannot move a row to another page. */

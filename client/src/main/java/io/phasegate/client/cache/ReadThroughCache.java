@@ -189,7 +189,7 @@ public final class ReadThroughCache<T> {
     }
     absentRowHashes.compareAndSet(getSlot(rowKey), rowKey.hashCode(), 0);
     T value = source.decodeRow(runner.getMetrics(), row.getEnvelope());
-    if (replies != null) {
+    if (replies != null && !row.getUncacheable()) {
       fillReplicas(attempt, replies, tokens, rowKey, row, value);
     }
     return new Lookup<>(

@@ -236,14 +236,9 @@ public final class RowCommitter {
     private RowWrite.Builder addOlderForms(
         Attempt attempt, Format<?> format, RowWrite.Builder write) {
       if (write.hasPut() && table.needsOlderForms(format.getName())) {
-        FormatState state = attempt.getFormatState(format.getName());
-        for (int version : state.getLiveVersionsList()) {
-          if (version < state.getWriteVersion()) {
-            write.addOlderForms(
-                0,
-                format.convert(write.getPut(), state.toBuilder().setWriteVersion(version).build()));
-          }
-        }
+        write.addAllOlderForms(
+            OlderForms.createForms(
+                format, attempt.getFormatState(format.getName()), write.getPut()));
       }
       return write;
     }
