@@ -132,7 +132,7 @@ final class EntryCommands {
 
   private static EntryReply parseKeyState(
       EntryCommand command, FunctionReply elements, EntryReply.Builder reply) {
-    reply.setOrder(elements.readOrder());
+    reply.setOrder(elements.readOrder()).setDeleted(elements.readFlag());
     if (elements.hasRemaining()
         && command.getReadableVersionsList().contains((int) elements.readNumber())) {
       reply

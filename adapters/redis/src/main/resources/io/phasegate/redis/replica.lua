@@ -136,12 +136,24 @@ local function get_key_order(control, key, slot, entry)
   return (slot_order == start_order or is_unwritten(key)) and start_order or slot_order
 end
 
+-- A slot remembers which key its last delete removed.
+local function is_deleted(control, key, slot, entry, order)
+  return not entry and order ~= get_start_order(control)
+    and redis.call('HGET', CONTROL, 'deleted:' .. slot) == order .. redis.sha1hex(key)
+end
+
+-- Returns the key's order, and whether that is the order of its delete.
+local function describe_key(control, key, slot, entry)
+  local order = get_key_order(control, key, slot, entry)
+  return order, is_deleted(control, key, slot, entry, order) and 1 or 0
+end
+
 -- The current counter serves as the token, because each revocation raises the counter first.
 local function read_entry(control, key, slot)
   local entry = get_entry(control, key, 'envelope')
-  local reply = {control.incarnation, control.counter, get_key_order(control, key, slot, entry)}
+  local reply = {control.incarnation, control.counter, describe_key(control, key, slot, entry)}
   if entry then
-    reply[4], reply[5], reply[6], reply[7], reply[8], reply[9] = entry.version, entry.revision,
+    reply[5], reply[6], reply[7], reply[8], reply[9], reply[10] = entry.version, entry.revision,
       entry.table_backed, entry.envelope, 0, entry.derivations
   end
   return reply
@@ -196,11 +208,11 @@ local function reserve_order(control, key, slot, order, min_sequence, writer_ver
   end
   local entry = get_entry(control, key)
   local reply = {granted and 1 or 0, control.highest_start_number, sequence,
-    get_key_order(control, key, slot, entry)}
+    describe_key(control, key, slot, entry)}
   if entry then
     local must_merge = merge_below_version ~= '0'
       and (entry.version < tonumber(merge_below_version) or entry.residuals ~= '')
-    reply[5], reply[6], reply[7], reply[8], reply[9] = entry.version, entry.revision,
+    reply[6], reply[7], reply[8], reply[9], reply[10] = entry.version, entry.revision,
       entry.table_backed, must_merge and get_envelope(key) or '', entry.writer_version
   end
   return reply
@@ -238,6 +250,9 @@ local function write_entry(control, key, slot, revision, order, writer_version, 
     return {1}
   elseif not ttl_millis then
     redis.call('DEL', key)
+    if is_higher(order, get_slot_order(control, slot)) then
+      redis.call('HSET', CONTROL, 'deleted:' .. slot, order .. redis.sha1hex(key))
+    end
   elseif stored or is_higher(order, get_key_order(control, key, slot)) then
     store_entry(control, key, revision, 0, order, writer_version, ttl_millis, ...)
   else

@@ -210,6 +210,21 @@ class RedisCacheTest extends CacheConformance {
   }
 
   @Test
+  void reportsDeleteUntilAnotherKeyOfItsSlotIsWritten() {
+    raiseFence(2, 1, 1);
+    awaitResult(
+        sendCommand(
+            createCommand(EntryCommand.Kind.DELETE)
+                .setWriterVersion(0)
+                .setOrder(WriteOrders.createOrder(0, startNumber, 1))));
+    assertThat(awaitResult(sendRead(2, 1)).getDeleted()).isTrue();
+
+    awaitResult(writeRecord(2, "kfZ", createEnvelope(1, "1")));
+
+    assertThat(awaitResult(sendRead(2, 1)).getDeleted()).isFalse();
+  }
+
+  @Test
   void invalidatesAndRaisesFenceOnFullServer() throws Exception {
     raiseFence(1, 1, 1);
     awaitResult(writeRecord(1, "key", createEnvelope(1, "1")));

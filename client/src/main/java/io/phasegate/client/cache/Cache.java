@@ -104,9 +104,10 @@ public final class Cache<T> {
   }
 
   private CompletableFuture<WriteResult> deleteEntry(String key) {
+    WriteProgress progress = new WriteProgress();
     return runner.runWithRetries(
         Destination.forKey(OperationType.CACHE_WRITE, format, key, quorum.getGroupCount()),
-        attempt -> quorum.deleteEntry(attempt, format, key),
+        attempt -> quorum.deleteEntry(attempt, progress, format, key),
         WriteResult::fromError);
   }
 
@@ -129,11 +130,12 @@ public final class Cache<T> {
 
   private CompletableFuture<WriteResult> writeEntry(String key, T value, long ttlMillis) {
     ValueSnapshot<T> snapshot = ValueSnapshot.capture(format, value, runner.getState());
+    WriteProgress progress = new WriteProgress();
     return runner.runWithRetries(
         Destination.forKey(OperationType.CACHE_WRITE, format, key, quorum.getGroupCount()),
         attempt -> {
           checkCacheOnly(key);
-          return quorum.writeEntry(attempt, format, key, snapshot, ttlMillis);
+          return quorum.writeEntry(attempt, progress, format, key, snapshot, ttlMillis);
         },
         WriteResult::fromError);
   }

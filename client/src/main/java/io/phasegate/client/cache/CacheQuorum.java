@@ -105,9 +105,11 @@ public final class CacheQuorum {
             });
   }
 
-  CompletableFuture<WriteResult> deleteEntry(Attempt attempt, Format<?> format, String key) {
+  CompletableFuture<WriteResult> deleteEntry(
+      Attempt attempt, WriteProgress progress, Format<?> format, String key) {
     return runWrite(
         attempt,
+        progress,
         key,
         createCommand(EntryCommand.Kind.RESERVE, attempt, format, key),
         previous -> createCommand(EntryCommand.Kind.DELETE, attempt, format, key),
@@ -128,7 +130,12 @@ public final class CacheQuorum {
   }
 
   <T> CompletableFuture<WriteResult> writeEntry(
-      Attempt attempt, Format<T> format, String key, ValueSnapshot<T> value, long ttlMillis) {
+      Attempt attempt,
+      WriteProgress progress,
+      Format<T> format,
+      String key,
+      ValueSnapshot<T> value,
+      long ttlMillis) {
     FormatState state = attempt.getFormatState(format.getName());
     EntryCommand.Builder reservation =
         createCommand(EntryCommand.Kind.RESERVE, attempt, format, key)
@@ -137,6 +144,7 @@ public final class CacheQuorum {
     Envelope unmerged = value.encodeRecord(state, null);
     return runWrite(
         attempt,
+        progress,
         key,
         reservation,
         previous ->
@@ -166,13 +174,14 @@ public final class CacheQuorum {
 
   private CompletableFuture<WriteResult> runWrite(
       Attempt attempt,
+      WriteProgress progress,
       String key,
       EntryCommand.Builder reservation,
       Function<@Nullable Envelope, EntryCommand.Builder> writeFactory,
       int version) {
     ReplicaGroup group = getGroup(attempt.state().getCacheReplicaMap(), key);
-    return new QuorumWrite(environment, group, reservation, writeFactory)
-        .runRounds()
+    return new QuorumWrite(environment, group, progress, reservation, writeFactory)
+        .start()
         .thenApply(
             revision ->
                 new WriteResult.Acknowledged(revision, attempt.header().getEpoch(), version));

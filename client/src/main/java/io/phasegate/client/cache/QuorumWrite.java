@@ -10,6 +10,7 @@ import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.WriteOrder;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +32,10 @@ final class QuorumWrite {
   private final ReplicaGroup group;
   private final EntryCommand.Builder reservation;
   private final Function<@Nullable Envelope, EntryCommand.Builder> writeFactory;
+  private final WriteProgress progress;
   private final long startNanos;
 
-  /** Above the order of every write that a replica had stored when this one began. */
-  private @Nullable WriteOrder minOrder;
-
   private int attemptCount = 1;
-  private boolean writeSent;
 
   /**
    * Creates a write that starts with the RESERVE command {@code reservation}.
@@ -48,26 +46,42 @@ final class QuorumWrite {
   QuorumWrite(
       Environment environment,
       ReplicaGroup group,
+      WriteProgress progress,
       EntryCommand.Builder reservation,
       Function<@Nullable Envelope, EntryCommand.Builder> writeFactory) {
     this.environment = environment;
     this.group = group;
+    this.progress = progress;
     this.reservation = reservation;
     this.writeFactory = writeFactory;
     this.startNanos = environment.getMonotonicNanos();
   }
 
   /** Completes with the revision that a majority has applied, which is 0 for a delete. */
-  CompletableFuture<Long> runRounds() {
-    boolean isFirstRound = minOrder == null;
+  CompletableFuture<Long> start() {
+    WriteProgress.SentWrite sent = progress.undecidedWrite;
+    return sent != null && sent.mergeBelowVersion() == reservation.getMergeBelowVersion()
+        ? writeEntry(sent, sent.order())
+        : runRounds();
+  }
+
+  private CompletableFuture<Long> runRounds() {
+    boolean isFirstRound = progress.minOrder == null;
     return group.startCall(
         new QuorumCall<>(
             reservation.setPriority(attemptCount).build(),
             replies ->
                 isPreviousEntryKnown(replies)
-                    && !(isFirstRound && ReservationRules.isOrderDisputed(replies)),
+                    && !(isFirstRound && ReservationRules.isOrderDisputed(replies))
+                    && !isSuccessorDisputed(replies),
             this::handleReservations,
             this::handleFailure));
+  }
+
+  private boolean isSuccessorDisputed(Replies replies) {
+    return progress.writeSent
+        && ReservationRules.isReplacementDisputed(
+            replies, reservation.getWriterVersion(), Objects.requireNonNull(progress.minOrder));
   }
 
   private boolean isPreviousEntryKnown(Replies replies) {
@@ -79,10 +93,11 @@ final class QuorumWrite {
   }
 
   private CompletableFuture<Long> handleReservations(Replies replies) {
-    boolean isFirstRound = minOrder == null;
-    if (minOrder == null) {
-      minOrder = ReservationRules.getMinOrder(replies);
+    boolean isFirstRound = progress.minOrder == null;
+    if (progress.minOrder == null) {
+      progress.minOrder = ReservationRules.getMinOrder(replies);
     }
+    WriteOrder minOrder = progress.minOrder;
     EntryReply successor =
         ReservationRules.findSuccessor(replies, reservation.getWriterVersion(), minOrder);
     if (successor != null) {
@@ -90,38 +105,55 @@ final class QuorumWrite {
     }
     WriteOrder order = ReservationRules.findGrantedOrder(replies);
     if (order == null) {
-      return retryReservation(replies);
+      return retryReservation(ReservationRules.getHighestOrder(replies));
     }
     Replies granted = replies.selectReplies(reply -> ReservationRules.isGranted(reply, order));
     EntryReply previous = ReadRules.findCurrentReply(granted);
     if (WriteOrders.compareOrders(order, minOrder) < 0
         || (previous == null && !isDelete() && isPreviousEntryKnown(replies))) {
       if (!isFirstRound) {
-        return retryReservation(replies);
+        return retryReservation(ReservationRules.getHighestOrder(replies));
       }
-      raiseRequestedOrder(replies);
+      raiseRequestedOrder(ReservationRules.getHighestOrder(replies));
       return runRounds();
     }
-    if (previous == null || !Replies.hasEnvelope(previous)) {
-      return sendWrite(writeFactory.apply(null).setOrder(order).build(), replies);
-    }
-    // The merge runs converters.
-    Envelope stored = Replies.parseEnvelope(previous);
-    return CompletableFuture.supplyAsync(
-            () -> writeFactory.apply(stored), environment.getApplicationExecutor())
-        .thenCompose(write -> sendWrite(write.setOrder(order).build(), replies));
+    return writeEntry(
+        new WriteProgress.SentWrite(
+            order,
+            previous != null && Replies.hasEnvelope(previous)
+                ? Replies.parseEnvelope(previous)
+                : null,
+            reservation.getMergeBelowVersion()),
+        ReservationRules.getHighestOrder(replies));
   }
 
-  private CompletableFuture<Long> sendWrite(EntryCommand write, Replies replies) {
-    writeSent = true;
+  /** After a refusal, the next reservation is above {@code highestOrder}. */
+  private CompletableFuture<Long> writeEntry(
+      WriteProgress.SentWrite sent, WriteOrder highestOrder) {
+    if (sent.previous() == null) {
+      return sendWrite(writeFactory.apply(null), sent, highestOrder);
+    }
+    // The merge runs converters.
+    return CompletableFuture.supplyAsync(
+            () -> writeFactory.apply(sent.previous()), environment.getApplicationExecutor())
+        .thenCompose(write -> sendWrite(write, sent, highestOrder));
+  }
+
+  private CompletableFuture<Long> sendWrite(
+      EntryCommand.Builder command, WriteProgress.SentWrite sent, WriteOrder highestOrder) {
+    EntryCommand write = command.setOrder(sent.order()).build();
+    progress.writeSent = true;
+    progress.undecidedWrite = sent;
     return group.startCall(
         new QuorumCall<>(
             write,
             QuorumWrite::isWriteDecided,
-            outcomes ->
-                outcomes.hasMajority(EntryReply::getApplied)
-                    ? CompletableFuture.completedFuture(write.getRevision())
-                    : retryReservation(replies),
+            outcomes -> {
+              progress.undecidedWrite = null;
+              return outcomes.hasMajority(EntryReply::getApplied)
+                  ? CompletableFuture.completedFuture(write.getRevision())
+                  : retryReservation(highestOrder);
+            },
             this::handleFailure));
   }
 
@@ -130,19 +162,17 @@ final class QuorumWrite {
         || replies.hasMajority(reply -> !reply.getApplied());
   }
 
-  private void raiseRequestedOrder(Replies reservations) {
-    reservation.setOrder(
-        WriteOrders.getHigherOrder(
-            reservation.getOrder(), ReservationRules.getHighestOrder(reservations)));
+  private void raiseRequestedOrder(WriteOrder highestOrder) {
+    reservation.setOrder(WriteOrders.getHigherOrder(reservation.getOrder(), highestOrder));
   }
 
-  private CompletableFuture<Long> retryReservation(Replies reservations) {
+  private CompletableFuture<Long> retryReservation(WriteOrder highestOrder) {
     if (attemptCount == MAX_ATTEMPT_COUNT) {
       throw new PhasegateException(
           ErrorCode.UNAVAILABLE,
           "no majority of cache replicas applied the write in attemptCount=" + attemptCount);
     }
-    raiseRequestedOrder(reservations);
+    raiseRequestedOrder(highestOrder);
     if (++attemptCount <= IMMEDIATE_ATTEMPT_COUNT) {
       return runRounds();
     }
@@ -157,6 +187,7 @@ final class QuorumWrite {
 
   /** Replicas apply a write independently, so a refusal by some does not exclude an effect. */
   private CompletableFuture<Long> handleFailure(PhasegateException failure) {
-    return CompletableFuture.failedFuture(writeSent ? failure.withUnknownOutcome() : failure);
+    return CompletableFuture.failedFuture(
+        progress.writeSent ? failure.withUnknownOutcome() : failure);
   }
 }

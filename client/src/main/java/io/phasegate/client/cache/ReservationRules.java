@@ -5,6 +5,7 @@ import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.WriteOrder;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from a majority's replies to a RESERVE how a write continues. */
@@ -53,17 +54,26 @@ final class ReservationRules {
   }
 
   /**
-   * Returns a concurrent set that a majority holds and that replaced the same fields. The caller's
-   * set takes effect just before it, and so need not be stored.
+   * Returns a concurrent write that replaced the same fields, if each replica of a majority holds
+   * one. The caller's set takes effect just before them, and so need not be stored.
    */
   static @Nullable EntryReply findSuccessor(
       Replies replies, int writerVersion, WriteOrder minOrder) {
-    EntryReply agreed = ReadRules.findAgreedReply(replies);
-    return agreed != null
-            && writerVersion != 0
-            && agreed.getWriterVersion() == writerVersion
-            && WriteOrders.compareOrders(agreed.getOrder(), minOrder) >= 0
-        ? agreed
+    Predicate<EntryReply> isSuccessor = reply -> isSuccessor(reply, writerVersion, minOrder);
+    return replies.hasMajority(isSuccessor)
+        ? replies.findHighest(isSuccessor, Replies::compareOrders)
         : null;
+  }
+
+  /** Returns whether another reply could make {@link #findSuccessor} find one. */
+  static boolean isReplacementDisputed(Replies replies, int writerVersion, WriteOrder minOrder) {
+    Predicate<EntryReply> isSuccessor = reply -> isSuccessor(reply, writerVersion, minOrder);
+    return !replies.hasMajority(isSuccessor) && !replies.hasMajority(isSuccessor.negate());
+  }
+
+  private static boolean isSuccessor(EntryReply reply, int writerVersion, WriteOrder minOrder) {
+    return writerVersion != 0
+        && (reply.getDeleted() || reply.getWriterVersion() == writerVersion)
+        && WriteOrders.compareOrders(reply.getOrder(), minOrder) >= 0;
   }
 }

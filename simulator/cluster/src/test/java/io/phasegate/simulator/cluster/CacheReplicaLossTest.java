@@ -118,6 +118,30 @@ class CacheReplicaLossTest extends AccountFixture {
     assertThat(getEntry(reader)).isEqualTo(deletes ? Optional.empty() : Optional.of(SECOND));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsWriteThatFollowedVisibleSetWhichIsRetried(boolean deletes) {
+    Cache<AccountV1> slowCache = startCache("slow", OLD_BUILD);
+    Cache<AccountV1> writer = startCache("writer", OLD_BUILD);
+    Cache<AccountV1> reader = startCache("reader", OLD_BUILD);
+    setEntry(slowCache, new AccountV1(0, ""));
+    confineNextWriteToFirstReplica("slow");
+    CompletableFuture<WriteResult> slowWrite = slowCache.setAsync("key", FIRST);
+    simulation.runFor(Duration.ofMillis(50));
+    simulation.getNetwork().dropTraffic("reader", "cache-3");
+    assertThat(getEntry(reader)).contains(FIRST);
+    simulation
+        .awaitResult(deletes ? writer.deleteAsync("key") : writer.setAsync("key", SECOND))
+        .getOrThrow();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(slowWrite).isNotDone();
+
+    simulation.getNetwork().healPartitions();
+    simulation.awaitResult(slowWrite).getOrThrow();
+
+    assertThat(getEntry(reader)).isEqualTo(deletes ? Optional.empty() : Optional.of(SECOND));
+  }
+
   @Test
   void keepsEntriesAndTheirTtlsThroughRollingRestart() {
     Cache<AccountV1> cache = startCache("web", OLD_BUILD);
