@@ -60,8 +60,7 @@ class RedisClusterTest {
         server.restart();
         cache.delete("key:" + serverIndex).getOrThrow();
         cache.set("key:" + (3 + serverIndex), new Note("second")).getOrThrow();
-        TestCluster.waitUntil(
-            () -> server.sendCommand("HEXISTS phasegate:v1:control ready_run_id").equals(":1"));
+        waitUntilReady(server);
       }
 
       for (int index = 0; index < entryCount; index++) {
@@ -72,11 +71,33 @@ class RedisClusterTest {
   }
 
   @Test
+  void waitsForSlowServerIfAnotherKeyHidesEntry() throws Exception {
+    try (TestCluster cluster = createCluster(servers).startAllNodes();
+        Phasegate client = cluster.connectClient("shop", NOTES)) {
+      for (RedisServer server : servers) {
+        waitUntilReady(server);
+      }
+      Cache<Note> cache = client.getCache(NOTES);
+      // The two keys have the same hash code, and so share a slot.
+      for (String key : List.of("key", "kfZ")) {
+        cache.set(key, new Note(key)).getOrThrow();
+        for (RedisServer server : servers) {
+          TestCluster.waitUntil(
+              () -> server.sendCommand("EXISTS phasegate:v1:entry:note:" + key).equals(":1"));
+        }
+      }
+      servers.get(0).sendCommand("DEL phasegate:v1:entry:note:key");
+
+      servers.get(1).sendCommand("CLIENT PAUSE 300 WRITE");
+
+      assertThat(cache.get("key").getOrThrow()).contains(new Note("key"));
+    }
+  }
+
+  @Test
   void reportsErrorOfEachServerInStatus() throws Exception {
     try (TestCluster cluster = createCluster(servers).startAllNodes()) {
-      TestCluster.waitUntil(
-          () ->
-              servers.get(0).sendCommand("HEXISTS phasegate:v1:control ready_run_id").equals(":1"));
+      waitUntilReady(servers.get(0));
       servers.get(0).sendCommand("CONFIG SET maxmemory 1");
       TestCluster.waitUntil(() -> cluster.runSuccessfully("status").contains("OOM"));
 
@@ -119,6 +140,11 @@ class RedisClusterTest {
           .contains(new Note("second"));
       assertThat(client.getCache(NOTES).get("login").getOrThrow()).isEmpty();
     }
+  }
+
+  private static void waitUntilReady(RedisServer server) throws Exception {
+    TestCluster.waitUntil(
+        () -> server.sendCommand("HEXISTS phasegate:v1:control ready_run_id").equals(":1"));
   }
 
   private TestCluster createCluster(List<RedisServer> cacheServers) throws IOException {

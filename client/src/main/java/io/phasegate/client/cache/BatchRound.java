@@ -146,7 +146,8 @@ final class BatchRound {
     Replies replies = new Replies(this, current, index);
     Failure failure = replies.findDecisiveFailure();
     if (failure == null
-        && !(replies.hasMajority(reply -> true) && (isFinal || call.isDecided.test(replies)))) {
+        && !(replies.hasMajority(reply -> true)
+            && (call.isDecided.test(replies) || (isFinal && !needsEveryReply(current, replies))))) {
       return false;
     }
     long bit = 1L << index;
@@ -158,5 +159,9 @@ final class BatchRound {
       }
     }
     return true;
+  }
+
+  private boolean needsEveryReply(Progress current, Replies replies) {
+    return current.responseCount < group.replicaCount && ReadRules.isEntryHiddenByBound(replies);
   }
 }

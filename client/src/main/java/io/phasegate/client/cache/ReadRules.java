@@ -52,6 +52,18 @@ final class ReadRules {
             reply -> isCurrent(replies, reply), Collections.reverseOrder(Replies::compareOrders));
   }
 
+  /**
+   * Returns whether only a bound that several keys share keeps a stored entry from being current.
+   * No replica need have lost anything for that, so a miss would lose an acknowledged write.
+   */
+  static boolean isEntryHiddenByBound(Replies replies) {
+    return findCurrentReply(replies) == null
+        && replies.countReplies(reply -> reply.getRevision() != 0 && !reply.getTableBacked()) > 0
+        && replies.countReplies(
+                reply -> reply.getRevision() == 0 && reply.getOrder().getSequence() != 0)
+            > 0;
+  }
+
   private static boolean isCurrent(Replies replies, EntryReply candidate) {
     boolean isWrite =
         candidate.getDeleted() || (candidate.getRevision() != 0 && !candidate.getTableBacked());
