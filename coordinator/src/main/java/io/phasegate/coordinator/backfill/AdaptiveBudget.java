@@ -28,8 +28,15 @@ final class AdaptiveBudget {
   /** Reports arrive late, so the first windows of a backfill show the latency of the switch. */
   private static final int IGNORED_WINDOW_COUNT = 3;
 
+  /** The budget survives a pause of this length, such as one between two passes. */
+  private static final int MAX_PAUSE_WINDOW_COUNT = 4;
+
+  private static final double HARMLESS_WEIGHT = 0.3;
   private static final double MIN_SHARD_SHARE = 0.25;
-  private static final double NEGLIGIBLE_CONCURRENCY = 0.05;
+
+  /** The controller settles at a target ratio of 1, and single windows scatter around that. */
+  private static final double SUSPECT_TARGET_RATIO = 1.5;
+
   private static final int MAX_STORE_LAG_MILLIS = 1000;
   private static final int MAX_OPERATION_TYPES = 64;
 
@@ -37,17 +44,23 @@ final class AdaptiveBudget {
   private static final int WINDOWS_WITHOUT_LOAD = 3;
 
   private final Map<String, OperationLatency> operations = new TreeMap<>();
+  private final ControlSchedule controls = new ControlSchedule();
   private final double minConcurrency;
   private final double initialConcurrency;
   private double concurrency;
+
+  /** The mean budget of the recent windows that were within their target. */
+  private double harmlessConcurrency;
+
   private String throttleReason = "";
   private int gainMultiplier = MAX_GAIN_MULTIPLIER;
   private boolean active;
   private boolean previouslyActive;
   private boolean hasExemptLease;
   private int activeWindowCount;
+  private int idleWindowCount = MAX_PAUSE_WINDOW_COUNT;
   private int emptyWindowCount;
-  private int negligibleWindowCount;
+
   private long sampleCount;
   private int storeLagMillis;
 
@@ -55,6 +68,7 @@ final class AdaptiveBudget {
     this.minConcurrency = minConcurrency;
     initialConcurrency = Math.max(minConcurrency, INITIAL_CONCURRENCY);
     concurrency = initialConcurrency;
+    harmlessConcurrency = concurrency;
     baselines
         .getP99MicrosMap()
         .forEach((name, micros) -> getOperation(name).getBaseline().restoreMicros(micros));
@@ -72,7 +86,15 @@ final class AdaptiveBudget {
             minConcurrency, concurrency * Math.min(1, Math.max(MIN_SHARD_SHARE, remainingShare)));
   }
 
+  /** Returns whether every lease that is subject to the budget must end, for a control. */
+  boolean isStopped() {
+    return controls.isStopped();
+  }
+
   String getThrottleReason() {
+    if (isStopped()) {
+      return "the backfill is stopped for a few seconds, to measure the foreground p99 without it";
+    }
     if (concurrency == MAX_CONCURRENCY) {
       return "";
     }
@@ -90,6 +112,17 @@ final class AdaptiveBudget {
     }
   }
 
+  /**
+   * Limits the budget to its initial value, because earlier work says nothing of a new conversion's
+   * harm.
+   */
+  void startConversion() {
+    if (emptyWindowCount < WINDOWS_WITHOUT_LOAD) {
+      concurrency = Math.min(concurrency, initialConcurrency);
+      harmlessConcurrency = initialConcurrency;
+    }
+  }
+
   void recordStoreLag(int lagMillis) {
     storeLagMillis = Math.max(storeLagMillis, lagMillis);
   }
@@ -100,8 +133,7 @@ final class AdaptiveBudget {
   }
 
   /**
-   * Notes that a lease may exceed the budget in the current window, whose load therefore is not
-   * negligible.
+   * Notes that a lease may exceed the budget in the current window, so that no control is possible.
    */
   void recordExemptLease() {
     hasExemptLease = true;
@@ -112,25 +144,13 @@ final class AdaptiveBudget {
   }
 
   void closeWindow() {
-    // Reports arrive up to one window late, so the window after a backfill is no baseline either.
-    boolean idle = !active && !previouslyActive;
-    activeWindowCount = idle ? 0 : activeWindowCount + 1;
-    negligibleWindowCount =
-        concurrency <= NEGLIGIBLE_CONCURRENCY && !hasExemptLease ? negligibleWindowCount + 1 : 0;
-    double targetRatio = closeOperationWindows(idle || negligibleWindowCount > 0);
-    if (negligibleWindowCount > LatencyBaseline.WINDOWS_PER_PERIOD) {
-      // The latency has another cause, so the earlier baseline is out of reach.
-      operations.values().forEach(operation -> operation.getBaseline().keepLatestPeriods(1));
+    if (hasExemptLease) {
+      controls.reset();
     }
-    if (idle) {
-      concurrency = emptyWindowCount < WINDOWS_WITHOUT_LOAD ? initialConcurrency : MAX_CONCURRENCY;
-      gainMultiplier = MAX_GAIN_MULTIPLIER;
-    } else if (storeLagMillis > MAX_STORE_LAG_MILLIS) {
-      throttleReason =
-          "storeLagMillis=" + storeLagMillis + " exceeded limitMillis=" + MAX_STORE_LAG_MILLIS;
-      adjustConcurrency(Double.POSITIVE_INFINITY);
-    } else if (activeWindowCount > IGNORED_WINDOW_COUNT) {
-      adjustConcurrency(targetRatio);
+    if (isStopped()) {
+      closeStoppedWindow();
+    } else {
+      closeRunningWindow();
     }
     sampleCount = 0;
     emptyWindowCount = Math.min(emptyWindowCount + 1, WINDOWS_WITHOUT_LOAD);
@@ -140,9 +160,56 @@ final class AdaptiveBudget {
     storeLagMillis = 0;
   }
 
+  private void closeStoppedWindow() {
+    boolean isSettling = controls.isSettling();
+    boolean isControl =
+        controls.closeStoppedWindow(
+            operations.values().stream().allMatch(OperationLatency::isWindowWithinLimit));
+    operations.values().forEach(operation -> operation.closeStoppedWindow(isControl, isSettling));
+    if (isControl && operations.values().stream().anyMatch(OperationLatency::isExcused)) {
+      concurrency = Math.max(concurrency, harmlessConcurrency);
+    }
+    active = true;
+    // The next window still has reports from the stop.
+    activeWindowCount = IGNORED_WINDOW_COUNT - 1;
+  }
+
+  private void closeRunningWindow() {
+    // Reports arrive up to one window late, so the window after a backfill is no baseline either.
+    boolean idle = !active && !previouslyActive;
+    activeWindowCount = idle ? 0 : activeWindowCount + 1;
+    double targetRatio = closeOperationWindows(idle);
+    idleWindowCount = idle ? Math.min(idleWindowCount, MAX_PAUSE_WINDOW_COUNT) + 1 : 0;
+    if (idleWindowCount > MAX_PAUSE_WINDOW_COUNT) {
+      concurrency = emptyWindowCount < WINDOWS_WITHOUT_LOAD ? initialConcurrency : MAX_CONCURRENCY;
+      gainMultiplier = MAX_GAIN_MULTIPLIER;
+      harmlessConcurrency = initialConcurrency;
+      controls.reset();
+      operations.values().forEach(operation -> operation.getBaseline().clearControls());
+    } else if (storeLagMillis > MAX_STORE_LAG_MILLIS) {
+      throttleReason =
+          "storeLagMillis=" + storeLagMillis + " exceeded limitMillis=" + MAX_STORE_LAG_MILLIS;
+      adjustConcurrency(Double.POSITIVE_INFINITY);
+    } else if (activeWindowCount > IGNORED_WINDOW_COUNT) {
+      if (targetRatio < 1) {
+        harmlessConcurrency += HARMLESS_WEIGHT * (concurrency - harmlessConcurrency);
+      }
+      adjustConcurrency(targetRatio);
+      // A stop would break an operator's minimum, and measures nothing without traffic.
+      if (sampleCount > 0
+          && !hasExemptLease
+          && minConcurrency <= CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY) {
+        controls.closeActiveWindow(
+            targetRatio > SUSPECT_TARGET_RATIO,
+            operations.values().stream().anyMatch(OperationLatency::hasRaisedBaseline));
+      }
+    }
+  }
+
+  /** Returns the baselines from before the backfill. A new leader takes its own controls. */
   LatencyBaselines getBaselines() {
     return LatencyBaselines.newBuilder()
-        .putAllP99Micros(collectMeasured(operation -> operation.getBaseline().getMicros()))
+        .putAllP99Micros(collectMeasured(operation -> operation.getBaseline().getInitialMicros()))
         .build();
   }
 

@@ -90,6 +90,9 @@ public final class BackfillService implements AutoCloseable {
               if (job == null || !job.target.equals(target)) {
                 if (job != null) {
                   job.close();
+                  if (job.target.getWriteVersion() != target.getWriteVersion()) {
+                    budget.startConversion();
+                  }
                 }
                 job =
                     new FormatJob(

@@ -1,12 +1,15 @@
 package io.phasegate.coordinator.backfill;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import org.HdrHistogram.Histogram;
 
 /**
- * The p99 of one operation type with no backfill. It is among the lowest of the recent periods with
- * a comparable load, because the latest ones are in the rollout, which already raises the latency.
+ * The p99 of one operation type with no backfill. At first it is among the lowest of the recent
+ * periods with a comparable load, because the latest ones are in the rollout, which already raises
+ * the latency. It rises during a backfill only if several controls in succession are above its
+ * limit.
  */
 final class LatencyBaseline {
   static final int WINDOWS_PER_PERIOD = 10;
@@ -17,11 +20,14 @@ final class LatencyBaseline {
   /** The lowest period is ignored once for each this many periods. */
   private static final int PERIODS_PER_OUTLIER = 15;
 
+  private static final int CONCLUSIVE_CONTROL_COUNT = 5;
+
   /** {@code load} counts the fleet's operations of all types. */
   private record Period(long p99Micros, long load) {}
 
   private final Deque<Period> periods = new ArrayDeque<>();
   private final Histogram openPeriod = new Histogram(Integer.MAX_VALUE, 2);
+  private final Deque<Long> controlMicros = new ArrayDeque<>();
   private int openWindowCount;
   private long openLoad;
 
@@ -37,7 +43,9 @@ final class LatencyBaseline {
   void closePeriod() {
     if (openWindowCount == WINDOWS_PER_PERIOD || periods.isEmpty()) {
       periods.add(new Period(openPeriod.getValueAtPercentile(99), openLoad));
-      keepLatestPeriods(MAX_PERIOD_COUNT);
+      if (periods.size() > MAX_PERIOD_COUNT) {
+        periods.remove();
+      }
     }
     openPeriod.reset();
     openWindowCount = 0;
@@ -49,10 +57,15 @@ final class LatencyBaseline {
     periods.add(new Period(p99Micros, Long.MAX_VALUE));
   }
 
-  void keepLatestPeriods(int periodCount) {
-    while (periods.size() > periodCount) {
-      periods.remove();
+  void addControl(long p99Micros) {
+    controlMicros.add(p99Micros);
+    if (controlMicros.size() > CONCLUSIVE_CONTROL_COUNT) {
+      controlMicros.remove();
     }
+  }
+
+  void clearControls() {
+    controlMicros.clear();
   }
 
   boolean isMeasured() {
@@ -60,6 +73,13 @@ final class LatencyBaseline {
   }
 
   long getMicros() {
+    return controlMicros.size() < CONCLUSIVE_CONTROL_COUNT
+        ? getInitialMicros()
+        : Collections.min(controlMicros);
+  }
+
+  /** Returns the baseline from before the backfill. */
+  long getInitialMicros() {
     long[] sortedMicros =
         periods.stream()
             .filter(

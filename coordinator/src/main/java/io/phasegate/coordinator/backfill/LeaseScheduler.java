@@ -151,7 +151,7 @@ final class LeaseScheduler {
     if (failure != null) {
       return failure;
     }
-    if (formatLeaseCounts.getOrDefault(job.key, 0) == 0) {
+    if (formatLeaseCounts.getOrDefault(job.key, 0) == 0 && !budget.isStopped()) {
       return lacksWorker(job)
           ? "no backfill worker with codecs for versions="
               + job.target.getLiveVersionsList()
@@ -166,6 +166,7 @@ final class LeaseScheduler {
 
   boolean lacksWorker(FormatJob job) {
     return job.isRunnable()
+        && !budget.isStopped()
         && formatLeaseCounts.getOrDefault(job.key, 0) == 0
         && job.getShards().stream().anyMatch(ShardJob::hasAvailableRange);
   }
@@ -276,10 +277,14 @@ final class LeaseScheduler {
     lease.expiryNanos =
         context.getNowNanos() + LEASE_TIMEOUT.plusMillis(terms.getReportIntervalMillis()).toNanos();
     budget.recordActivity();
-    if (shard.isShortRollback()) {
+    if (isExempt(shard)) {
       budget.recordExemptLease();
     }
     return terms;
+  }
+
+  private static boolean isExempt(ShardJob shard) {
+    return shard.job.getPolicy().unthrottled() || shard.isShortRollback();
   }
 
   private double getBudget(ShardJob shard, double remainingShare) {
@@ -292,7 +297,7 @@ final class LeaseScheduler {
   }
 
   private int getLeaseLimit(ShardJob shard) {
-    return shard.job.isRunnable()
+    return shard.job.isRunnable() && (!budget.isStopped() || isExempt(shard))
         ? LeaseSizing.getLeaseLimit(
             context.getStore(shard.id.store()), getBudget(shard, /* remainingShare= */ 1))
         : 0;

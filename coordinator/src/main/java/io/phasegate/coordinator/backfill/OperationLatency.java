@@ -27,6 +27,9 @@ final class OperationLatency {
   private final LatencyBaseline baseline = new LatencyBaseline();
   private long p99Micros;
 
+  /** The p99 of the latest control, for as long as the latency stays above the limit; else 0. */
+  private long excusedMicros;
+
   /** The sum, over the backfill's windows, of the share of slow operations above the target. */
   private double excessSlowShare;
 
@@ -58,6 +61,14 @@ final class OperationLatency {
     } else {
       baseline.closePeriod();
     }
+    if (isBaseline || p99Micros <= getLimitMicros()) {
+      excusedMicros = 0;
+    }
+    if (isExcused()) {
+      // The latency has another cause. That hides the backfill's harm, so the budget may not rise.
+      window.reset();
+      return Math.max(1, (double) p99Micros / (double) computeLimitMicros(excusedMicros));
+    }
     double slowShare = 1 - window.getPercentileAtOrBelowValue(getLimitMicros()) / 100;
     double targetRatio = computeTargetRatio(slowShare);
     excessSlowShare =
@@ -70,12 +81,53 @@ final class OperationLatency {
     return targetRatio;
   }
 
+  /**
+   * Returns whether the open window is within the limit, or too small to judge a type that was
+   * within it.
+   */
+  boolean isWindowWithinLimit() {
+    return window.getTotalCount() < MIN_SAMPLE_COUNT
+        ? p99Micros <= getLimitMicros()
+        : window.getValueAtPercentile(99) <= getLimitMicros();
+  }
+
+  /** Ends a window of a stop. Once that has settled, a window with too few samples stays open. */
+  void closeStoppedWindow(boolean isControl, boolean isSettling) {
+    boolean hasEnoughSamples = window.getTotalCount() >= MIN_SAMPLE_COUNT;
+    if (hasEnoughSamples) {
+      p99Micros = window.getValueAtPercentile(99);
+    }
+    if (hasEnoughSamples && isControl) {
+      excusedMicros = p99Micros > getLimitMicros() ? p99Micros : 0;
+      // A control within the limit can include harm that outlasts the stop, so it raises nothing.
+      baseline.addControl(
+          excusedMicros > 0
+              ? p99Micros
+              : Math.min(p99Micros, Math.max(baseline.getMicros(), baseline.getInitialMicros())));
+      excessSlowShare = excusedMicros > 0 ? 0 : excessSlowShare;
+    }
+    if (hasEnoughSamples || isSettling) {
+      window.reset();
+    }
+  }
+
+  boolean isExcused() {
+    return excusedMicros > 0;
+  }
+
+  boolean hasRaisedBaseline() {
+    return isExcused() || baseline.getMicros() > computeLimitMicros(baseline.getInitialMicros());
+  }
+
   LatencyBaseline getBaseline() {
     return baseline;
   }
 
   long getLimitMicros() {
-    long baselineMicros = baseline.getMicros();
+    return computeLimitMicros(baseline.getMicros());
+  }
+
+  private static long computeLimitMicros(long baselineMicros) {
     return Math.max((long) (baselineMicros * LIMIT_RATIO), baselineMicros + LIMIT_MARGIN_MICROS);
   }
 

@@ -37,18 +37,18 @@ class AdaptiveBudgetTest {
 
   @Test
   void keepsAMinimumUnderOverloadAndRecovers() {
-    runBackfill(20, concurrency -> 10 * BASELINE_MICROS);
+    runBackfill(28, concurrency -> concurrency > 0 ? 10 * BASELINE_MICROS : BASELINE_MICROS);
     assertThat(budget.getShardConcurrency(1)).isEqualTo(MIN_CONCURRENCY);
     runBackfill(15, concurrency -> BASELINE_MICROS);
     assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
   }
 
   @Test
-  void measuresANewBaselineIfTheMinimumDoesNotHelp() {
-    runBackfill(60, concurrency -> 10 * BASELINE_MICROS);
+  void measuresANewBaselineIfStopsDoNotHelp() {
+    runBackfill(15, concurrency -> 10 * BASELINE_MICROS);
+    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
 
-    assertThat(budget.getBaselines().getP99MicrosOrThrow("write"))
-        .isGreaterThanOrEqualTo(10 * BASELINE_MICROS);
+    runBackfill(140, concurrency -> 10 * BASELINE_MICROS);
     assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
   }
 
@@ -62,6 +62,8 @@ class AdaptiveBudgetTest {
         });
 
     assertThat(budget.getBaselines().getP99MicrosOrThrow("write")).isLessThan(2 * BASELINE_MICROS);
+    assertThat(budget.isStopped()).isFalse();
+    assertThat(budget.getShardConcurrency(1)).isEqualTo(MIN_CONCURRENCY);
   }
 
   @Test
@@ -128,6 +130,16 @@ class AdaptiveBudgetTest {
   }
 
   @Test
+  void keepsTheBudgetThroughAShortPauseOnly() {
+    runBackfill(20, concurrency -> BASELINE_MICROS);
+    IntStream.range(0, 3).forEach(window -> closeWindow(BASELINE_MICROS));
+    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
+
+    IntStream.range(0, 3).forEach(window -> closeWindow(BASELINE_MICROS));
+    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
+  }
+
+  @Test
   void decreasesWhileAStoreLags() {
     budget.recordStoreLag(5000);
     runBackfill(1, concurrency -> BASELINE_MICROS);
@@ -145,7 +157,8 @@ class AdaptiveBudgetTest {
   private List<Integer> runBackfill(int windowCount, DoubleToIntFunction latencyModel) {
     List<Integer> latencies = new ArrayList<>();
     for (int window = 0; window < windowCount; window++) {
-      latencies.add(latencyModel.applyAsInt(budget.getShardConcurrency(1)));
+      latencies.add(
+          latencyModel.applyAsInt(budget.isStopped() ? 0 : budget.getShardConcurrency(1)));
       budget.recordActivity();
       closeWindow(latencies.get(window));
     }

@@ -113,12 +113,32 @@ class SchedulingTest {
 
     backfill.completeStep(StoreFixtures.createState(3, 1, 1, 2));
     for (int second = 0; second < 15; second++) {
-      backfill.reportLatency(50_000);
+      backfill.reportLatency(isStoppedForControl(backfill) ? 1000 : 50_000);
       simulation.runFor(Duration.ofSeconds(1));
     }
 
     assertThat(backfill.getProgress().getConvertedRecordCount())
         .isBetween(minConvertedCount, maxConvertedCount);
+  }
+
+  @Test
+  void stopsForAControlAndThenContinues() {
+    BackfillFixture backfill =
+        startBackfill(
+            new SyntheticStore(simulation, 4, 500_000, 500_000), 1, BackfillPolicy.DEFAULT);
+    List<BackfillProgress> stopped = new ArrayList<>();
+    for (int second = 0; second < 20; second++) {
+      backfill.reportLatency(second == 0 ? 1000 : 50_000);
+      simulation.runFor(Duration.ofSeconds(1));
+      if (isStoppedForControl(backfill)) {
+        stopped.add(backfill.getProgress());
+      }
+    }
+
+    assertThat(stopped).hasSize(6).noneMatch(BackfillProgress::getLacksWorker);
+    long stoppedCount = stopped.get(1).getConvertedRecordCount();
+    assertThat(stopped.get(5).getConvertedRecordCount()).isEqualTo(stoppedCount);
+    assertThat(backfill.getProgress().getConvertedRecordCount()).isGreaterThan(stoppedCount);
   }
 
   @Test
@@ -162,6 +182,10 @@ class SchedulingTest {
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(backfill.getProgress().getThrottleReason())
         .contains("no backfill worker", "versions=[1, 2]");
+  }
+
+  private static boolean isStoppedForControl(BackfillFixture backfill) {
+    return backfill.getProgress().getThrottleReason().contains("to measure");
   }
 
   private BackfillFixture startBackfill(
