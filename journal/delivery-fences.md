@@ -26,3 +26,7 @@ and three replicas in one JVM. The machine's load average was 30 to 96, so the r
 The default's extra point read is below the noise. Recording first adds 4 to 6 ms, one durable write on that machine.
 
 Lease extension keeps the lease's value and maps it to the moved schedule entry, so a repeated request is harmless.
+
+Once the simulator's builds also differed in their stored results, about one seed in eight failed: a build that no longer
+used a step's result listed no readable version for it, and the table refused the duplicate. The table now returns a
+result only in the format that the step asks for.

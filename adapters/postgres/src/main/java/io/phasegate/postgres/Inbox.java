@@ -133,12 +133,13 @@ final class Inbox {
         pipeline.commitQuery(
             Sql.of(
                 """
-        SELECT marker, format IS NOT NULL, phasegate_version, payload, phasegate_residuals
+        SELECT marker, format IS NOT DISTINCT FROM $3, phasegate_version, payload, phasegate_residuals
         FROM phasegate.markers WHERE (source, sequence, step) = ($1) AND NOT $2
         """,
                 bindId(id),
                 createSupersededCondition(
-                    id.getSource(), id.getSequence(), request.getDeliveryCount())),
+                    id.getSource(), id.getSequence(), request.getDeliveryCount()),
+                request.getMarker().getResultFormat()),
             Inbox::readMarker);
     if (markers.isEmpty()) {
       return CommitResponse.newBuilder().setOutcome(CommitResponse.Outcome.SETTLED).build();

@@ -125,11 +125,12 @@ final class Step<R> {
             mutations,
             (attempt, request) -> {
               InboxMarker.Builder marker = InboxMarker.newBuilder().setId(markerId);
+              if (resultFormat != null) {
+                marker.setResultFormat(resultFormat.getName());
+              }
               if (resultFormat != null && result != null) {
                 FormatState state = attempt.getFormatState(resultFormat.getName());
-                marker
-                    .setResultFormat(resultFormat.getName())
-                    .setResult(result.encodeRecord(state, null, runner.getMetrics()));
+                marker.setResult(result.encodeRecord(state, null, runner.getMetrics()));
               }
               request
                   .setMarker(marker)

@@ -21,7 +21,7 @@ final class ExactlyOnceChecker {
   private final Set<String> committedEffects = new TreeSet<>();
   private final Map<String, String> keysByStoredEffect = new TreeMap<>();
   private final Map<String, Set<String>> attemptedKeysByEffect = new HashMap<>();
-  private final Map<Long, Long> stepResultIds = new HashMap<>();
+  private final Map<String, Long> stepResultIds = new HashMap<>();
 
   ExactlyOnceChecker(RunContext run) {
     this.run = run;
@@ -40,14 +40,14 @@ final class ExactlyOnceChecker {
     committedEffects.add(effect);
   }
 
-  void checkStepResult(long messageId, long resultId) {
-    long firstResultId = stepResultIds.computeIfAbsent(messageId, id -> resultId);
+  void checkStepResult(String effect, long resultId) {
+    long firstResultId = stepResultIds.computeIfAbsent(effect, unused -> resultId);
     run.checkProperty(
         Property.P3,
         resultId == firstResultId,
         () ->
-            "the step of messageId=%d returned resultId=%d and %d"
-                .formatted(messageId, firstResultId, resultId));
+            "the step of effect=%s returned resultId=%d and %d"
+                .formatted(effect, firstResultId, resultId));
   }
 
   /** Returns the check of a ledger read that begins now. */

@@ -4,6 +4,7 @@ import io.phasegate.client.queue.ConsumerOptions;
 import io.phasegate.client.queue.Message;
 import io.phasegate.client.queue.Transaction;
 import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.PhasegateException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
 /**
  * Orders whose handler has two steps, a stored result and a follow-up receipt, each with an effect
  * on a {@link Ledger}. Handlers fail at random, and direct updates compete for the same rows. The
- * handlers of builds differ in their keys and steps.
+ * handlers of builds differ in their keys, steps and stored results.
  */
 final class QueueTraffic {
   private static final String DEBIT = "debit";
@@ -115,7 +116,7 @@ final class QueueTraffic {
         .thenAccept(
             receipt -> {
               checkers.durability.checkReceivedPayload(receipt);
-              checkers.exactlyOnce.checkStepResult(orderId, receipt.id());
+              checkers.exactlyOnce.checkStepResult(effect, receipt.id());
               endStep(effect);
             })
         .thenCompose(
@@ -123,7 +124,49 @@ final class QueueTraffic {
                 application.build.newestVersion() == 2
                     ? runStep(application, message, AUDIT, orderId)
                     : CompletableFuture.allOf())
-        .thenCompose(unused -> runStep(application, message, CREDIT, orderId));
+        .thenCompose(
+            unused ->
+                application.build.newestVersion() == 2
+                    ? runCreditWithResult(application, message, orderId)
+                    : runStep(application, message, CREDIT, orderId));
+  }
+
+  /** Only version 2 stores a result of CREDIT, so it cannot finish what another build credited. */
+  private CompletableFuture<Void> runCreditWithResult(
+      Application application, Message<Payload> message, long orderId) {
+    String effect = CREDIT + orderId;
+    CompletableFuture<Payload> credit =
+        message.runStepAsync(
+            CREDIT,
+            Ledger.getKey(effect, application.build),
+            application.orders.getFormat(),
+            transaction ->
+                appendEffect(application, transaction, effect)
+                    .thenApply(unused -> createPayload(application)));
+    return checkers
+        .trackStep(
+            application,
+            credit
+                .handle(
+                    (result, error) -> {
+                      if (error != null
+                          && PhasegateException.from(error)
+                              .getFailure()
+                              .getMessage()
+                              .contains("has no stored result")) {
+                        run.incrementCount("messages.missingResults");
+                        return CompletableFuture.allOf();
+                      }
+                      return credit.thenAccept(unused -> {});
+                    })
+                .thenCompose(outcome -> outcome))
+        .thenCompose(unused -> credit)
+        .thenAccept(
+            result -> {
+              checkers.durability.checkReceivedPayload(result);
+              checkers.exactlyOnce.checkStepResult(effect, result.id());
+              endStep(effect);
+            });
   }
 
   private CompletableFuture<?> handleReceipt(Application application, Message<Payload> message) {

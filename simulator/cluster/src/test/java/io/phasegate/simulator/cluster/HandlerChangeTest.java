@@ -120,6 +120,36 @@ class HandlerChangeTest extends QueueFixture {
         "a consumer that declares steps=[main] and needs no stored result=main:amount");
   }
 
+  @Test
+  void finishesMessageWhoseCommittedStepStoredAResultThatIsNoLongerUsed() {
+    Worker<Payment> consumer = new Worker<>(DUAL_BUILD);
+    consumer.enqueuePayments(List.of(PAYMENT));
+    consumer.handleNextMessage(
+        consumer.payments,
+        OPTIONS,
+        message ->
+            message
+                .runStepAsync(
+                    "main",
+                    "alice",
+                    AMOUNT,
+                    transaction ->
+                        consumer
+                            .addToBalance(transaction, "alice", 100)
+                            .thenApply(unused -> new Amount(100)))
+                .thenCompose(QueueFixture::failHandler));
+
+    consumer.handleNextMessage(
+        consumer.payments,
+        OPTIONS,
+        message ->
+            message.runOnceAsync(
+                "alice", transaction -> consumer.addToBalance(transaction, "alice", 100)));
+
+    assertThat(countPendingMessages("payments")).isZero();
+    assertThat(consumer.getBalance("alice")).isEqualTo(100);
+  }
+
   private void assertWaitsAndFinishes(String expectedConsumer) {
     simulation.runFor(Duration.ofSeconds(30));
     assertThat(

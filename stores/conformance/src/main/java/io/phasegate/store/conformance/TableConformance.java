@@ -72,6 +72,19 @@ public abstract class TableConformance extends TableRowConformance {
   }
 
   @Test
+  void omitsStoredResultForStepThatExpectsNoneOrAnotherFormat() {
+    raiseFence(1, 1, 1);
+    commit(createStep(5));
+    for (String resultFormat : List.of("", "other")) {
+      CommitRequest.Builder repeated = createStep(5).clearReadableResultVersions();
+      repeated.getMarkerBuilder().clearResult().setResultFormat(resultFormat);
+
+      assertThat(commit(repeated).getStoredMarker().getMarker())
+          .isEqualTo(createStep(5).getMarkerBuilder().clearResult().build());
+    }
+  }
+
+  @Test
   void refusesStepsOfFencedDeliveryAndListsItsCommittedSteps() {
     raiseFence(1, 1, 1);
     commit(createStep(5).setDeliveryCount(1));
@@ -282,7 +295,10 @@ public abstract class TableConformance extends TableRowConformance {
             CommitRequest.newBuilder()
                 .setHeader(createHeader(epoch))
                 .setShard(getStore().getShard(KEY))
-                .setMarker(InboxMarker.newBuilder().setId(createMarker(sequence).getId()))
+                .setMarker(
+                    InboxMarker.newBuilder()
+                        .setId(createMarker(sequence).getId())
+                        .setResultFormat(FORMAT))
                 .addReadableResultVersions(readableVersion)
                 .build());
   }

@@ -73,8 +73,13 @@ final class Inbox {
         .orElse(0);
   }
 
+  /**
+   * Returns the stored marker with the ID of {@code requested}, and its result if that has the same
+   * format.
+   */
   static Optional<StoredMarker> findMarker(
-      ShardTransaction transaction, InboxMarkerId id, List<Integer> readableVersions) {
+      ShardTransaction transaction, InboxMarker requested, List<Integer> readableVersions) {
+    InboxMarkerId id = requested.getId();
     byte[] key = TableKeys.createMarkerKey(id);
     return transaction
         .findMessage(key, StoredMarker.parser())
@@ -84,6 +89,7 @@ final class Inbox {
               transaction
                   .getRecords()
                   .find(marker.getResultFormat(), ByteString.copyFrom(key))
+                  .filter(result -> marker.getResultFormat().equals(requested.getResultFormat()))
                   .ifPresent(
                       result -> {
                         FenceRules.checkReadable(

@@ -39,7 +39,8 @@ final class RowWrites {
         return response.setOutcome(CommitResponse.Outcome.SETTLED).build();
       }
       Optional<StoredMarker> existing =
-          Inbox.findMarker(transaction, id, request.getReadableResultVersionsList());
+          Inbox.findMarker(
+              transaction, request.getMarker(), request.getReadableResultVersionsList());
       if (existing.isPresent()) {
         return response
             .setOutcome(CommitResponse.Outcome.DUPLICATE)
