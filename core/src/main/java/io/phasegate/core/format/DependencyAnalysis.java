@@ -1,6 +1,6 @@
 package io.phasegate.core.format;
 
-import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import io.phasegate.core.format.SampleEdits.Edit;
 import io.phasegate.protocol.ResidualData;
 import io.phasegate.protocol.ResidualField;
 import io.phasegate.protocol.SourceDependency;
@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +28,15 @@ final class DependencyAnalysis {
   private final List<Sample> samples = new ArrayList<>();
   private final Map<SourceDependency, Boolean> verdicts = new LinkedHashMap<>();
 
+  /**
+   * By the template of an edit and a field pattern. A field that survives the edit needs no more.
+   */
+  private final Map<List<?>, Integer> remainingTrialCounts = new HashMap<>();
+
   private record Sample(Object newer, ValueNode older, List<ResidualField> fields) {}
 
-  /** A change of one field of the older version. {@code template} lacks only the field pattern. */
-  private record Edit(SourceDependency template, ResidualField change) {}
+  /** What an edit did to the residual fields of a sample. */
+  private record Outcome(Set<ResidualField> discarded, Set<ResidualField> withSameRoundTrip) {}
 
   private DependencyAnalysis(Conversion down) {
     this.down = down;
@@ -70,82 +74,64 @@ final class DependencyAnalysis {
     Map<List<String>, Integer> trialCounts = new HashMap<>();
     for (Sample sample : samples) {
       boolean isNeeded = false;
-      for (List<String> pattern :
-          sample.fields().stream().map(this::computePattern).distinct().toList()) {
+      List<List<String>> patterns =
+          sample.fields().stream().map(this::computePattern).distinct().toList();
+      for (List<String> pattern : patterns) {
         isNeeded |= trialCounts.merge(pattern, 1, Integer::sum) <= TRIALS_PER_PATTERN;
       }
-      if (isNeeded) {
-        List<Edit> replacements = new ArrayList<>();
-        List<Edit> erasures = new ArrayList<>();
-        collectEdits(sample.older(), List.of(), replacements, erasures);
-        runEdits(sample, replacements);
-        erasures.forEach(erasure -> runEdits(sample, List.of(erasure)));
+      if (!isNeeded) {
+        continue;
+      }
+      // A field that is merely bounded by the edited one survives at one of the extremes.
+      for (SampleEdits.Extreme extreme : SampleEdits.Extreme.values()) {
+        SampleEdits edits =
+            new SampleEdits(sample.older(), samples.stream().map(Sample::older).toList(), extreme);
+        runEdits(
+            sample,
+            edits.getReplacements().stream().filter(edit -> isUndecided(edit, patterns)).toList());
+        edits.getOtherEdits().stream()
+            .filter(edit -> isUndecided(edit, patterns))
+            .forEach(edit -> runEdits(sample, List.of(edit)));
       }
     }
     return new SourceDependencies(
         verdicts.keySet().stream()
-            .filter(verdicts::get)
+            .filter(
+                dependency -> verdicts.getOrDefault(dependency, false) && hasValidKey(dependency))
             .collect(
                 Collectors.groupingBy(
                     dependency -> List.copyOf(dependency.getFieldPatternList()))));
   }
 
-  private void collectEdits(
-      ValueNode node, List<String> path, List<Edit> replacements, List<Edit> erasures) {
-    SourceDependency template = SourceDependency.newBuilder().addAllSourcePath(path).build();
-    ResidualField.Builder change = ResidualField.newBuilder().addAllPath(path);
-    try {
-      if (node.getShape() instanceof StructShape struct) {
-        for (StructShape.Field field : struct.getComparedFields()) {
-          ValueNode child = node.findNode(List.of(field.name()));
-          if (child != null && !field.equals(UnknownFields.FIELD)) {
-            collectEdits(
-                child,
-                Stream.concat(path.stream(), Stream.of(field.name())).toList(),
-                replacements,
-                erasures);
-          }
-        }
-        if (!path.isEmpty()) {
-          erasures.add(new Edit(template, change.build()));
-        }
-      } else if (node.getShape() instanceof CollectionShape collection) {
-        erasures.add(
-            new Edit(
-                template,
-                change
-                    .setValue(
-                        collection.codec().encode(collection.fromEntries(new LinkedHashMap<>())))
-                    .build()));
-      } else if (isSelector(node.getValue())) {
-        erasures.add(new Edit(template, change.build()));
-      } else {
-        for (Sample other : samples) {
-          ValueNode replacement = other.older().findNode(path);
-          if (replacement != null
-              && !StructuralEquality.isEqual(replacement.getValue(), node.getValue())) {
-            replacements.add(
-                new Edit(
-                    template.toBuilder().setValueChecksum(0).build(),
-                    change
-                        .setValue(node.getShape().codec().encode(replacement.getValue()))
-                        .build()));
-            break;
-          }
-        }
-      }
-    } catch (IOException | RuntimeException notEncodable) {
-      // The field gets no dependency, so its parts stay until a merge.
-    }
+  private boolean isUndecided(Edit edit, List<List<String>> patterns) {
+    return patterns.stream()
+        .anyMatch(
+            pattern -> remainingTrialCounts.getOrDefault(List.of(edit.template(), pattern), 1) > 0);
   }
 
-  /**
-   * Such a value often selects a converter's branch, and a few trials do not cover all branches.
-   */
-  private static boolean isSelector(Object value) {
-    return value instanceof Boolean
-        || value instanceof Enum
-        || value instanceof EnumValueDescriptor;
+  private void countTrial(Sample sample, Edit edit, Outcome outcome) {
+    int initialCount = TRIALS_PER_PATTERN * (edit.template().getComparesValue() ? 2 : 1);
+    Map<List<String>, Boolean> discardedByPattern = new HashMap<>();
+    sample
+        .fields()
+        .forEach(
+            field ->
+                discardedByPattern.merge(
+                    computePattern(field),
+                    outcome.discarded().contains(field),
+                    Boolean::logicalAnd));
+    discardedByPattern.forEach(
+        (pattern, isDiscarded) -> {
+          List<?> key = List.of(edit.template(), pattern);
+          remainingTrialCounts.put(
+              key, isDiscarded ? remainingTrialCounts.getOrDefault(key, initialCount) - 1 : 0);
+        });
+  }
+
+  private boolean hasValidKey(SourceDependency dependency) {
+    return !dependency.hasKeyField()
+        || verdicts.getOrDefault(
+            dependency.toBuilder().clearElementPath().clearComparesValue().build(), false);
   }
 
   /** Bisects {@code edits}, because most of them discard nothing. */
@@ -153,34 +139,55 @@ final class DependencyAnalysis {
     if (edits.isEmpty()) {
       return;
     }
-    Set<ResidualField> discarded = findDiscardedFields(sample, edits);
-    if (edits.size() > 1 && (discarded == null || !discarded.isEmpty())) {
+    Outcome outcome = mergeAfterEdits(sample, edits);
+    if (edits.size() > 1 && (outcome == null || !outcome.discarded().isEmpty())) {
       runEdits(sample, edits.subList(0, edits.size() / 2));
       runEdits(sample, edits.subList(edits.size() / 2, edits.size()));
-    } else if (discarded != null) {
+    } else if (outcome != null) {
       for (Edit edit : edits) {
-        sample
-            .fields()
-            .forEach(field -> recordTrial(sample, edit, field, discarded.contains(field)));
+        countTrial(sample, edit, outcome);
+        sample.fields().forEach(field -> recordTrial(sample, edit, field, outcome));
       }
     }
   }
 
-  private void recordTrial(Sample sample, Edit edit, ResidualField field, boolean isDiscarded) {
+  private void recordTrial(Sample sample, Edit edit, ResidualField field, Outcome outcome) {
     SourceDependency dependency =
         edit.template().toBuilder().addAllFieldPattern(computePattern(field)).build();
-    verdicts.merge(dependency, isDiscarded, Boolean::logicalAnd);
-    if (dependency.getFieldPatternList().contains(SourceDependencies.ANY_ELEMENT)) {
-      ValueNode source =
-          Objects.requireNonNull(sample.older().findNode(dependency.getSourcePathList()));
-      for (String keyField : listKeyCandidates(source.getShape())) {
-        SourceDependency keyed = dependency.toBuilder().setKeyField(keyField).build();
-        verdicts.merge(
-            keyed,
-            isDiscarded && SourceDependencies.findOrphans(keyed, source, List.of(field)).isEmpty(),
-            Boolean::logicalAnd);
-      }
+    Shape sourceShape =
+        Objects.requireNonNull(sample.older().findNode(dependency.getSourcePathList())).getShape();
+    if (!(sourceShape instanceof CollectionShape) || !dependency.getComparesValue()) {
+      verdicts.merge(dependency, isPart(sample, dependency, field, outcome), Boolean::logicalAnd);
     }
+    if (!dependency.getFieldPatternList().contains(SourceDependencies.ANY_ELEMENT)) {
+      return;
+    }
+    for (String keyField : listKeyCandidates(sourceShape)) {
+      SourceDependency.Builder keyed = dependency.toBuilder().setKeyField(keyField);
+      if (dependency.getElementPathList().equals(List.of(keyField))) {
+        // A field that only copies the key is no key: an edit of it keeps the element's fields.
+        keyed.clearElementPath().clearComparesValue();
+      }
+      verdicts.merge(
+          keyed.build(), isPart(sample, keyed.build(), field, outcome), Boolean::logicalAnd);
+    }
+  }
+
+  /**
+   * A constraint between two fields can also make the merge discard one. So a part of a value must
+   * be derived from it by the up converter, or occur in its text.
+   */
+  private static boolean isPart(
+      Sample sample, SourceDependency dependency, ResidualField field, Outcome outcome) {
+    if (!outcome.discarded().contains(field)) {
+      return false;
+    }
+    ValueNode source =
+        SourceDependencies.listSources(dependency, sample.older(), List.of(field)).get(0).node();
+    return source != null
+        && (!dependency.getComparesValue()
+            || !outcome.withSameRoundTrip().contains(field)
+            || SourceDependencies.containsParts(source, List.of(field)));
   }
 
   /** The older version need not declare the key of a list, and may have renamed it. */
@@ -196,7 +203,7 @@ final class DependencyAnalysis {
   }
 
   /** Returns null if a constructor or converter rejects the edited sample. */
-  private @Nullable Set<ResidualField> findDiscardedFields(Sample sample, List<Edit> edits) {
+  private @Nullable Outcome mergeAfterEdits(Sample sample, List<Edit> edits) {
     try {
       Object edited =
           FieldPatch.applyFields(
@@ -214,7 +221,11 @@ final class DependencyAnalysis {
             .filter(field -> isWithin(field, difference))
             .forEach(discarded::add);
       }
-      return discarded;
+      return new Outcome(
+          discarded,
+          new HashSet<>(
+              FieldDiff.findDifferences(
+                  down.source().shape(), sample.newer(), down.convertBackward(edited))));
     } catch (IOException | RuntimeException | AssertionError | StackOverflowError rejectedSample) {
       return null;
     }

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says which fields of a residual are parts of which fields of the older version. A build that
@@ -26,6 +27,11 @@ record SourceDependencies(Map<List<String>, List<SourceDependency>> dependencies
   static final String ANY_ELEMENT = "[]";
 
   private static final Pattern WORD_SEPARATOR = Pattern.compile("[^\\p{L}\\p{N}]+");
+
+  /**
+   * A value of the older version, which is null if it is absent or empty, and its residual fields.
+   */
+  record Source(String key, @Nullable ValueNode node, List<ResidualField> parts) {}
 
   /**
    * Returns the dependencies that hold between {@code fields} and the older version's {@code
@@ -49,16 +55,17 @@ record SourceDependencies(Map<List<String>, List<SourceDependency>> dependencies
         (pattern, matches) -> {
           for (SourceDependency dependency :
               dependenciesByPattern.getOrDefault(pattern, List.of())) {
-            ValueNode source = root.findNode(dependency.getSourcePathList());
-            if (source == null || isCleared(source)) {
-              continue;
+            List<Source> sources = listSources(dependency, root, matches);
+            SourceDependency.Builder builder = dependency.toBuilder();
+            for (Source source : sources) {
+              if (source.node() != null && dependency.getComparesValue()) {
+                builder.putChecksums(source.key(), computeChecksum(source.node()));
+              }
             }
-            if (dependency.hasValueChecksum()) {
-              selected.add(
-                  dependency.toBuilder().setValueChecksum(computeChecksum(source)).build());
-            } else if (!dependency.hasKeyField()
-                || findOrphans(dependency, source, matches).isEmpty()) {
-              selected.add(dependency);
+            if (dependency.getComparesValue()
+                ? builder.getChecksumsCount() > 0
+                : sources.stream().allMatch(source -> source.node() != null)) {
+              selected.add(builder.build());
             }
           }
         });
@@ -71,25 +78,32 @@ record SourceDependencies(Map<List<String>, List<SourceDependency>> dependencies
    */
   static ResidualData removeErasedFields(ResidualData data, ValueNode written) {
     Set<ResidualField> erased = new HashSet<>();
-    Map<List<String>, List<ResidualField>> partsBySource = new HashMap<>();
-    Set<List<String>> replacedSources = new HashSet<>();
+    Map<List<?>, List<ResidualField>> partsBySource = new HashMap<>();
     for (SourceDependency dependency : data.getDependenciesList()) {
-      List<ResidualField> fields = listMatches(dependency, data.getFieldsList());
-      ValueNode source = written.findNode(dependency.getSourcePathList());
-      if (source == null || isCleared(source)) {
-        erased.addAll(fields);
-      } else if (dependency.hasKeyField()) {
-        erased.addAll(findOrphans(dependency, source, fields));
-      } else if (dependency.hasValueChecksum()) {
-        List<String> path = List.copyOf(dependency.getSourcePathList());
-        partsBySource.computeIfAbsent(path, unused -> new ArrayList<>()).addAll(fields);
-        if (dependency.getValueChecksum() != computeChecksum(source)
-            && !containsParts(source, fields)) {
-          replacedSources.add(path);
+      for (Source source :
+          listSources(dependency, written, listMatches(dependency, data.getFieldsList()))) {
+        Integer checksum = dependency.getChecksumsMap().get(source.key());
+        if (checksum != null) {
+          partsBySource
+              .computeIfAbsent(
+                  List.of(
+                      dependency.getSourcePathList(),
+                      source.key(),
+                      dependency.getElementPathList()),
+                  unused -> new ArrayList<>())
+              .addAll(source.parts());
+        } else if (dependency.getComparesValue()) {
+          continue;
+        }
+        ValueNode node = source.node();
+        if (node == null
+            || (checksum != null
+                && checksum != computeChecksum(node)
+                && !containsParts(node, source.parts()))) {
+          erased.addAll(source.parts());
         }
       }
     }
-    replacedSources.forEach(path -> erased.addAll(partsBySource.getOrDefault(path, List.of())));
     // The merge must not see some parts of a field without the others.
     for (int previousCount = 0; previousCount != erased.size(); ) {
       previousCount = erased.size();
@@ -104,15 +118,15 @@ record SourceDependencies(Map<List<String>, List<SourceDependency>> dependencies
     }
     List<ResidualField> remaining =
         data.getFieldsList().stream().filter(field -> !erased.contains(field)).toList();
-    return data.toBuilder()
-        .clearFields()
-        .addAllFields(remaining)
-        .clearDependencies()
-        .addAllDependencies(
-            data.getDependenciesList().stream()
-                .filter(dependency -> !listMatches(dependency, remaining).isEmpty())
-                .toList())
-        .build();
+    ResidualData.Builder result =
+        data.toBuilder().clearFields().addAllFields(remaining).clearDependencies();
+    for (SourceDependency dependency : data.getDependenciesList()) {
+      List<ResidualField> parts = listMatches(dependency, remaining);
+      if (!parts.isEmpty()) {
+        result.addDependencies(retainChecksums(dependency, parts));
+      }
+    }
+    return result.build();
   }
 
   /** Returns the path of {@code field} with {@link #ANY_ELEMENT} in place of each element key. */
@@ -131,20 +145,60 @@ record SourceDependencies(Map<List<String>, List<SourceDependency>> dependencies
     return pattern;
   }
 
-  /** Returns those of {@code fields} whose outermost element is not in {@code source}. */
-  static List<ResidualField> findOrphans(
-      SourceDependency dependency, ValueNode source, List<ResidualField> fields) {
-    CollectionShape shape = (CollectionShape) source.getShape();
-    if (shape instanceof CollectionShape.ListShape list) {
-      StructShape.Field key =
-          Objects.requireNonNull(
-              ((StructShape) list.element()).findField(dependency.getKeyField()));
-      shape =
-          new CollectionShape.ListShape(list.codec(), list.element(), () -> key, list.factory());
+  /**
+   * Returns the sources in {@code root} of {@code fields}, which match the dependency's pattern.
+   */
+  static List<Source> listSources(
+      SourceDependency dependency, ValueNode root, List<ResidualField> fields) {
+    ValueNode source = root.findNode(dependency.getSourcePathList());
+    if (!dependency.hasKeyField()) {
+      return List.of(new Source("", source == null || isCleared(source) ? null : source, fields));
     }
-    Set<String> keys = shape.toEntries(source.getValue()).keySet();
+    ValueNode collection = source == null ? null : addKey(source, dependency.getKeyField());
     int depth = dependency.getFieldPatternList().indexOf(ANY_ELEMENT);
-    return fields.stream().filter(field -> !keys.contains(field.getPath(depth))).toList();
+    Map<String, Source> sources = new LinkedHashMap<>();
+    for (ResidualField field : fields) {
+      sources
+          .computeIfAbsent(
+              field.getPath(depth),
+              key -> {
+                ValueNode element = collection == null ? null : collection.findNode(List.of(key));
+                return new Source(
+                    key,
+                    element == null ? null : element.findNode(dependency.getElementPathList()),
+                    new ArrayList<>());
+              })
+          .parts()
+          .add(field);
+    }
+    return List.copyOf(sources.values());
+  }
+
+  private static ValueNode addKey(ValueNode collection, String keyField) {
+    if (!(collection.getShape() instanceof CollectionShape.ListShape list)) {
+      return collection;
+    }
+    StructShape.Field key =
+        Objects.requireNonNull(((StructShape) list.element()).findField(keyField));
+    return new ValueNode(
+        new CollectionShape.ListShape(list.codec(), list.element(), () -> key, list.factory()),
+        collection.getValue());
+  }
+
+  /**
+   * Returns {@code dependency} without the keys of elements that have no field among {@code parts}.
+   */
+  private static SourceDependency retainChecksums(
+      SourceDependency dependency, List<ResidualField> parts) {
+    if (!dependency.hasKeyField()) {
+      return dependency;
+    }
+    int depth = dependency.getFieldPatternList().indexOf(ANY_ELEMENT);
+    Map<String, Integer> checksums = new LinkedHashMap<>(dependency.getChecksumsMap());
+    checksums
+        .keySet()
+        .retainAll(parts.stream().map(field -> field.getPath(depth)).collect(Collectors.toSet()));
+    return dependency.toBuilder().clearChecksums().putAllChecksums(checksums).build();
   }
 
   private static List<ResidualField> listMatches(
@@ -173,7 +227,7 @@ record SourceDependencies(Map<List<String>, List<SourceDependency>> dependencies
   }
 
   /** An edit of one word of a text erases none of the others, and the merge may restore them. */
-  private static boolean containsParts(ValueNode source, List<ResidualField> fields) {
+  static boolean containsParts(ValueNode source, List<ResidualField> fields) {
     if (!(source.getValue() instanceof String text) || text.isEmpty()) {
       return false;
     }

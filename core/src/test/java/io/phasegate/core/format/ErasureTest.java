@@ -109,6 +109,69 @@ class ErasureTest {
   }
 
   @Test
+  void keepsFieldThatIsOnlyBoundedByTheEditedOne() {
+    record OldStock(long count) {}
+    record Stock(long count, long bound) {}
+    record ValidStock(long count, long reservedCount) {
+      ValidStock {
+        if (reservedCount > count) {
+          throw new IllegalArgumentException("reservedCount exceeds count");
+        }
+      }
+    }
+    for (long defaultFactor : List.of(0L, 1L)) {
+      assertThat(
+              Upgrade.of(
+                      OldStock.class,
+                      ValidStock.class,
+                      old -> new ValidStock(old.count(), old.count() * defaultFactor),
+                      stock -> new OldStock(stock.count()))
+                  .readAfterEdit(new ValidStock(100, 5), new OldStock(99)))
+          .isEqualTo(new ValidStock(99, 5));
+      assertThat(
+              Upgrade.of(
+                      OldStock.class,
+                      Stock.class,
+                      old -> new Stock(old.count(), old.count() * defaultFactor),
+                      stock -> new OldStock(Math.max(stock.count(), stock.bound())))
+                  .readAfterEdit(new Stock(100, 5), new OldStock(99)))
+          .isEqualTo(new Stock(99, 5));
+    }
+  }
+
+  @Test
+  void removesRefinementWithinOneElement() {
+    record OldLine(String sku, String legacySku, long dollars) {}
+    record Line(String sku, long cents, String note) {}
+    record OldOrder(List<OldLine> lines) {}
+    record Order(List<Line> lines) {}
+    Upgrade<OldOrder, Order> upgrade =
+        Upgrade.of(
+            JsonCodec.of(OldOrder.class).withListKey("lines", "sku"),
+            JsonCodec.of(Order.class).withListKey("lines", "sku"),
+            old ->
+                new Order(
+                    old.lines().stream()
+                        .map(line -> new Line(line.sku(), line.dollars() * 100, ""))
+                        .toList()),
+            order ->
+                new OldOrder(
+                    order.lines().stream()
+                        .map(line -> new OldLine(line.sku(), line.sku(), line.cents() / 100))
+                        .toList()));
+
+    Envelope stored =
+        upgrade.writeThenEdit(
+            new Order(List.of(new Line("a", 123456, "ripe"), new Line("b", 654321, "sliced"))),
+            new OldOrder(List.of(new OldLine("b", "edited", 6543), new OldLine("a", "a", 0))));
+
+    assertThat(stored.toByteString().toString(StandardCharsets.ISO_8859_1))
+        .doesNotContain("123456");
+    assertThat(upgrade.newBuild().decode(stored).lines())
+        .containsExactly(new Line("b", 654321, "sliced"), new Line("a", 0, "ripe"));
+  }
+
+  @Test
   void removesPartsFromProtobufResidual() {
     Upgrade<OrderMessages.V1, OrderMessages.V2> upgrade =
         Upgrade.of(
