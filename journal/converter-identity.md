@@ -1,7 +1,7 @@
 # Converter purity and identity
 
 Random and mutating converters lost edits, and a converter corrected before a rollback turned $25 into $250.
-The options were reasoned about; only the last was built, and its cost has not been measured.
+The options were reasoned about; only the last was built. [Its cost](check-costs.md) has its own entry.
 
 | Option | Result |
 |---|---|
@@ -18,3 +18,6 @@ layouts write residuals under one number.
 
 Two tests required converters that generate random IDs, and now use constants. Two others counted converter calls, and now
 discount the samples and the repeated call.
+
+Digests first used `String.hashCode`, so a converter that turned `Aa` into `BB` passed; they now have 64 bits. Between two opaque
+codecs there were no samples, and every pair of converters had one identity. `OpaqueTypes` now finds the value's class in the codec.

@@ -24,4 +24,16 @@ Plain properties are still merged as objects. Annotated and undeclared ones are 
   `OneofSelections` now treats the later selection as an edit.
 - Recording the order of a set made the check of the merge fail at random for beans without `hashCode`.
 
-Every write now runs the newest codec, so the codec warm-up is gone. The cost of the checks has not been measured.
+Every write now runs the newest codec, so the codec warm-up is gone. [The cost of the checks](check-costs.md) has its own entry.
+
+## Unknown Protobuf fields
+
+They stayed in the old version's residual, so the contract discarded them. Quarantining every such record would block a change
+for any table with a removed field. Moving them to the payload at the contract would need the old codec after it is gone. They
+are now copied at each conversion, and a record is quarantined only if a field has no place. So they behave as without a
+change: a read returns them, and a put of a new message replaces them.
+
+## Lists without a key
+
+A residual holds such a list whole, so one appended element lost the cents of all others. Refusing these types would have broken
+programs of 0.1.0, and a list of numbers cannot have a key. `UnkeyedLists` matches elements by their round-trip values.
