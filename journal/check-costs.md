@@ -9,11 +9,12 @@ fields 14%, and the simulated rollback of a write 12%.
 
 ## Changes
 
-No check was dropped. The changes were measured only together; the profile shows what each removed.
+No check was dropped. The changes were timed only together. The second profile also had flat records, so the
+shares are approximate.
 
 | Change | Share of the profile, before and after |
 |---|---|
-| `ArgumentSnapshot` compares the immutable parts of a converter's argument by reference, in place of two digests | 25% to 5% |
+| `ArgumentSnapshot` compares the immutable parts of a converter's argument by reference, in place of two digests | 25% to about 7% |
 | A plain record is rebuilt through its constructors and compared, in place of being parsed. A generated Protobuf message is not parsed if its type is not recursive and its payload has no `?`, which replaces a lone surrogate. | About 15% to 7% |
 | A write simulates its rollback from the value, and refreshes the older residuals in the same pass | Saves a decode, an encode and, with a residual, a merge |
 | A converter that completes a lossless round trip runs once, since none of its output is stored | Saves 1 of 4 calls |
