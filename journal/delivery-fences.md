@@ -30,3 +30,6 @@ Lease extension keeps the lease's value and maps it to the moved schedule entry,
 Once the simulator's builds also differed in their stored results, about one seed in eight failed: a build that no longer
 used a step's result listed no readable version for it, and the table refused the duplicate. The table now returns a
 result only in the format that the step asks for.
+
+The simulator's six ledger keys at first all hashed to one shard, so a changed key never moved a step, and 240 seeds
+passed with the search for committed steps disabled. The keys now alternate between the shards.

@@ -2,6 +2,7 @@ package io.phasegate.simulator.random;
 
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
+import io.phasegate.core.store.Sharding;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -13,8 +14,20 @@ record Ledger(List<String> effects) {
   static final int VERSION = 10;
 
   static final Format<Ledger> FORMAT = Format.define("ledger", VERSION, JsonCodec.of(Ledger.class));
-  static final List<String> KEYS =
-      IntStream.range(0, 6).mapToObj(index -> "ledger-" + index).toList();
+
+  /**
+   * Alternate between the two shards, so that an effect's row in another release can be in another
+   * shard.
+   */
+  static final List<String> KEYS = IntStream.range(0, 6).mapToObj(Ledger::createKey).toList();
+
+  private static String createKey(int index) {
+    return IntStream.iterate(0, suffix -> suffix + 1)
+        .mapToObj(suffix -> "ledger-" + index + "-" + suffix)
+        .filter(key -> Sharding.getShard(key, 2) == index % 2)
+        .findFirst()
+        .orElseThrow();
+  }
 
   /** Each release keeps an effect in another row. */
   static String getKey(String effect, Build build) {
