@@ -10,19 +10,32 @@ The set had reached one replica and timed out on the others. The retry was a new
 
 ## Changes
 
-| Change | Violations in one run |
-|---|---|
-| None | 31 |
-| A retry sends the same order again. A refused set ends if each replica of a majority holds a later set of its version, or a delete | 7 |
+A retry now sends the same order again. A refused set ends if each replica of a majority holds a later set of its version, or a delete.
 
-Two of the seven were misses. One server had missed a set, and another key had raised its slot's bound above the entry. The third
-server took over 20 ms, after which the reader gave up. A reader now waits for it, unless the bound comes from a restart.
+| Code | P2 violations in each run | Where |
+|---|---|---|
+| Before | 31 | The 10 printed: in the first rollout, in a backfill and under the stale writer's load |
+| With that change | 7 | 5 in the first rollout, and 2 misses in the verification |
+| And the wait below | 45, 27 | All that were printed (10, 27) in the first rollout |
+
+The host's load differed between the runs, so the counts do not measure the changes. The locations do.
+
+In the two misses, one server seems to have lacked the set, with its slot's bound raised above the entry by another key. The reads took 40 and
+67 ms, and a reader gave up on the third server after 20 ms. It now waits, unless the bound comes from a restart.
 
 ## Still open
 
-The other five came from one set of a newer build, which an older build's set overlapped. A refused set must be sent again, because
-the other build's merge may lack its fields, and that also restores the shared fields. A set that is still in flight when a refused
-one reserves again can be overtaken in the same way. No acknowledged write is lost to an earlier acknowledged one, but the order is not the one that readers saw.
+While builds with different newest versions write one key, a majority can refuse a set that one replica has applied and a reader has
+seen. It must be sent again, because the other build's merge may lack its fields, and that also restores the shared fields. So readers see
+A, B, A, although B began after A was read. A and B overlap, so the final value is still one that some order of the calls gives.
+A contending delete can cause the same for a set that is in flight.
 
-An exact rule needs a logical order for each writer version in the entry, apart from the reserved order, and a merge of
-one build's fields beneath another's. An older build cannot compute that merge, because it does not know which fields the newer one has.
+| Idea | Why it is not enough |
+|---|---|
+| The retry writes only the fields that the other build lacks | An older build does not know which those are |
+| The retry reports an unknown outcome | An error in each rollout (P8) |
+| Readers return only what a majority holds | A hot key rarely has such a value, and a crashed writer can leave none |
+| No preemption of a reservation that a majority granted | Needs releases and an expiry, and fails when the expiry does |
+
+An exact rule seems to need two parts. A reader writes a minority's entry back before returning it, and each entry records the highest order of
+each writer version that it has merged, from which a refused writer learns that it is done. None of this was built.

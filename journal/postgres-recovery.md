@@ -35,7 +35,7 @@ table for its duration. The second path that drops columns, an expand that reuse
 
 ## Cost
 
-Each transaction reads one more row. A server that restarts while no coordinator runs serves nothing until one does. Letting
+Each transaction reads one more row, which was not measured. A server that restarts while no coordinator runs serves nothing until one does. Letting
 applications vouch for it was rejected: an idle or new process knows nothing of the lost writes.
 
 ## Not covered
