@@ -33,6 +33,9 @@ generation waits for every process to release it.
 **The row check shares the transaction of `DROP COLUMN`, but precedes the lock.** A scan under the exclusive lock would stop the
 table for its duration. The second path that drops columns, an expand that reuses an obsolete name, had no check at all.
 
+**A lower fence also suspends.** I first relied on the heartbeat alone for a started server. A test then completed a whole change between
+a backup and the next heartbeat, and the restore passed for a restart.
+
 ## Cost
 
 Each transaction reads one more row, which was not measured. A server that restarts while no coordinator runs serves nothing until one does. Letting

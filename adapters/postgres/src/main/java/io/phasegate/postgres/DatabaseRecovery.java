@@ -15,6 +15,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,11 @@ final class DatabaseRecovery {
 
   private final StoreKind kind;
   private final Environment environment;
-  private volatile RaiseFenceRequest lastFenceRequest = RaiseFenceRequest.getDefaultInstance();
+
+  /** The database has had a fence of at least this epoch. */
+  private final AtomicLong storedEpoch = new AtomicLong();
+
+  private volatile long clusterId;
   private volatile @Nullable Heartbeat previousHeartbeat;
   private volatile long pollEndNanos;
 
@@ -41,12 +46,17 @@ final class DatabaseRecovery {
 
   /** Remembers what the coordinator expects of the database. */
   void recordFenceRequest(RaiseFenceRequest request) {
-    lastFenceRequest = request;
+    clusterId = request.getState().getCluster().getId();
+    recordStoredEpoch(request.getCompletedEpoch());
+  }
+
+  void recordStoredEpoch(long epoch) {
+    storedEpoch.accumulateAndGet(epoch, Math::max);
   }
 
   /** Returns the statement that aborts a transaction unless the store serves this cluster. */
   Sql createServingCheck() {
-    return Sql.of("SELECT phasegate.check_serving($1, $2)", kind.name(), getClusterId());
+    return Sql.of("SELECT phasegate.check_serving($1, $2)", kind.name(), clusterId);
   }
 
   /** Runs {@code poll}, which calls {@link #commitHeartbeat}. */
@@ -135,7 +145,7 @@ final class DatabaseRecovery {
   }
 
   private Snapshot loadCheckedSnapshot(Pipeline pipeline) throws SQLException {
-    long completedEpoch = lastFenceRequest.getCompletedEpoch();
+    long minEpoch = storedEpoch.get();
     Heartbeat previous = previousHeartbeat;
     Sql query =
         Sql.of(
@@ -149,19 +159,27 @@ final class DatabaseRecovery {
             """,
             kind.name());
     Snapshot snapshot = pipeline.commitQuery(query, DatabaseRecovery::readSnapshot).get(0);
-    ClusterIdentities.checkStore(snapshot.fence(), getClusterId());
+    ClusterIdentities.checkStore(snapshot.fence(), clusterId);
     if (snapshot.stored().isOfReplacedServer(snapshot.currentRun(), previous)
         || (snapshot.stored().isServing(snapshot.currentRun())
-            && snapshot.fence().getEpoch() < completedEpoch)) {
+            && snapshot.fence().getEpoch() < minEpoch)) {
       throw SqlErrors.createWrongServerError(
           "the database with minimumEpoch=%d is empty or an old primary; to use it anyway, run SELECT phasegate.accept_data_loss()"
               .formatted(snapshot.fence().getEpoch()));
     }
+    if (snapshot.fence().getEpoch() < minEpoch
+        && snapshot.stored().suspension() != Heartbeat.Suspension.DATA_LOSS) {
+      // A step can follow the last heartbeat, and the next fence would hide its loss.
+      addUnchangedCondition(pipeline, snapshot.stored(), snapshot.currentRun());
+      pipeline.addStatement(
+          Sql.of(
+              "UPDATE phasegate.heartbeats SET suspension = 'DATA_LOSS', recovery_id = $1 WHERE store = $2",
+              environment.nextRandomLong() | 1,
+              kind.name()));
+      pipeline.commit();
+      return loadCheckedSnapshot(pipeline);
+    }
     return snapshot;
-  }
-
-  private long getClusterId() {
-    return lastFenceRequest.getState().getCluster().getId();
   }
 
   private static Snapshot readSnapshot(ResultSet row) throws SQLException {

@@ -92,7 +92,9 @@ abstract class PostgresStore implements FencedStore {
         Repetition.IDEMPOTENT,
         pipeline -> {
           recovery.checkDatabase(pipeline);
-          return control.raiseFence(pipeline, request.getState());
+          control.raiseFence(pipeline, request.getState());
+          recovery.recordStoredEpoch(request.getState().getEpoch());
+          return Empty.getDefaultInstance();
         });
   }
 

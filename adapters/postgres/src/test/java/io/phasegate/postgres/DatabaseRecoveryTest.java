@@ -18,6 +18,7 @@ import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.StoreKind;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
@@ -39,6 +40,22 @@ class DatabaseRecoveryTest extends TableFixture {
     pollStore(getStore());
     assertThat(executeSql("SELECT run_id = phasegate.get_run_id() FROM phasegate.heartbeats"))
         .contains("t");
+  }
+
+  @Test
+  void suspendsBackupThatHasLastHeartbeatButLacksLaterFence() throws Exception {
+    raiseFence(1, 1, 1);
+    pollStore(getStore());
+    Path backup = POSTGRES.database.server.createBackup(directory);
+    raiseFence(2, 1, 1);
+
+    POSTGRES.database.server.restoreBackup(backup);
+    raiseFence(3, 1, 1);
+
+    // A poll of this store could also suspend it for the time without one.
+    assertThat(executeSql("SELECT suspension FROM phasegate.heartbeats WHERE store = 'TABLE'"))
+        .containsExactly("DATA_LOSS");
+    assertThat(pollStore(getStore()).getSuspended()).isTrue();
   }
 
   @Test
