@@ -170,8 +170,9 @@ class PostgresRecoveryTest {
       cluster.server.restoreBackup(backup);
 
       Table<Account> table = client.getTable(ACCOUNTS);
-      table.put("b", new Account("new")).getOrThrow();
+      // A write on a connection that has just ended would have an unknown outcome, so read first.
       assertThat(table.get("a").getOrThrow()).contains(new Account("old"));
+      table.put("b", new Account("new")).getOrThrow();
       TestCluster.waitUntil(
           () -> cluster.executeSql("SELECT email FROM accounts WHERE id = 'a'").contains("old"));
       TestCluster.waitUntil(
@@ -190,6 +191,7 @@ class PostgresRecoveryTest {
       writeAndCacheRow(client, "first");
       waitForHeartbeat();
       cluster.server.restart();
+      assertThat(client.getTable(ACCOUNTS).get("a").getOrThrow()).contains(new Account("first"));
       client.getTable(ACCOUNTS).put("a", new Account("second")).getOrThrow();
       assertThat(Generations.getGeneration(client.getState().getEpoch())).isZero();
 
@@ -208,6 +210,7 @@ class PostgresRecoveryTest {
         cluster.executeSql("SELECT pg_reload_conf(), pg_promote()");
       }
 
+      assertThat(client.getTable(ACCOUNTS).get("a").getOrThrow()).contains(new Account("second"));
       client.getTable(ACCOUNTS).put("a", new Account("third")).getOrThrow();
       assertThat(Generations.getGeneration(client.getState().getEpoch())).isOne();
       assertThat(client.getState().getCacheSuspended()).isFalse();
