@@ -76,7 +76,13 @@ final class RegisterChecker {
   private static boolean canBeLatest(Event change, Event read, Optional<Event> latestWrite) {
     return !change.isRefused()
         && change.startNanos() < read.endNanos()
-        && latestWrite.filter(change::isAcknowledgedBefore).isEmpty();
+        && latestWrite.filter(write -> isReplacedBy(change, write)).isEmpty();
+  }
+
+  /** A cache write that has returned precedes every later one, even if its outcome is unknown. */
+  private static boolean isReplacedBy(Event change, Event write) {
+    boolean isCacheWrite = change.kind() == Kind.CACHE_SET || change.kind() == Kind.CACHE_DELETE;
+    return (isCacheWrite || change.isOk()) && change.endNanos() < write.startNanos();
   }
 
   private static Violation createViolation(Promise promise, Event read, Field field) {

@@ -10,7 +10,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,17 +48,14 @@ final class DatasetModel {
     }
   }
 
-  /** {@code processEndMicros} is called only after all writes have been added. */
-  void addWrite(HistoryEntry entry, LongSupplier processEndMicros) {
+  /** {@code killMicros} is when the writer's process was dead, or the maximum value. */
+  void addWrite(HistoryEntry entry, long killMicros) {
     for (int group = 0; group < HistoryEntry.MAX_FIELD_GROUPS; group++) {
       if (entry.hasGroup(group)) {
         long initialId = isLoaded(entry.getKey(), group) ? WriteIds.BULK_LOAD : WriteIds.ABSENT;
         Write write = Write.fromEntry(entry, group);
-        if (entry.getOutcome() != Outcome.OK) {
-          long completedMicros = entry.getCompletedMicros();
-          write.endMicros =
-              entry.getOutcome() == Outcome.PENDING ? processEndMicros : () -> completedMicros;
-        }
+        write.endMicros =
+            entry.getOutcome() == Outcome.PENDING ? killMicros : entry.getCompletedMicros();
         registersByGroup
             .get(group)
             .computeIfAbsent(entry.getKey(), unused -> new Register(initialId))
@@ -171,7 +167,7 @@ final class DatasetModel {
         read.getOperation() == Operation.TABLE_READ
             ? register.findAppliedSuccessor(source, read.getInvokedMicros())
             : read.getOperation() == Operation.CACHE_READ && source.outcome != Outcome.OK
-                ? register.findSuccessorOfObservedWrite(source, read)
+                ? register.findSuccessorOfAbandonedWrite(source, read)
                 : register.findAcknowledgedSuccessor(source, read.getInvokedMicros());
     return successor == null ? null : () -> "has " + source + ", replaced by " + successor;
   }

@@ -79,6 +79,14 @@ final class FaultLog {
         .toList();
   }
 
+  /** Returns a time by which {@code process} had been killed, or the maximum value. */
+  long findKillMicros(String process) {
+    return getFaults(process, FaultKind.KILL).stream()
+        .mapToLong(Fault::injectedMicros)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Returns the faults during which {@code process} is not healthy. */
   List<Fault> getImpairments(String process) {
     return faults.stream()

@@ -8,7 +8,6 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 
@@ -48,7 +47,7 @@ final class KeyPartitionCheck {
   private final int partition;
   private final int partitionCount;
   private final Map<String, DatasetModel> models = new HashMap<>();
-  private final IdentityHashMap<ProcessHistory, Long> endMicrosByProcess = new IdentityHashMap<>();
+  private final IdentityHashMap<ProcessHistory, Long> killMicrosByProcess = new IdentityHashMap<>();
   private final Findings findings = new Findings();
 
   KeyPartitionCheck(
@@ -69,7 +68,10 @@ final class KeyPartitionCheck {
     scanEntries(
         WRITES,
         (model, process, entry) ->
-            model.addWrite(entry, () -> endMicrosByProcess.getOrDefault(process, 0L)));
+            model.addWrite(
+                entry,
+                killMicrosByProcess.computeIfAbsent(
+                    process, unused -> faults.findKillMicros(process.getName()))));
     scanEntries(OBSERVATIONS, (model, process, entry) -> model.addObservation(entry));
     scanEntries(
         READS,
@@ -92,10 +94,8 @@ final class KeyPartitionCheck {
           process.description().datasets().stream()
               .map(dataset -> getModel(dataset.name()))
               .toList();
-      LongSummaryStatistics invocationMicros = new LongSummaryStatistics();
       process.forEachEntry(
           entry -> {
-            invocationMicros.accept(entry.getInvokedMicros());
             // A worker also receives the messages of other slices, whose enqueues are not here.
             if (isInPartition(entry.getKey())
                 && operations.contains(entry.getOperation())
@@ -104,7 +104,6 @@ final class KeyPartitionCheck {
               visitor.visitEntry(processModels.get(entry.getDataset()), process, entry);
             }
           });
-      endMicrosByProcess.put(process, invocationMicros.getMax());
     }
   }
 

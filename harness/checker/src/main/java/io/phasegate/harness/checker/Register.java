@@ -93,13 +93,13 @@ final class Register {
   }
 
   /**
-   * Returns an acknowledged write that began after a read had returned the abandoned {@code
-   * source}.
+   * Returns an acknowledged write that began after the unacknowledged {@code source} had ended, or
+   * had been read.
    */
-  @Nullable Write findSuccessorOfObservedWrite(Write source, HistoryEntry read) {
+  @Nullable Write findSuccessorOfAbandonedWrite(Write source, HistoryEntry read) {
     Write latest = findLatestAcknowledgedWrite(read);
     return latest != null
-            && latest.invokedMicros > Math.max(source.appliedByMicros, source.endMicros.getAsLong())
+            && latest.invokedMicros > Math.min(source.appliedByMicros, source.endMicros)
         ? latest
         : null;
   }

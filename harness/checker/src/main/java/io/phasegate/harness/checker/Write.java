@@ -2,7 +2,6 @@ package io.phasegate.harness.checker;
 
 import io.phasegate.harness.history.HistoryEntry;
 import io.phasegate.harness.history.Outcome;
-import java.util.function.LongSupplier;
 
 /** A write to one field group, and the bounds that reads put on when its value was current. */
 final class Write {
@@ -21,8 +20,8 @@ final class Write {
 
   boolean observed;
 
-  /** The time after which the writer sent no further attempt. */
-  LongSupplier endMicros = () -> 0;
+  /** The call had returned, or its process had been killed, by this time. */
+  long endMicros;
 
   private Write(long writeId, Outcome outcome, long invokedMicros, long acknowledgedMicros) {
     this.writeId = writeId;

@@ -56,6 +56,24 @@ class CacheCheckTest extends CheckerTestBase {
   }
 
   @Test
+  void reportsSetOfKilledWriterThatIsFirstReadAfterLaterSet() throws IOException {
+    oldProcess.recordPending(CACHE_WRITE, 100, 10);
+    run.logFault(FaultKind.KILL, "old", 15, 16);
+    newProcess.recordSuccess(CACHE_WRITE, 200, 30, 40);
+    newProcess.recordSuccess(CACHE_READ, 100, 50, 60);
+    run.assertViolations(Promise.P2);
+  }
+
+  @Test
+  void acceptsSetOfWriterThatWasKilledAfterAnotherSetBegan() throws IOException {
+    oldProcess.recordPending(CACHE_WRITE, 100, 10);
+    run.logFault(FaultKind.KILL, "old", 35, 36);
+    newProcess.recordSuccess(CACHE_WRITE, 200, 30, 40);
+    newProcess.recordSuccess(CACHE_READ, 100, 50, 60);
+    run.assertNoViolation();
+  }
+
+  @Test
   void reportsLostCacheOnlyEntries() throws IOException {
     oldProcess.recordSuccess(CACHE_WRITE, 100, 10, 20);
     newProcess.recordSuccess(CACHE_READ, ABSENT, 50, 60);

@@ -70,7 +70,7 @@ class LinearizabilityTest {
         history.stream().filter(entry -> entry.getOperation() == TABLE_READ).toList();
     history.stream()
         .filter(entry -> !reads.contains(entry))
-        .forEach(write -> model.addWrite(write, () -> Long.MAX_VALUE));
+        .forEach(write -> model.addWrite(write, Long.MAX_VALUE));
     reads.forEach(model::addObservation);
     reads.forEach(read -> model.checkRead(process, read));
     return findings.examples().isEmpty();

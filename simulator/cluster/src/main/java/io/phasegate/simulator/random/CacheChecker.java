@@ -28,7 +28,6 @@ record CacheChecker(RunContext run, HealthModel health) {
           fields.values().removeIf(writeId -> writeId == 0);
         }
         history.checkRead(Property.P5, key, fields, startTime);
-        history.recordObservation(value.get().id());
       } else if (!health.wasCacheEverImpaired()) {
         run.incrementCount("cache.checkedMisses");
         history.checkRead(Property.P2, key, WriteHistory.getFields(result), startTime);

@@ -19,11 +19,11 @@ final class WriteHistory {
     private final @Nullable Map<String, Long> fields;
     private final long startTime = run.generateId();
     private long acknowledgementTime = Long.MAX_VALUE;
-    private long observationTime = Long.MAX_VALUE;
+    private long endTime = Long.MAX_VALUE;
     private long revision;
     private boolean refused;
 
-    /** Whether its process can send no further attempt. */
+    /** Whether later writes replace it, although it was not acknowledged. */
     BooleanSupplier hasEnded = () -> false;
 
     private Write(@Nullable Payload value) {
@@ -48,7 +48,7 @@ final class WriteHistory {
     }
 
     private boolean precedesWrite(Write other) {
-      return Math.min(acknowledgementTime, observationTime) < other.startTime
+      return Math.min(acknowledgementTime, endTime) < other.startTime
           || (revision != 0 && revision < other.revision);
     }
   }
@@ -62,17 +62,13 @@ final class WriteHistory {
   /** Records the start of a write of {@code value}, or of a delete if that is null. */
   Write startWrite(@Nullable Payload value) {
     Write write = new Write(value);
-    writes.add(write);
-    return write;
-  }
-
-  /** Records that a read returned the write with {@code id}, so that later writes replace it. */
-  void recordObservation(long id) {
-    for (Write write : writes) {
-      if (write.setsValue("id", id) && write.hasEnded.getAsBoolean()) {
-        write.observationTime = Math.min(write.observationTime, run.generateId());
+    for (Write earlier : writes) {
+      if (earlier.endTime == Long.MAX_VALUE && earlier.hasEnded.getAsBoolean()) {
+        earlier.endTime = write.startTime - 1;
       }
     }
+    writes.add(write);
+    return write;
   }
 
   /** Checks that each field comes from a write that was not replaced before the read began. */
