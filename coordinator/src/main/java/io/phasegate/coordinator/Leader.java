@@ -84,7 +84,7 @@ final class Leader implements MembershipListener, AutoCloseable {
             config,
             prober,
             ExternalServer.listServers(context.cluster(), stores),
-            nonMembers::recordHeardSession);
+            nonMembers::recordAnnouncement);
     contractDelayTimer = new ContractDelayTimer(term);
     barrier =
         new Barrier(

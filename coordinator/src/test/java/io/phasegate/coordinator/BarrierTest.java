@@ -17,6 +17,7 @@ import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.ReplaceCacheReplica;
+import io.phasegate.protocol.ServiceBuild;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -250,5 +251,23 @@ class BarrierTest extends FleetFixture {
 
     assertThat(waitForPhase(Phase.STABLE))
         .isBetween(Duration.ofSeconds(25), Duration.ofSeconds(40));
+  }
+
+  @Test
+  void recordedBuildHoldsChangeDuringAndAfterRunOfNewerBuild() {
+    ServiceBuild oldJob = TestRequests.createBuild("invoices", FORMAT, 1);
+    ServiceBuild newJob = TestRequests.createBuild("invoices", FORMAT, 1, 2);
+    startApplications(1, NEW_BUILD);
+    executeCommand(AdminCommand.newBuilder().setRecordBuild(oldJob));
+    SimulatedApplication manualRun = startApplication("laptop", newJob);
+    executeCommand(createStart(FORMAT, 2));
+    simulation.runFor(LONG_WAIT);
+    simulation.awaitResult(manualRun.session.closeAsync());
+    simulation.runFor(LONG_WAIT);
+
+    assertThat(getChangeStatus().getChange().getPhase()).isEqualTo(Phase.PENDING);
+    simulation.awaitResult(startApplication("cron", oldJob).session.closeAsync());
+    executeCommand(AdminCommand.newBuilder().setRecordBuild(newJob));
+    waitForPhase(Phase.STABLE);
   }
 }

@@ -9,6 +9,7 @@ import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.ShardControlState;
 import io.phasegate.protocol.SplitRangeRequest;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +33,9 @@ final class ControlOnlyStore extends StubStore {
 
   /** Version to the number of records that shard 0 reports. */
   final Map<Integer, Long> recordCounts = new HashMap<>();
+
+  /** The views of one external server share this set. */
+  Set<MemberIdentity> announcedSessions = new LinkedHashSet<>();
 
   private final List<ShardControlState> shards;
   private final int quorumSize;
@@ -115,5 +120,26 @@ final class ControlOnlyStore extends StubStore {
   public CompletableFuture<Empty> checkLink(int shard) {
     return updateShard(shard, UnaryOperator.identity())
         .thenApply(control -> Empty.getDefaultInstance());
+  }
+
+  @Override
+  public CompletableFuture<Empty> announceSession(int shard, MemberIdentity identity) {
+    return checkLink(shard)
+        .thenApply(
+            response -> {
+              announcedSessions.add(identity);
+              return response;
+            });
+  }
+
+  @Override
+  public CompletableFuture<List<MemberIdentity>> drainAnnouncedSessions(int shard) {
+    return checkLink(shard)
+        .thenApply(
+            response -> {
+              List<MemberIdentity> identities = List.copyOf(announcedSessions);
+              announcedSessions.clear();
+              return identities;
+            });
   }
 }

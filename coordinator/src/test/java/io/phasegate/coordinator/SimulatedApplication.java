@@ -8,8 +8,10 @@ import io.phasegate.core.store.Stores;
 import io.phasegate.membership.ExternalLinks;
 import io.phasegate.membership.MemberListener;
 import io.phasegate.membership.MemberSession;
+import io.phasegate.membership.SessionMethods;
 import io.phasegate.membership.TrackingTransport;
 import io.phasegate.protocol.Directive;
+import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.Heartbeat;
@@ -29,6 +31,9 @@ final class SimulatedApplication implements MemberListener {
 
   /** This process's view of the external table, whose shards a test can cut off. */
   final ControlOnlyStore table = new ControlOnlyStore(4, 4);
+
+  /** Delays each adoption while {@link #hasHungOperation} is set. */
+  final CompletableFuture<Void> hungOperation = new CompletableFuture<>();
 
   FleetState state = FleetState.getDefaultInstance();
   boolean admitted;
@@ -59,7 +64,7 @@ final class SimulatedApplication implements MemberListener {
   @Override
   public CompletableFuture<Void> adoptState(FleetState newState) {
     state = newState;
-    return hasHungOperation ? new CompletableFuture<>() : CompletableFuture.allOf();
+    return hasHungOperation ? hungOperation : CompletableFuture.allOf();
   }
 
   @Override
@@ -76,5 +81,12 @@ final class SimulatedApplication implements MemberListener {
   @Override
   public void addStatistics(Heartbeat.Builder heartbeat) {
     heartbeat.putConversionFailureCounts(FleetFixture.FORMAT, failureCountPerHeartbeat);
+  }
+
+  /** Makes the link to the store node one that this process uses. */
+  void connectToStore() {
+    transport
+        .openChannel(FleetFixture.STORE_NODE.address())
+        .send(SessionMethods.CHECK_PEER, Empty.getDefaultInstance());
   }
 }

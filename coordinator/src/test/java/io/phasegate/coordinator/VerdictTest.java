@@ -9,7 +9,6 @@ import io.phasegate.core.config.Address;
 import io.phasegate.membership.SessionMethods;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.Blocker;
-import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.EvictMembers;
 import io.phasegate.protocol.FleetState;
@@ -114,7 +113,7 @@ class VerdictTest extends FleetFixture {
   @Tag("B11")
   void pausedNodeIsExcludedAlthoughItsClientsCannotReachIt() {
     nodeProcesses.get(STORE_NODE.id()).pause();
-    applications.forEach(VerdictTest::connectToStore);
+    applications.forEach(SimulatedApplication::connectToStore);
     executeCommand(createStart(FORMAT, 2));
     assertThat(waitForPhase(Phase.STABLE)).isLessThan(SESSION_TIMEOUT.plusSeconds(1));
     assertThat(
@@ -145,7 +144,7 @@ class VerdictTest extends FleetFixture {
   @Test
   @Tag("B10")
   void linkThatFailsWhileProposalWaitsBlocksAdvance() {
-    connectToStore(applications.get(1));
+    applications.get(1).connectToStore();
     simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
     assertStartBlocked("web-0", "UNREACHABLE");
     simulation.runFor(Duration.ofSeconds(3));
@@ -158,7 +157,7 @@ class VerdictTest extends FleetFixture {
 
   @Test
   void linkThatFailsWhileExpandAwaitsAdoptionBlocksSwitch() {
-    connectToStore(applications.get(1));
+    applications.get(1).connectToStore();
     dropPushesAfterFirstRound(applications.get(0).process);
     executeCommand(createStart(FORMAT, 2));
     // The other sessions confirm the switch in this time.
@@ -273,7 +272,7 @@ class VerdictTest extends FleetFixture {
 
   @Test
   void partitionOfConfirmedLinkBlocksCommitThatWaitsForAnotherMember() {
-    connectToStore(applications.get(1));
+    applications.get(1).connectToStore();
     applications.get(0).process.pause();
     executeCommand(createStart(FORMAT, 2));
     simulation.runFor(Duration.ofMillis(500));
@@ -287,7 +286,7 @@ class VerdictTest extends FleetFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void partitionAfterCommitBlocksFenceAndCompletion(boolean afterFence) {
-    connectToStore(applications.get(1));
+    applications.get(1).connectToStore();
     applications.get(0).hasHungOperation = !afterFence;
     cache.unavailableShards.addAll(List.of(0, 1));
     long epoch = getStatus().getCompletedEpoch();
@@ -319,7 +318,7 @@ class VerdictTest extends FleetFixture {
 
   @Test
   void evictedProcessThatResumesWithoutCoordinatorBlocksAcrossLeaderChange() {
-    connectToStore(applications.get(0));
+    applications.get(0).connectToStore();
     applications.get(0).process.pause();
     waitForStatus(status -> status.getSessionCount() == applications.size() - 1);
     simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
@@ -375,10 +374,30 @@ class VerdictTest extends FleetFixture {
     waitForPhase(Phase.STABLE);
   }
 
-  private static void connectToStore(SimulatedApplication application) {
-    application
-        .transport
-        .openChannel(STORE_NODE.address())
-        .send(SessionMethods.CHECK_PEER, Empty.getDefaultInstance());
+  @Test
+  void externalServerThatLeaderCannotReachBlocks() {
+    table.unavailableShards.add(1);
+    assertStartBlocked("", "the leader cannot reach nodeId=table-server-2");
+    table.unavailableShards.clear();
+    waitForPhase(Phase.STABLE);
+  }
+
+  @Test
+  void evictedProcessThatExternalServerHearsBlocksHoweverManyEvictionsFollowed() {
+    SimulatedApplication resumed = applications.get(0);
+    resumed.table.announcedSessions = table.announcedSessions;
+    resumed.process.pause();
+    waitForStatus(status -> status.getSessionCount() == applications.size() - 1);
+    List<SimulatedApplication> batch =
+        IntStream.range(0, 1100).mapToObj(index -> startApplication("batch", NEW_BUILD)).toList();
+    batch.forEach(application -> application.process.pause());
+    executeCommand(createHostEviction("batch"));
+    simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
+    resumed.process.resume();
+    simulation.runFor(Duration.ofMillis(10));
+
+    assertStartBlocked("web-0", "PARTITIONED");
+    simulation.getNetwork().healPartitions();
+    waitForPhase(Phase.STABLE);
   }
 }

@@ -70,7 +70,7 @@ public final class ExternalLinks implements Links {
       if (pendingAnnouncements.add(announcement)) {
         server
             .store()
-            .announceSession(server.shard(), identity.getSessionId())
+            .announceSession(server.shard(), identity)
             .whenComplete((response, error) -> pendingAnnouncements.remove(announcement));
       }
     }

@@ -15,6 +15,7 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.InspectRecordResponse;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.RepairRecordRequest;
@@ -62,26 +63,31 @@ abstract class PostgresStore implements FencedStore {
 
   @Override
   public final CompletableFuture<Empty> checkLink(int shard) {
-    return queryNumbers(Sql.of("SELECT 1::bigint")).thenApply(rows -> Empty.getDefaultInstance());
+    return runControlQuery(Sql.of("SELECT 1"));
   }
 
   @Override
-  public final CompletableFuture<Empty> announceSession(int shard, long sessionId) {
-    return queryNumbers(
-            Sql.of(
-                "INSERT INTO phasegate.announced_sessions VALUES ($1) ON CONFLICT DO NOTHING RETURNING session_id",
-                sessionId))
-        .thenApply(rows -> Empty.getDefaultInstance());
+  public final CompletableFuture<Empty> announceSession(int shard, MemberIdentity identity) {
+    return runControlQuery(
+        Sql.of(
+            "INSERT INTO phasegate.announced_sessions VALUES ($1, $2) ON CONFLICT DO NOTHING RETURNING 1",
+            identity.getSessionId(),
+            identity.toByteArray()));
   }
 
   @Override
-  public final CompletableFuture<List<Long>> drainAnnouncedSessions(int shard) {
-    return queryNumbers(Sql.of("DELETE FROM phasegate.announced_sessions RETURNING session_id"));
-  }
-
-  private CompletableFuture<List<Long>> queryNumbers(Sql query) {
+  public final CompletableFuture<List<MemberIdentity>> drainAnnouncedSessions(int shard) {
     return callUnfenced(
-        CallClass.CONTROL, pipeline -> pipeline.commitQuery(query, row -> row.getLong(1)));
+        CallClass.CONTROL,
+        pipeline ->
+            pipeline.commitQuery(
+                Sql.of("DELETE FROM phasegate.announced_sessions RETURNING identity"),
+                row -> ResultColumns.readMessage(row, 1, MemberIdentity.parser())));
+  }
+
+  private CompletableFuture<Empty> runControlQuery(Sql query) {
+    return callUnfenced(CallClass.CONTROL, pipeline -> pipeline.commitTextQuery(query))
+        .thenApply(rows -> Empty.getDefaultInstance());
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.phasegate.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.store.conformance.TableConformance;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -28,13 +29,15 @@ class PostgresTableTest extends TableConformance {
 
   @Test
   void drainsEachAnnouncedSessionOnce() {
+    MemberIdentity first = MemberIdentity.newBuilder().setSessionId(-7).setHost("web-1").build();
+    MemberIdentity second = MemberIdentity.newBuilder().setSessionId(9).setProbePort(9000).build();
     awaitResult(getStore().checkLink(0));
-    awaitResult(getStore().announceSession(0, -7));
-    awaitResult(getStore().announceSession(0, -7));
-    awaitResult(getStore().announceSession(0, 9));
+    awaitResult(getStore().announceSession(0, first));
+    awaitResult(getStore().announceSession(0, first));
+    awaitResult(getStore().announceSession(0, second));
 
     assertThat(awaitResult(getStore().drainAnnouncedSessions(0)))
-        .containsExactlyInAnyOrder(-7L, 9L);
+        .containsExactlyInAnyOrder(first, second);
     assertThat(awaitResult(getStore().drainAnnouncedSessions(0))).isEmpty();
   }
 }

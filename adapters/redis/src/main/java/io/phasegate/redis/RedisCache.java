@@ -31,6 +31,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.InspectRecordResponse;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.RepairRecordRequest;
@@ -197,25 +198,28 @@ final class RedisCache implements CacheStore {
   }
 
   @Override
-  public CompletableFuture<Empty> announceSession(int shard, long sessionId) {
+  public CompletableFuture<Empty> announceSession(int shard, MemberIdentity identity) {
     return replicas
         .get(shard)
-        .runUnfenced(new FunctionCall("announce_session").addIdentifier(sessionId))
+        .runUnfenced(
+            new FunctionCall("announce_session")
+                .addIdentifier(identity.getSessionId())
+                .addMessage(identity))
         .thenApply(reply -> EMPTY);
   }
 
   @Override
-  public CompletableFuture<List<Long>> drainAnnouncedSessions(int shard) {
+  public CompletableFuture<List<MemberIdentity>> drainAnnouncedSessions(int shard) {
     return replicas
         .get(shard)
         .runUnfenced(new FunctionCall("drain_sessions"))
         .thenApply(
             reply -> {
-              List<Long> sessionIds = new ArrayList<>();
+              List<MemberIdentity> identities = new ArrayList<>();
               while (reply.hasRemaining()) {
-                sessionIds.add(reply.readIdentifier());
+                identities.add(reply.readMessage(MemberIdentity.parser()));
               }
-              return sessionIds;
+              return identities;
             });
   }
 

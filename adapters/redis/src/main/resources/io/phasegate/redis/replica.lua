@@ -406,11 +406,11 @@ local function run_operation(name, run_id, epoch, cluster_id, ...)
   elseif name == 'check_link' or name == 'check_memory' then
     return {}
   elseif name == 'announce_session' then
-    return {redis.call('HSET', ANNOUNCED_SESSIONS, (...), '')}
+    return {redis.call('HSET', ANNOUNCED_SESSIONS, ...)}
   elseif name == 'drain_sessions' then
-    local session_ids = redis.call('HKEYS', ANNOUNCED_SESSIONS)
+    local identities = redis.call('HVALS', ANNOUNCED_SESSIONS)
     redis.call('DEL', ANNOUNCED_SESSIONS)
-    return session_ids
+    return identities
   end
   local control = get_control(run_id)
   if not control then

@@ -25,6 +25,7 @@ import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.WriteOrder;
@@ -534,13 +535,15 @@ class RedisCacheTest extends CacheConformance {
 
   @Test
   void drainsEachAnnouncedSessionOnce() {
+    MemberIdentity first = MemberIdentity.newBuilder().setSessionId(-7).setHost("web-1").build();
+    MemberIdentity second = MemberIdentity.newBuilder().setSessionId(9).setProbePort(9000).build();
     awaitResult(getStore().checkLink(0));
-    awaitResult(getStore().announceSession(0, -7));
-    awaitResult(getStore().announceSession(0, -7));
-    awaitResult(getStore().announceSession(0, 9));
+    awaitResult(getStore().announceSession(0, first));
+    awaitResult(getStore().announceSession(0, first));
+    awaitResult(getStore().announceSession(0, second));
 
     assertThat(awaitResult(getStore().drainAnnouncedSessions(0)))
-        .containsExactlyInAnyOrder(-7L, 9L);
+        .containsExactlyInAnyOrder(first, second);
     assertThat(awaitResult(getStore().drainAnnouncedSessions(0))).isEmpty();
   }
 }

@@ -8,6 +8,7 @@ import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.membership.ExternalServer;
 import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.LinkCheck;
+import io.phasegate.protocol.MemberIdentity;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,13 +50,13 @@ public final class LinkMonitor {
       CoordinatorConfig config,
       Prober prober,
       List<ExternalServer> servers,
-      LongConsumer heardSessionListener) {
+      Consumer<MemberIdentity> announcementListener) {
     this.term = term;
     this.timing = new SessionTiming(config.sessionTimeout());
     this.pauseProber = new PauseProber(term, prober, config.probeEviction());
     this.servers =
         servers.stream()
-            .map(server -> new ServerPoller(term, server, heardSessionListener))
+            .map(server -> new ServerPoller(term, server, announcementListener))
             .toList();
     this.termStartId = term.getState().getTermCount() << TERM_SHIFT;
     this.termStartNanos = term.getNowNanos();

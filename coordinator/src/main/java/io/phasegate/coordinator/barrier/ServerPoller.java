@@ -3,7 +3,8 @@ package io.phasegate.coordinator.barrier;
 import io.phasegate.coordinator.log.LogCommand;
 import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.membership.ExternalServer;
-import java.util.function.LongConsumer;
+import io.phasegate.protocol.MemberIdentity;
+import java.util.function.Consumer;
 
 /**
  * Asks one external server which sessions have announced themselves. The answer is also the
@@ -12,14 +13,15 @@ import java.util.function.LongConsumer;
 final class ServerPoller {
   private final LeaderTerm term;
   private final ExternalServer server;
-  private final LongConsumer heardSessionListener;
+  private final Consumer<MemberIdentity> announcementListener;
   private long passedCheckId;
   private boolean polling;
 
-  ServerPoller(LeaderTerm term, ExternalServer server, LongConsumer heardSessionListener) {
+  ServerPoller(
+      LeaderTerm term, ExternalServer server, Consumer<MemberIdentity> announcementListener) {
     this.term = term;
     this.server = server;
-    this.heardSessionListener = heardSessionListener;
+    this.announcementListener = announcementListener;
   }
 
   String getServerId() {
@@ -43,11 +45,11 @@ final class ServerPoller {
         .store()
         .drainAnnouncedSessions(server.shard())
         .whenCompleteAsync(
-            (sessionIds, error) -> {
+            (identities, error) -> {
               polling = false;
               if (error == null) {
                 passedCheckId = Math.max(passedCheckId, checkId);
-                sessionIds.forEach(heardSessionListener::accept);
+                identities.forEach(announcementListener);
                 if (isEvicted()) {
                   term.appendCommand(LogCommand.newBuilder().setRestoredServerId(server.id()));
                 }

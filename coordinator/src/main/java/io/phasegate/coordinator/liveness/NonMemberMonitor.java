@@ -55,9 +55,13 @@ public final class NonMemberMonitor {
   public void recordHeartbeat(Member sender, Heartbeat heartbeat) {
     if (sender.isNode()) {
       heartbeat.getHeardSessionIdsList().forEach(this::recordHeardSession);
-      heartbeat.getAnnouncedProcessesList().stream()
-          .filter(NonMemberMonitor::hasProbeAddress)
-          .forEach(this::recordHeardProcess);
+      heartbeat.getAnnouncedProcessesList().forEach(this::recordAnnouncement);
+    }
+  }
+
+  public void recordAnnouncement(MemberIdentity identity) {
+    if (hasProbeAddress(identity)) {
+      recordHeardProcess(identity);
     }
   }
 
@@ -67,7 +71,7 @@ public final class NonMemberMonitor {
         && identity.getProbePort() <= 65535;
   }
 
-  public void recordHeardSession(long sessionId) {
+  private void recordHeardSession(long sessionId) {
     MemberIdentity evicted = members.getNonMembers().getEvictedSessions().get(sessionId);
     if (evicted == null) {
       detector.recordHeardByStore(sessionId);

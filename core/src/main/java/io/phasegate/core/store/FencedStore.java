@@ -10,6 +10,7 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.InspectRecordResponse;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.RepairRecordRequest;
@@ -63,12 +64,12 @@ public interface FencedStore extends AutoCloseable {
   }
 
   /** Records on an external server that a session runs but cannot reach the coordinator. */
-  default CompletableFuture<Empty> announceSession(int shard, long sessionId) {
+  default CompletableFuture<Empty> announceSession(int shard, MemberIdentity identity) {
     return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }
 
-  /** Removes and returns the session IDs that {@link #announceSession} has recorded. */
-  default CompletableFuture<List<Long>> drainAnnouncedSessions(int shard) {
+  /** Removes and returns the sessions that {@link #announceSession} has recorded. */
+  default CompletableFuture<List<MemberIdentity>> drainAnnouncedSessions(int shard) {
     return checkLink(shard).thenApply(unused -> List.of());
   }
 

@@ -110,6 +110,11 @@ class SafeguardTest {
             Property.P6,
             new MethodPatch("coordinator.barrier.LinkMonitor", "getMinFreshId", "return 1L;")),
         describeSafeguard(
+            "verdict on non-members",
+            Property.P6,
+            new MethodPatch(
+                "coordinator.liveness.NonMemberMonitor", "recordHeardProcess", "return;")),
+        describeSafeguard(
             "retry after a stale epoch",
             Property.P8,
             new MethodPatch(
