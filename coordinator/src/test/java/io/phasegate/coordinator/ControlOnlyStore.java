@@ -37,8 +37,9 @@ final class ControlOnlyStore extends StubStore {
   /** The views of one external server share this set. */
   Set<MemberIdentity> announcedSessions = new LinkedHashSet<>();
 
+  int quorumSize;
+
   private final List<ShardControlState> shards;
-  private final int quorumSize;
 
   ControlOnlyStore(int shardCount, int quorumSize) {
     this.shards =

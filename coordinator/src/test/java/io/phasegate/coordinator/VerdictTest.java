@@ -375,11 +375,19 @@ class VerdictTest extends FleetFixture {
   }
 
   @Test
-  void externalServerThatLeaderCannotReachBlocks() {
+  void externalServerThatLeaderCannotReachBlocksUntilEvictedAndCountsAgainOnReturn() {
+    table.quorumSize = 3;
     table.unavailableShards.add(1);
-    assertStartBlocked("", "the leader cannot reach nodeId=table-server-2");
+    applications.get(0).table.unavailableShards.add(1);
+    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
+    assertBlocked("", "the leader cannot reach nodeId=table-server-2");
+    executeCommand(AdminCommand.newBuilder().setEvict(EvictMembers.newBuilder().setInstance("table-server-2")));
+    waitForPhase(Phase.EXPANDED);
+
     table.unavailableShards.clear();
-    waitForPhase(Phase.STABLE);
+    simulation.runFor(Duration.ofSeconds(2));
+    executeCommand(TestRequests.createPromote(FORMAT));
+    assertBlocked("web-0", "cannot reach nodeId=table-server-2");
   }
 
   @Test
@@ -397,6 +405,18 @@ class VerdictTest extends FleetFixture {
     simulation.runFor(Duration.ofMillis(10));
 
     assertStartBlocked("web-0", "PARTITIONED");
+    simulation.getNetwork().healPartitions();
+    waitForPhase(Phase.STABLE);
+  }
+
+  @Test
+  void proxyThatAcceptsProbesDoesNotTurnPartitionIntoPause() {
+    COORDINATOR_HOSTS.forEach(simulation.getNetwork()::addProxy);
+    applications.get(1).process.pause();
+    simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
+
+    assertStartBlocked("web-0", "UNREACHABLE");
+    assertThat(getStatus().getSessionCount()).isEqualTo(applications.size() - 1);
     simulation.getNetwork().healPartitions();
     waitForPhase(Phase.STABLE);
   }

@@ -84,6 +84,7 @@ public final class MemberSession {
             .setIdentity(
                 identity.toBuilder()
                     .setProbePort(probePort.getAddress().port())
+                    .setClosedPort(probePort.getClosedPort())
                     .setNetworkId(probePort.getNetworkId()))
             .build();
     this.announcer =

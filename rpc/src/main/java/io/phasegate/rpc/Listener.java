@@ -12,6 +12,11 @@ public interface Listener extends AutoCloseable {
     return "";
   }
 
+  /** For a probe port, returns a port of the same host that refuses connections; otherwise 0. */
+  default int getClosedPort() {
+    return 0;
+  }
+
   /** Closes the socket and its accepted connections. */
   @Override
   void close();

@@ -68,7 +68,8 @@ public final class NonMemberMonitor {
   private static boolean hasProbeAddress(MemberIdentity identity) {
     return !identity.getHost().isBlank()
         && identity.getProbePort() > 0
-        && identity.getProbePort() <= 65535;
+        && identity.getProbePort() <= 65535
+        && Integer.toUnsignedLong(identity.getClosedPort()) <= 65535;
   }
 
   private void recordHeardSession(long sessionId) {

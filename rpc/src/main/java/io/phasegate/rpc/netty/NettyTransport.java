@@ -184,13 +184,13 @@ public final class NettyTransport implements Transport {
 
   @Override
   public Listener listenForProbes(Address address, long sessionId) {
-    return bindSocket(
+    return ProbeListener.reserveClosedPort(bindSocket(
         address,
         listener -> {},
         channel ->
             channel
                 .writeAndFlush(Unpooled.copyLong(sessionId))
-                .addListener(ChannelFutureListener.CLOSE));
+                .addListener(ChannelFutureListener.CLOSE)));
   }
 
   @Override
@@ -286,11 +286,6 @@ public final class NettyTransport implements Transport {
       @Override
       public Address getAddress() {
         return boundAddress;
-      }
-
-      @Override
-      public String getNetworkId() {
-        return NetworkNamespace.ID;
       }
 
       @Override

@@ -37,7 +37,16 @@ final class ProbeHandler extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-    // A reset after the handshake: the process ended while the connection was in its backlog.
-    result.complete(new ProbeResult.Refused());
+    context.close();
+  }
+
+  /**
+   * A paused process closes no connection. Either the process ended, and the next probe is refused,
+   * or a proxy accepted the connection and could not forward it.
+   */
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    result.complete(new ProbeResult.Unreachable());
   }
 }

@@ -1,5 +1,7 @@
 package io.phasegate.rpc.netty;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.StringValue;
@@ -183,6 +185,27 @@ class NettyTransportTest extends TransportFixture {
                       Duration.ofSeconds(2))
                   .join())
           .isEqualTo(new ProbeResult.Silent());
+    }
+  }
+
+  @Test
+  void closedPortOfProbeListenerRefuses() {
+    try (Listener probePort = server.listenForProbes(ANY_PORT, 1)) {
+      assertThat(client.probe(new Address(ANY_PORT.host(), probePort.getClosedPort()), TIMEOUT).join())
+          .isEqualTo(new ProbeResult.Refused());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void probeThatProxyClosesShowsNeitherPauseNorCrash(boolean resets) throws IOException {
+    try (ServerSocket proxy = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      CompletableFuture<ProbeResult> result = client.probe(new Address(ANY_PORT.host(), proxy.getLocalPort()), TIMEOUT);
+      try (Socket accepted = proxy.accept()) {
+        accepted.setSoLinger(resets, 0);
+      }
+
+      assertThat(result.join()).isEqualTo(new ProbeResult.Unreachable());
     }
   }
 

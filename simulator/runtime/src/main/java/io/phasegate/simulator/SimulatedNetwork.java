@@ -22,6 +22,7 @@ public final class SimulatedNetwork {
   private final Set<Link> rejectingLinks = new HashSet<>();
   private final Map<Address, SimulatedListener> listeners = new HashMap<>();
   private final List<Consumer<DeliveredCall>> callObservers = new ArrayList<>();
+  private final Set<String> proxiedHosts = new HashSet<>();
   private int nextEphemeralPort = 32768;
   private double lossRate;
   private double duplicateRate;
@@ -50,6 +51,15 @@ public final class SimulatedNetwork {
         dropTraffic(second, first);
       }
     }
+  }
+
+  /** Puts a transparent proxy on {@code host}, which accepts the probes that it cannot forward. */
+  public void addProxy(String host) {
+    proxiedHosts.add(host);
+  }
+
+  boolean hasProxy(String host) {
+    return proxiedHosts.contains(host);
   }
 
   /** Undoes {@link #dropTraffic} and {@link #rejectTraffic} for one direction of one link. */
