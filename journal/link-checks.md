@@ -21,6 +21,16 @@ cost sessions times nodes. A heard non-member is written to the log, because a t
 Freshness alone seemed enough. But a step that had waited for an eviction then committed on evidence from before it, which
 release 0.1 did not do; two existing tests failed. The end of a verdict now starts a new series of checks.
 
+Two holes remained after the first version, both found by rereading its documented limits:
+
+- PostgreSQL and Redis recorded only a session ID, which the leader looked up among the last 1,024 evictions. After more
+  evictions than that, a resumed process blocked nothing. They now record the whole identity.
+- A probe that a proxy accepted counted as a pause, even if the proxy then closed it, and a reset after the handshake as
+  a crash. Only `probeEviction: false` was safe. Comparing a member's source address with its advertised one was rejected,
+  because NAT would then disable eviction. Each member now reserves a closed port: a proxy that cannot reach the
+  member leaves that connection open too, and a kernel refuses it. It costs one socket per session and one more
+  connection attempt per silent probe. A proxy that forwards only the probe port is not detected while it holds the connection.
+
 ## Cost
 
 The first check of a round travels with the round's push, so a switch still takes three pushes to each session. The switch

@@ -381,7 +381,9 @@ class VerdictTest extends FleetFixture {
     applications.get(0).table.unavailableShards.add(1);
     executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
     assertBlocked("", "the leader cannot reach nodeId=table-server-2");
-    executeCommand(AdminCommand.newBuilder().setEvict(EvictMembers.newBuilder().setInstance("table-server-2")));
+    executeCommand(
+        AdminCommand.newBuilder()
+            .setEvict(EvictMembers.newBuilder().setInstance("table-server-2")));
     waitForPhase(Phase.EXPANDED);
 
     table.unavailableShards.clear();

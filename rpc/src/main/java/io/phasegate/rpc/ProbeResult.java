@@ -11,6 +11,8 @@ public sealed interface ProbeResult {
   /** The connection was refused, by the host or by a firewall. */
   record Refused() implements ProbeResult {}
 
-  /** The connection was neither accepted nor refused before the timeout, or was closed unanswered. */
+  /**
+   * The connection was neither accepted nor refused before the timeout, or was closed unanswered.
+   */
   record Unreachable() implements ProbeResult {}
 }

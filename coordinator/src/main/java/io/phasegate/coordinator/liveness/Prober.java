@@ -70,10 +70,15 @@ public final class Prober {
    * A transparent proxy accepts a connection before it has reached the member's kernel. It then
    * also accepts one to the member's closed port, and its acceptance shows no pause.
    */
-  private CompletableFuture<ProbeResult> verifySilence(MemberIdentity target, Duration probeTimeout) {
+  private CompletableFuture<ProbeResult> verifySilence(
+      MemberIdentity target, Duration probeTimeout) {
     return transport
         .probe(new Address(target.getHost(), target.getClosedPort()), probeTimeout)
-        .thenApply(result -> result instanceof ProbeResult.Silent ? new ProbeResult.Unreachable() : new ProbeResult.Silent());
+        .thenApply(
+            result ->
+                result instanceof ProbeResult.Silent
+                    ? new ProbeResult.Unreachable()
+                    : new ProbeResult.Silent());
   }
 
   /** Completes on the loop, as unreachable if {@code probeDelegate} does not report in time. */

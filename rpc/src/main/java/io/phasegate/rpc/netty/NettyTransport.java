@@ -184,13 +184,14 @@ public final class NettyTransport implements Transport {
 
   @Override
   public Listener listenForProbes(Address address, long sessionId) {
-    return ProbeListener.reserveClosedPort(bindSocket(
-        address,
-        listener -> {},
-        channel ->
-            channel
-                .writeAndFlush(Unpooled.copyLong(sessionId))
-                .addListener(ChannelFutureListener.CLOSE)));
+    return ProbeListener.reserveClosedPort(
+        bindSocket(
+            address,
+            listener -> {},
+            channel ->
+                channel
+                    .writeAndFlush(Unpooled.copyLong(sessionId))
+                    .addListener(ChannelFutureListener.CLOSE)));
   }
 
   @Override

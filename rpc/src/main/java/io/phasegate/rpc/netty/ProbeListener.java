@@ -26,7 +26,8 @@ final class ProbeListener implements Listener {
       listener.unusedSocket.bind(new InetSocketAddress(host, 0));
     } catch (IOException e) {
       listener.close();
-      throw new PhasegateException(ErrorCode.UNAVAILABLE, "cannot bind a port of host=" + host + ": " + e);
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE, "cannot bind a port of host=" + host + ": " + e);
     }
     return listener;
   }

@@ -1,7 +1,5 @@
 package io.phasegate.rpc.netty;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.StringValue;
@@ -29,6 +27,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NettyTransportTest extends TransportFixture {
   private final Transport server = createTransport(null);
@@ -191,7 +191,8 @@ class NettyTransportTest extends TransportFixture {
   @Test
   void closedPortOfProbeListenerRefuses() {
     try (Listener probePort = server.listenForProbes(ANY_PORT, 1)) {
-      assertThat(client.probe(new Address(ANY_PORT.host(), probePort.getClosedPort()), TIMEOUT).join())
+      assertThat(
+              client.probe(new Address(ANY_PORT.host(), probePort.getClosedPort()), TIMEOUT).join())
           .isEqualTo(new ProbeResult.Refused());
     }
   }
@@ -200,7 +201,8 @@ class NettyTransportTest extends TransportFixture {
   @ValueSource(booleans = {false, true})
   void probeThatProxyClosesShowsNeitherPauseNorCrash(boolean resets) throws IOException {
     try (ServerSocket proxy = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
-      CompletableFuture<ProbeResult> result = client.probe(new Address(ANY_PORT.host(), proxy.getLocalPort()), TIMEOUT);
+      CompletableFuture<ProbeResult> result =
+          client.probe(new Address(ANY_PORT.host(), proxy.getLocalPort()), TIMEOUT);
       try (Socket accepted = proxy.accept()) {
         accepted.setSoLinger(resets, 0);
       }

@@ -75,7 +75,9 @@ final class SimulatedTransport implements Transport {
     }
     if (!network.isReachable(process.getHost(), address.host())
         || !network.isReachable(address.host(), process.getHost())) {
-      return network.hasProxy(process.getHost()) ? new ProbeResult.Silent() : new ProbeResult.Unreachable();
+      return network.hasProxy(process.getHost())
+          ? new ProbeResult.Silent()
+          : new ProbeResult.Unreachable();
     }
     SimulatedListener listener = network.findListener(address);
     return listener == null ? new ProbeResult.Refused() : listener.answerProbe();
