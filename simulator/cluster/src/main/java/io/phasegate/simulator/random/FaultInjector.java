@@ -1,5 +1,6 @@
 package io.phasegate.simulator.random;
 
+import io.phasegate.protocol.FleetState;
 import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.cluster.SimulatedCluster;
@@ -32,6 +33,7 @@ final class FaultInjector {
     PARTITION,
     ONE_WAY_PARTITION,
     COORDINATOR_PARTITION,
+    LEADER_PARTITION_AT_COMMIT,
     NETWORK_SPLIT,
     MESSAGE_LOSS,
     MESSAGE_DELAY,
@@ -48,6 +50,7 @@ final class FaultInjector {
   private final List<Kind> kinds;
   private final List<SimulatedNode> targetNodes;
   private final int maxFaultCount;
+  private boolean partitionsAtCommit;
 
   FaultInjector(
       RunContext run, SimulatedCluster cluster, Checkers checkers, Deployment deployment) {
@@ -69,6 +72,16 @@ final class FaultInjector {
             ? cluster.getNodes()
             : NodeGroups.listGroup(cluster, run.drawElement(cluster.getNodes()));
     maxFaultCount = run.random.nextInt(1, 6);
+    checkers.fleet.addChecker(
+        new Checker() {
+          @Override
+          public void onCommit(FleetState state, boolean isForward) {
+            if (isForward && partitionsAtCommit) {
+              partitionsAtCommit = false;
+              partitionShardLeader();
+            }
+          }
+        });
   }
 
   void injectFault() {
@@ -109,6 +122,7 @@ final class FaultInjector {
       case PARTITION -> network.partitionHost(process.getHost(), /* isOneWay= */ false);
       case ONE_WAY_PARTITION -> network.partitionHost(process.getHost(), /* isOneWay= */ true);
       case COORDINATOR_PARTITION -> network.cutFromCoordinator(application.getHost());
+      case LEADER_PARTITION_AT_COMMIT -> partitionsAtCommit = true;
       case NETWORK_SPLIT -> network.splitNetwork();
       case MESSAGE_LOSS -> network.disturbMessages(run.random.nextDouble(0.01, 0.15), 0.3);
       case MESSAGE_DELAY -> network.delayMessages();
@@ -117,7 +131,22 @@ final class FaultInjector {
     checkers.health.updateHealth();
   }
 
+  /** The election delays the fence with no verdict, so only a later link check shows the fault. */
+  private void partitionShardLeader() {
+    List<String> leaderIds =
+        checkers.replication.listLeaderIds().stream()
+            .filter(nodeId -> !NodeGroups.isCoordinatorHost(nodeId))
+            .toList();
+    if (!leaderIds.isEmpty()) {
+      SimulatedNode leader = cluster.getNode(run.drawElement(leaderIds));
+      network.cutLinksForSeveralSeconds(
+          leader.getId(),
+          NodeGroups.listGroup(cluster, leader).stream().filter(peer -> !peer.equals(leader)).map(SimulatedNode::getId).toList());
+    }
+  }
+
   void endAllFaults() {
+    partitionsAtCommit = false;
     active.endAllFaults();
   }
 
@@ -149,7 +178,7 @@ final class FaultInjector {
     active.addFault(
         cluster.getConfig().coordinator().sessionTimeout().plusSeconds(3),
         () -> {
-          network.cutFromCoordinator(process.getHost());
+          network.cutLinksForSeveralSeconds(process.getHost(), network.listCoordinatorHosts());
           resume.run();
         });
   }

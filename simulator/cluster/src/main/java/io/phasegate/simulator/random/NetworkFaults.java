@@ -18,7 +18,16 @@ record NetworkFaults(
 
   void cutFromCoordinator(String host) {
     active.addFault(
-        cutOneWay(List.of(host), hosts.stream().filter(NodeGroups::isCoordinatorHost).toList()));
+        cutOneWay(List.of(host), listCoordinatorHosts()));
+  }
+
+  /** Cuts both directions, for long enough that steps can finish meanwhile. */
+  void cutLinksForSeveralSeconds(String host, List<String> peers) {
+    active.addFault(run.drawDuration(3000, 10_000), cutBothWays(List.of(host), peers));
+  }
+
+  List<String> listCoordinatorHosts() {
+    return hosts.stream().filter(NodeGroups::isCoordinatorHost).toList();
   }
 
   void splitNetwork() {

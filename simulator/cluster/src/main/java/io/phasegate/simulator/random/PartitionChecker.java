@@ -30,6 +30,7 @@ final class PartitionChecker implements Checker {
   private final StepParticipants step;
   private final Partitions partitions;
   private final List<SimulatedNode> relays;
+  private final Duration sessionTimeout;
   private final Map<Link, Long> firstUseNanos = new HashMap<>();
 
   /** The times of the calls that non-members made on each link. */
@@ -46,7 +47,8 @@ final class PartitionChecker implements Checker {
       FleetObserver fleet,
       StepParticipants step,
       Partitions partitions,
-      List<SimulatedNode> relays) {
+      List<SimulatedNode> relays, Duration sessionTimeout) {
+    this.sessionTimeout = sessionTimeout;
     this.run = run;
     this.fleet = fleet;
     this.step = step;
@@ -152,7 +154,7 @@ final class PartitionChecker implements Checker {
     return (process.everRegistered || process.build == null)
         && process.hasRunSince(sinceNanos)
         && process.lastCoordinatorCallNanos
-            < sinceNanos - CoordinatorConfig.DEFAULT_SESSION_TIMEOUT.toNanos()
+            < sinceNanos - sessionTimeout.toNanos()
         && partitions.isCutSince(process.process.getHost(), leaderHost, sinceNanos)
         && members.stream()
                 .filter(node -> node.build == null && node.hasRunSince(sinceNanos))
