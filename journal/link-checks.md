@@ -33,5 +33,15 @@ Two holes remained after the first version, both found by rereading its document
 
 ## Cost
 
-The first check of a round travels with the round's push, so a switch still takes three pushes to each session. The switch
-delay has not been measured on real processes.
+The first check of a round travels with the round's push, so a switch still takes three pushes to each session.
+
+One run of `barrier-latency`, at a load average of 19 to 54 on 32 shared cores, had a switch delay of 105 ms at least, a
+median of 439 ms and a p99 of 2,708 ms. The medians of the stages were 110 ms for Confirm, 121 ms for Adopt and 17 ms for
+Fence. Release 0.1 had a median of 59 to 66 ms and a p99 of 144 to 211 ms on an idle machine. No run of the earlier code
+had the same load, so the share of the link checks is unknown, and the target of 250 ms is not shown to hold.
+
+## Simulation
+
+Random runs almost never noticed a missing expiry of evidence (once in about 600 seeds), because nearly every slow step
+has a verdict, whose end starts a new series of checks. Cutting a shard's leader from its replicas at a commit delays
+the step without one. The checker for non-members assumed the default session timeout, which few runs outlast.

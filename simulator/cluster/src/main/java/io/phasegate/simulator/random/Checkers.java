@@ -37,7 +37,13 @@ final class Checkers {
     staleWrites = fleet.addChecker(new StaleWriteChecker(run, fleet));
     cache = new CacheChecker(run, health);
     fleet.addChecker(
-        new PartitionChecker(run, fleet, step, partitions, NodeGroups.listRelays(cluster), cluster.getConfig().coordinator().sessionTimeout()));
+        new PartitionChecker(
+            run,
+            fleet,
+            step,
+            partitions,
+            NodeGroups.listRelays(cluster),
+            cluster.getConfig().coordinator().sessionTimeout()));
     confirmation = fleet.addChecker(new ConfirmationChecker(run, fleet, step));
     availability = fleet.addChecker(new AvailabilityChecker(run, fleet, health));
   }

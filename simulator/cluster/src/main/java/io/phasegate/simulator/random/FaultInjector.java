@@ -141,7 +141,10 @@ final class FaultInjector {
       SimulatedNode leader = cluster.getNode(run.drawElement(leaderIds));
       network.cutLinksForSeveralSeconds(
           leader.getId(),
-          NodeGroups.listGroup(cluster, leader).stream().filter(peer -> !peer.equals(leader)).map(SimulatedNode::getId).toList());
+          NodeGroups.listGroup(cluster, leader).stream()
+              .filter(peer -> !peer.equals(leader))
+              .map(SimulatedNode::getId)
+              .toList());
     }
   }
 

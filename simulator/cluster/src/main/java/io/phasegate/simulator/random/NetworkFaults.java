@@ -17,8 +17,7 @@ record NetworkFaults(
   }
 
   void cutFromCoordinator(String host) {
-    active.addFault(
-        cutOneWay(List.of(host), listCoordinatorHosts()));
+    active.addFault(cutOneWay(List.of(host), listCoordinatorHosts()));
   }
 
   /** Cuts both directions, for long enough that steps can finish meanwhile. */

@@ -2,7 +2,6 @@ package io.phasegate.simulator.random;
 
 import io.phasegate.consensus.protocol.NodePing;
 import io.phasegate.coordinator.log.LogCommand;
-import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.RegisterRequest;
@@ -47,7 +46,8 @@ final class PartitionChecker implements Checker {
       FleetObserver fleet,
       StepParticipants step,
       Partitions partitions,
-      List<SimulatedNode> relays, Duration sessionTimeout) {
+      List<SimulatedNode> relays,
+      Duration sessionTimeout) {
     this.sessionTimeout = sessionTimeout;
     this.run = run;
     this.fleet = fleet;
@@ -153,8 +153,7 @@ final class PartitionChecker implements Checker {
     long sinceNanos = windowStartNanos - WINDOW_NANOS;
     return (process.everRegistered || process.build == null)
         && process.hasRunSince(sinceNanos)
-        && process.lastCoordinatorCallNanos
-            < sinceNanos - sessionTimeout.toNanos()
+        && process.lastCoordinatorCallNanos < sinceNanos - sessionTimeout.toNanos()
         && partitions.isCutSince(process.process.getHost(), leaderHost, sinceNanos)
         && members.stream()
                 .filter(node -> node.build == null && node.hasRunSince(sinceNanos))
