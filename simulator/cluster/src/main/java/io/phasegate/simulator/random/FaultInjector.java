@@ -131,7 +131,7 @@ final class FaultInjector {
     checkers.health.updateHealth();
   }
 
-  /** The election delays the fence with no verdict, so only a later link check shows the fault. */
+  /** Delays the fence by over 1 s with no verdict, so only a later link check shows the fault. */
   private void partitionShardLeader() {
     List<String> leaderIds =
         checkers.replication.listLeaderIds().stream()
@@ -139,12 +139,13 @@ final class FaultInjector {
             .toList();
     if (!leaderIds.isEmpty()) {
       SimulatedNode leader = cluster.getNode(run.drawElement(leaderIds));
-      network.cutLinksForSeveralSeconds(
-          leader.getId(),
+      List<String> followerIds =
           NodeGroups.listGroup(cluster, leader).stream()
               .filter(peer -> !peer.equals(leader))
               .map(SimulatedNode::getId)
-              .toList());
+              .toList();
+      network.cutLinksForSeveralSeconds(leader.getId(), followerIds);
+      active.addFault(run.drawDuration(1000, 1500), network.cutBothWays(followerIds, followerIds));
     }
   }
 

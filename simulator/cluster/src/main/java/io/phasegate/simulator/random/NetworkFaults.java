@@ -69,7 +69,7 @@ record NetworkFaults(
         : partitions.cutLinks(second, first, resets);
   }
 
-  private Runnable cutBothWays(List<String> first, List<String> second) {
+  Runnable cutBothWays(List<String> first, List<String> second) {
     List<Runnable> repairs =
         List.of(
             partitions.cutLinks(first, second, false), partitions.cutLinks(second, first, false));
