@@ -43,5 +43,6 @@ had the same load, so the share of the link checks is unknown, and the target of
 ## Simulation
 
 Random runs almost never noticed a missing expiry of evidence (once in about 600 seeds), because nearly every slow step
-has a verdict, whose end starts a new series of checks. Cutting a shard's leader from its replicas at a commit delays
-the step without one. The checker for non-members assumed the default session timeout, which few runs outlast.
+has a verdict, whose end starts a new series of checks. Cutting a shard's leader from its replicas at a commit was not
+enough. With the election also delayed by over 1 s, three of the first 14 seeds notice it.
+The checker for non-members assumed the default session timeout, which few runs outlast.
