@@ -39,7 +39,9 @@ A merge that changes no file keeps these commits. Cherry-pick them; none has pas
 No adapter implements `FencedStore.checkHealth`, and no codec `Codec.describeEncodings`. So the extended fingerprint covers nothing more than the old one, yet
 the coordinator pins it. If this code is released, restoring the stored-value checks changes pinned values, and needs a migration.
 
-## A design for recovery from older state (not built)
+## A design for recovery from older state
+
+[recovery-generation.md](recovery-generation.md) describes what was built from it.
 
 `trust-disk` raises the Raft term to the next multiple of 2^20, and a shard whose state is from a lower multiple refuses fenced operations. PostgreSQL does the
 same after its system identifier or a table's OID changes, or if its fence is below the completed epoch. The leader then commits a new generation, clears the

@@ -52,17 +52,20 @@ abstract class RecoveryFixture extends QueueFixture {
     cluster.getNode(group + "-3").restart(image.createImage());
     simulation.runFor(Duration.ofSeconds(3));
     for (int number = 3; number > 0; number--) {
-      String nodeId = group + "-" + number;
-      if (cluster.getNode(nodeId).findUnreadyReason().orElse("").contains("trust-disk")) {
-        simulation.awaitResult(
-            operator
-                .openChannel(cluster.getNode(nodeId).getAddress())
-                .call(
-                    RaftMethods.TRUST_DISK,
-                    TrustDiskRequest.newBuilder().setOperator("ana").setReason("lost").build(),
-                    Duration.ofSeconds(5)));
-        simulation.runFor(Duration.ofSeconds(1));
-      }
+      trustDiskIfWaiting(group + "-" + number);
+    }
+  }
+
+  void trustDiskIfWaiting(String nodeId) {
+    if (cluster.getNode(nodeId).findUnreadyReason().orElse("").contains("trust-disk")) {
+      simulation.awaitResult(
+          operator
+              .openChannel(cluster.getNode(nodeId).getAddress())
+              .call(
+                  RaftMethods.TRUST_DISK,
+                  TrustDiskRequest.newBuilder().setOperator("ana").setReason("lost").build(),
+                  Duration.ofSeconds(5)));
+      simulation.runFor(Duration.ofSeconds(1));
     }
   }
 

@@ -70,6 +70,7 @@ class RecoveryTest extends RecoveryFixture {
 
     trustImage("table", image);
     assertThatThrownBy(() -> commitOldVersion(oldEpoch)).hasMessageContaining("older state");
+    assertThat(cluster.getNode("table-3").findUnreadyReason().orElse("")).contains("older state");
     cluster.getCoordinatorNodes().forEach(SimulatedNode::restart);
     awaitRecovery();
 
@@ -150,6 +151,28 @@ class RecoveryTest extends RecoveryFixture {
     checkCachedRows(worker);
 
     images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
+    awaitRecovery();
+
+    checkMessages(worker);
+    checkCachedRows(worker);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"table", "queue"})
+  void restoresOneStoreFromItsBackupAsTheRunbookStates(String group) {
+    checkMessages(worker);
+    Map<String, SimulatedDisk> images = createAllImages(group);
+    checkMessages(worker);
+    checkCachedRows(worker);
+    images.keySet().forEach(nodeId -> cluster.getNode(nodeId).getProcess().kill());
+    cluster.getCoordinatorNodes().forEach(SimulatedNode::restart);
+
+    images.forEach(
+        (nodeId, image) -> {
+          cluster.getNode(nodeId).restart(image);
+          simulation.runFor(Duration.ofSeconds(3));
+          trustDiskIfWaiting(nodeId);
+        });
     awaitRecovery();
 
     checkMessages(worker);

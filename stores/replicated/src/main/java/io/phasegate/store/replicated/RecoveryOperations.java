@@ -15,6 +15,9 @@ import io.phasegate.protocol.ResumeShardRequest;
  * it. Its fence and its counters may be below values that other stores and clients have seen.
  */
 final class RecoveryOperations {
+  static final String SUSPENSION_REASON =
+      "the shard was recovered from older state, and waits for the coordinator to resume it";
+
   private RecoveryOperations() {}
 
   /** Throws UNAVAILABLE if the shard is suspended, unless {@code request} is part of a recovery. */
@@ -23,9 +26,7 @@ final class RecoveryOperations {
         && !(request instanceof RaiseFenceRequest
             || request instanceof RecoveryStateRequest
             || request instanceof ResumeShardRequest)) {
-      throw new PhasegateException(
-          ErrorCode.UNAVAILABLE,
-          "the shard was recovered from older state, and waits for the coordinator to resume it");
+      throw new PhasegateException(ErrorCode.UNAVAILABLE, SUSPENSION_REASON);
     }
   }
 

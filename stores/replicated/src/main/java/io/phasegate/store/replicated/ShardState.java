@@ -33,7 +33,7 @@ final class ShardState {
   private RecentChanges recentChanges;
 
   /** That of the entry that was applied last, or is being applied. */
-  private int recoveryId;
+  private volatile int recoveryId;
 
   ShardState(KeyValueStorage storage) {
     this.storage = storage;
@@ -103,6 +103,7 @@ final class ShardState {
     this.recoveryId = recoveryId;
   }
 
+  /** Thread-safe. */
   boolean isSuspended() {
     return recoveryId != control.getRecoveryId();
   }

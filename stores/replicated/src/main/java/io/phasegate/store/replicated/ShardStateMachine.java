@@ -46,6 +46,11 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
   }
 
   /** Thread-safe. */
+  boolean isSuspended() {
+    return state.isSuspended();
+  }
+
+  /** Thread-safe. */
   int getLagMillis() {
     return storage.getLagMillis();
   }

@@ -111,7 +111,15 @@ public final class StoreNode implements NodeService {
 
   @Override
   public Optional<String> findUnreadyReason() {
-    return raftHost.findUnreadyReason();
+    return raftHost.findUnreadyReason().or(this::findSuspendedShard);
+  }
+
+  private Optional<String> findSuspendedShard() {
+    return replicas.entrySet().stream()
+        .filter(entry -> entry.getValue().stateMachine().isSuspended())
+        .map(Map.Entry::getKey)
+        .min(Integer::compare)
+        .map(shard -> "group=" + shard + ": " + RecoveryOperations.SUSPENSION_REASON);
   }
 
   @Override
