@@ -55,6 +55,7 @@ class RandomRecoveryTest {
     void runRounds() {
       putPaymentRows(worker);
       for (int round = 0; round < ROUND_COUNT; round++) {
+        worker.enqueuePayments(List.of(new Payment("backlog-" + round, 1, "")));
         GROUPS.forEach(group -> images.add(new Image(group, createImage(group))));
         checkPromises();
         issueCommand();
@@ -101,6 +102,7 @@ class RandomRecoveryTest {
     private void checkPromises() {
       checkCachedRows(worker);
       checkMessages(worker);
+      assertThat(countPendingMessages("payments")).as("pendingCount").isZero();
       FleetState fence = listRecoveryStates().get(0).getFence();
       List<Integer> liveVersions = fence.getFormatsOrThrow(FORMAT).getLiveVersionsList();
       assertThat(contracted && liveVersions.contains(1)).as("version=1 is live again").isFalse();

@@ -99,6 +99,19 @@ class RecoveryTest extends RecoveryFixture {
   }
 
   @Test
+  void removesMessagesThatALostDeliveryHadAcknowledged() {
+    worker.enqueuePayments(List.of(new Payment("alice", 1, ""), new Payment("bob", 1, "")));
+    SimulatedDisk image = createImage("queue");
+    checkMessages(worker);
+
+    recoverFromImage("queue", image);
+    checkMessages(worker);
+
+    assertThat(countPendingMessages("payments")).isZero();
+    assertThat(List.of(worker.getBalance("alice"), worker.getBalance("bob"))).containsOnly(101L);
+  }
+
+  @Test
   void findsTheStepOfALostDeliveryUnderAnotherKey() {
     worker.enqueuePayments(List.of(PAYMENT));
     SimulatedDisk image = createImage("queue");

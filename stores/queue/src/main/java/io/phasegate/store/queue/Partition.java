@@ -3,6 +3,7 @@ package io.phasegate.store.queue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.phasegate.core.Limits;
+import io.phasegate.core.store.Generations;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.protocol.ConsumerProfile;
 import io.phasegate.protocol.DeadLetterEntry;
@@ -141,7 +142,7 @@ final class Partition {
    */
   QueuedMessage countLostDeliveries(QueuedMessage message) {
     long floor = transaction.getSequenceFloor();
-    int minDeliveryCount = (int) (floor >> Integer.SIZE);
+    int minDeliveryCount = Generations.getDeliveryCountFloor(floor);
     return message.getSequence() < floor && message.getDeliveryCount() < minDeliveryCount
         ? message.toBuilder().setDeliveryCount(minDeliveryCount).build()
         : message;

@@ -1,0 +1,48 @@
+# Recovery from older state
+
+**Problem.** After `trust-disk` on an older disk, counters restarted below values that other stores remembered. 50 of 50 new follow-ups
+vanished as duplicates, 20 of 20 cached reads were stale, a contracted version was accepted, and new messages fell behind the inbox watermark.
+With the term jump and the monitor removed, 13 of the first 15 cases of `RecoveryTest` fail.
+
+## Design
+
+1. `trust-disk` raises the Raft term to the next multiple of 2^20. A state machine that meets an entry of another multiple than the one it has stored is suspended.
+2. The leader polls each table and queue shard once a second. For suspended ones it commits the first epoch of the next generation (a multiple of 1,000,000), and discards all zero counts.
+3. When that step is complete, it resumes them. Revisions, outbox and queue sequences and producer IDs continue from generation x 2^48.
+4. A suspended coordinator reads every shard's fence, adopts the highest, rebuilds the changes from it and skips two generations.
+
+| Decision | Alternatives | Why |
+|---|---|---|
+| The term marks the recovery | A flag on the trusted node; a command from the next leader | The next leader may be another replica, and requests that queue during the election would precede the command |
+| The coordinator numbers generations | The term's multiple; the wall clock | Trusting one image twice gives the same term twice. The promises use no clock |
+| The generation is part of the epoch | A separate field | Sessions ignore lower epochs, so a recovered coordinator needs the jump anyway, and every header then carries the generation |
+| Table-backed entries get new keys, in two steps | A purge on each replica; the generation in the entry's revision | A read takes the newest entry of a majority, so one replica that missed a purge would return a lost row. Stamped revisions let the invalidation of an older epoch lose against a newer stamp. New keys need no change in any cache |
+| A shard resumes after the step is complete | At the commit | Every other shard then remembers the generation, and no reader uses the old keys. The cost is that one unavailable shard delays the others |
+| The history position stays | A jump | Its keys contain the driver's random ID, so a lower position is safe. A client only forgets its cached position |
+| Older messages get a delivery count of generation x 2^16 | Leave it | A lost delivery may have committed a step under another key. The jump makes the next delivery fence every table shard, which is slow for a large backlog |
+| A recovered coordinator pauses every change | Continue | A lost rollback could be overtaken by a contract |
+| A contracted version stays contracted | Make it live again | That would refuse every running build without its codec. The backfill converts such records if a worker has the codec |
+
+The alternatives were reasoned, not built. The data path gains two comparisons per request; that was not measured.
+
+## Wrong guesses
+
+- That only counters in stores mattered. Members remember round and link check IDs, and cache replicas start numbers, all derived from the coordinator's term count. Shards remember
+  proposal IDs. A conversion's scan token from the lost state would have skipped its lookups.
+- That the first tests were enough. Their images held no pending message. A message that a lost delivery had acknowledged was superseded by the watermark and postponed forever.
+  A consumer now acknowledges it.
+
+## Checks
+
+`RandomRecoveryTest` passed 200 seeds. One run with 12 real processes and the CLI recovered the table, the queue, the coordinator, all three, and
+an empty coordinator, under one running application. After each: 0 stale reads, 0 repeated revisions, and 50 of 50 messages and follow-ups applied once.
+
+`MalformedRequestTest` sent generated requests of every client method to both stores, for 40 seeds of 300 rounds. None stopped a replica. An injected exception is found in each run.
+
+## Open
+
+- Replicas that are all restored from images look like a restart, so the runbook requires `trust-disk`. Without it, the leader still notices a fence that is too low or too high, or
+  a command sequence that fell during its term, but up to a few seconds late.
+- If the coordinator, all shards and the cache return to a state from before an earlier recovery, nothing remembers that generation, and it is used again.
+- The coordinator assumes that at most 4,096 leader changes are lost per skipped generation.
+- A recovered queue shard never deletes the records of its earlier producers, at most a million.
