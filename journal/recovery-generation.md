@@ -41,8 +41,8 @@ an empty coordinator, under one running application. After each: 0 stale reads, 
 
 ## Open
 
-- Replicas that are all restored from images look like a restart, so the runbook requires `trust-disk`. Without it, the leader still notices a fence that is too low or too high, or
-  a command sequence that fell during its term, but up to a few seconds late.
+- Replicas that are all restored from images look like a restart, so the runbook requires `trust-disk`. Without it, the leader still notices a fence that is too low or too high, a few
+  seconds late, but not a store that is restored within one epoch.
 - If the coordinator, all shards and the cache return to a state from before an earlier recovery, nothing remembers that generation, and it is used again.
 - The coordinator assumes that at most 4,096 leader changes are lost per skipped generation.
 - A recovered queue shard never deletes the records of its earlier producers, at most a million.

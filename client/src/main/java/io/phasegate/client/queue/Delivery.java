@@ -3,6 +3,7 @@ package io.phasegate.client.queue;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Futures;
+import io.phasegate.core.store.Generations;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.protocol.Envelope;
@@ -43,6 +44,12 @@ final class Delivery {
   private final Set<Integer> stepShards = new TreeSet<>();
   private boolean earlierShardsKnown;
   private boolean ended;
+
+  /**
+   * A recovered queue shard delivers messages again that the inbox knows as settled, and only an
+   * acknowledgement removes them. If a later delivery superseded this one, the shard ignores it.
+   */
+  private boolean supersededAfterRecovery;
 
   Delivery(
       QueueClient client,
@@ -145,6 +152,9 @@ final class Delivery {
   /** Refuses later commits, and returns the settlement. */
   synchronized Settlement.Builder endDelivery(Settlement.Action action) {
     ended = true;
+    if (supersededAfterRecovery) {
+      return createSettlement(Settlement.Action.ACKNOWLEDGE);
+    }
     Settlement.Builder settlement = createSettlement(action);
     return action == Settlement.Action.ACKNOWLEDGE
         ? settlement
@@ -199,6 +209,7 @@ final class Delivery {
 
   private synchronized void addCommittedSteps(int shard, FenceDeliveriesResponse response) {
     if (response.getSuperseded()) {
+      supersededAfterRecovery = Generations.isAboveLostDeliveries(message.getDeliveryCount());
       throw new MessageSettledException(getMessageId());
     }
     response.getCommittedStepsList().forEach(step -> shardsByCommittedStep.put(step, shard));

@@ -2,7 +2,6 @@ package io.phasegate.client.queue;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
-import io.phasegate.core.store.Generations;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.protocol.ConsumerProfile;
 import io.phasegate.protocol.ConsumerRequirement;
@@ -134,19 +133,8 @@ final class MessageReceiver<T> {
         .exceptionally(
             fenceError -> {
               reportFailure(fenceError);
-              return isSettledInLostState(delivery, fenceError)
-                  ? delivery.endDelivery(Settlement.Action.ACKNOWLEDGE).build()
-                  : postponeMessage(delivery);
+              return postponeMessage(delivery);
             });
-  }
-
-  /**
-   * A recovered queue shard delivers messages again that the inbox knows as settled. If a later
-   * delivery is what superseded this one instead, the shard ignores this one's acknowledgement.
-   */
-  private static boolean isSettledInLostState(Delivery delivery, Throwable fenceError) {
-    return Generations.isAboveLostDeliveries(delivery.getDeliveryCount())
-        && PhasegateException.from(fenceError).getCause() instanceof MessageSettledException;
   }
 
   private CompletableFuture<Settlement> runHandler(Delivery delivery) {
