@@ -35,6 +35,13 @@ class ReplicaCommandTest {
             "replica trust-disk " + nodeId + " --reason disks-lost --accept-data-loss");
       }
 
+      // Only the stores' fences can show that the trusted disk lacks no epoch.
+      assertThat(cluster.runCommand("status --timeout 2s").exitCode())
+          .isNotEqualTo(ExitCode.SUCCESS);
+      cluster.config.stores().values().stream()
+          .flatMap(store -> store.nodes().stream())
+          .forEach(node -> cluster.startNode(node.id()));
+
       assertThat(cluster.runSuccessfully("status")).contains("rating: writes v1");
       assertThat(dataDirectory.resolve(emptiedId).resolve("raft/audit.log"))
           .content()
