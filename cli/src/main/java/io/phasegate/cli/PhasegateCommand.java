@@ -47,6 +47,7 @@ public final class PhasegateCommand {
           DeadLettersCommand.class,
           WorkerCommand.class,
           JobCommand.class,
+          RemoveCommand.class,
           ResidualsCommand.class,
           PlanCommand.class,
           ManifestCommand.class,

@@ -226,11 +226,18 @@ final class StatusText {
             queue.getQueue(),
             queue.getPendingCount(),
             queue.getDeadLetterCount(),
-            queue.getDecodable() ? "" : "; no running build can decode this format",
+            describeMissingConsumer(queue),
             new TreeMap<>(queue.getWaitingCountsMap())
                 .entrySet().stream()
                     .map(group -> "; %,d wait for %s".formatted(group.getValue(), group.getKey()))
                     .collect(Collectors.joining()));
+  }
+
+  private static String describeMissingConsumer(QueueStatus queue) {
+    if (!queue.getDecodable()) {
+      return "; no running build can decode this format";
+    }
+    return queue.getConsumerServicesCount() == 0 ? "; no running build consumes it" : "";
   }
 
   private static String formatCapability(FormatCapability capability) {

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.phasegate.client.Phasegate;
+import io.phasegate.client.queue.ConsumerOptions;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.harness.servers.PostgresServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +95,73 @@ class DataCommandsTest {
                     assertThat(client.getTable(OLD).get(key).getOrThrow())
                         .contains(new CartV1(key)));
           }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"built-in", "postgres"})
+  void jobTypeIsAddedRevertedAndRemoved(String storeType) throws Exception {
+    Format<CartV1> canaryFormat =
+        OLD.addVersion(
+            2,
+            JsonCodec.of(CartV1.class),
+            cart -> cart,
+            cart -> {
+              if (cart.owner().equals("refund")) {
+                throw new IllegalArgumentException("version=1 has no refund");
+              }
+              return cart;
+            });
+    runOnCluster(
+        storeType,
+        cluster -> {
+          try (Phasegate canary = cluster.connectClient("web", canaryFormat)) {
+            cluster.runSuccessfully("start cart --to 2");
+            cluster.runSuccessfully("wait cart --until migrated");
+            canary
+                .getQueue(canaryFormat, "carts")
+                .createBatch(List.of(new CartV1("refund"), new CartV1("email")), Duration.ZERO)
+                .send()
+                .getOrThrow();
+            cluster.runSuccessfully("rollback cart");
+            cluster.runSuccessfully("wait cart --until rolled-back");
+            cluster.runCommand("remove messages cart 2 --confirm").expectExitCode(ExitCode.REFUSED);
+          }
+          List<String> owners = new CopyOnWriteArrayList<>();
+          try (Phasegate old = cluster.connectClient("web", OLD)) {
+            old.getQueue(OLD, "carts")
+                .consume(
+                    ConsumerOptions.DEFAULT, message -> owners.add(message.getValue().owner()));
+            TestCluster.waitUntil(
+                () ->
+                    cluster
+                        .runSuccessfully("status")
+                        .contains(
+                            "1 pending, 0 dead letters; 1 wait for a consumer that decodes version=2"));
+          }
+          assertThat(owners).containsExactly("email");
+          cluster.runSuccessfully("retire web");
+          cluster.runCommand("remove queue cart carts").expectExitCode(ExitCode.REFUSED);
+          cluster.runCommand("remove format cart").expectExitCode(ExitCode.REFUSED);
+
+          assertThat(cluster.runSuccessfully("remove messages cart 2 --confirm"))
+              .contains("messageCount=1");
+          assertThat(cluster.runSuccessfully("remove queue cart carts"))
+              .contains("removed queue=carts");
+          cluster.runSuccessfully("remove format cart");
+          assertThat(cluster.runSuccessfully("status")).doesNotContain("cart");
+
+          try (Phasegate next = cluster.connectClient("web", OLD)) {
+            next.getTable(OLD).put("kim", new CartV1("Kim")).getOrThrow();
+            next.getQueue(OLD, "carts").enqueue(new CartV1("Kim")).getOrThrow();
+          }
+          cluster.runSuccessfully("retire web");
+          assertThat(
+                  cluster
+                      .runCommand("remove format cart")
+                      .expectExitCode(ExitCode.REFUSED)
+                      .errors())
+              .contains("recordCount=1 in store=TABLE");
         });
   }
 

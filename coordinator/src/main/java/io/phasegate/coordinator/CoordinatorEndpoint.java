@@ -5,7 +5,6 @@ import io.phasegate.coordinator.liveness.NodeRoster;
 import io.phasegate.coordinator.log.LogCommand;
 import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.state.RequestChecks;
-import io.phasegate.coordinator.status.DeploymentCheck;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.membership.AdminMethods;
 import io.phasegate.membership.ExternalServer;
@@ -18,6 +17,7 @@ import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.MemberKind;
+import io.phasegate.protocol.QueueName;
 import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.rpc.Peer;
 import io.phasegate.rpc.Role;
@@ -78,12 +78,7 @@ final class CoordinatorEndpoint {
         AdminMethods.CAN_DEPLOY,
         (peer, build) -> {
           RequestChecks.checkBuild(build);
-          return replica.queryLeader(
-              leader ->
-                  DeploymentCheck.checkBuild(
-                      leader.getTerm().getState(),
-                      build,
-                      leader.getBackfill()::hasUncheckedFailures));
+          return replica.queryLeader(leader -> leader.checkDeployment(build));
         });
 
     BackfillEndpoint.register(handlers, replica.getLoop(), () -> replica.getLeader().getBackfill());
@@ -133,6 +128,14 @@ final class CoordinatorEndpoint {
           .map(ExternalServer::id)
           .filter(command.getEvict().getInstance()::equals)
           .forEach(logCommand::addEvictedNodeIds);
+    } else if (command.hasRemoveFormat()) {
+      return replica
+          .queryLeader(
+              leader -> leader.getRemovals().prepareFormatRemoval(command.getRemoveFormat()))
+          .thenCompose(prepared -> prepared)
+          .thenCompose(unused -> replica.appendCommand(logCommand));
+    } else if (command.hasRemoveQueue()) {
+      return removeQueue(command.getRemoveQueue(), logCommand);
     } else if (command.hasReplaceCacheReplica()) {
       roster.checkCacheNode(command.getReplaceCacheReplica().getNodeId());
       return queryState(
@@ -145,6 +148,22 @@ final class CoordinatorEndpoint {
           .thenCompose(replica::appendCommand);
     }
     return replica.appendCommand(logCommand);
+  }
+
+  private CompletableFuture<AdminResult> removeQueue(
+      QueueName name, LogCommand.Builder logCommand) {
+    AdminResult unchanged =
+        AdminResult.newBuilder()
+            .setMessage("format=%s has no queue=%s".formatted(name.getFormat(), name.getQueue()))
+            .build();
+    return replica
+        .queryLeader(leader -> leader.getRemovals().removeQueue(name))
+        .thenCompose(removal -> removal)
+        .thenCompose(
+            existed ->
+                existed
+                    ? replica.appendCommand(logCommand)
+                    : CompletableFuture.completedFuture(unchanged));
   }
 
   private <R> CompletableFuture<R> queryState(Function<CoordinatorState, R> query) {

@@ -17,17 +17,20 @@ import io.phasegate.coordinator.recovery.RecoveryMonitor;
 import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.state.Member;
 import io.phasegate.coordinator.state.MembershipListener;
+import io.phasegate.coordinator.status.DeploymentCheck;
 import io.phasegate.coordinator.status.FailureRateMonitor;
 import io.phasegate.coordinator.status.HealthMonitor;
 import io.phasegate.coordinator.status.QueueMonitor;
 import io.phasegate.coordinator.status.StaleWriterLog;
 import io.phasegate.coordinator.status.StatusReporter;
+import io.phasegate.coordinator.status.UnconsumedMessages;
 import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.coordinator.term.SessionTiming;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.store.Stores;
 import io.phasegate.membership.ExternalServer;
+import io.phasegate.protocol.CanDeployResponse;
 import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetStatus;
@@ -36,10 +39,12 @@ import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.MemberList;
 import io.phasegate.protocol.ProbeReport;
 import io.phasegate.protocol.RegisterRequest;
+import io.phasegate.protocol.ServiceBuild;
 import io.phasegate.protocol.StatusRequest;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.Peer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -62,6 +67,7 @@ final class Leader implements MembershipListener, AutoCloseable {
   private final FailureRateMonitor failureRates;
   private final StaleWriterLog staleWriters = new StaleWriterLog();
   private final QueueMonitor queues;
+  private final Removals removals;
   private final HealthMonitor health;
   private final Optional<SchemaMonitor> schemaMonitor;
   private final StatusReporter statusReporter;
@@ -110,6 +116,7 @@ final class Leader implements MembershipListener, AutoCloseable {
             config.minBackfillConcurrency());
     failureRates = new FailureRateMonitor(state.getChanges());
     queues = new QueueMonitor(term, stores);
+    removals = new Removals(term, stores, queues);
     health = new HealthMonitor(term, roster, detector, stores.getAll());
     schemaMonitor = SchemaMonitor.start(term, stores);
     statusReporter = new StatusReporter(term, roster, detector, barrier, links, backfill);
@@ -143,7 +150,9 @@ final class Leader implements MembershipListener, AutoCloseable {
   }
 
   Directive handleHeartbeat(Peer peer, Heartbeat heartbeat) {
-    return directives.createHeartbeatResponse(recordHeartbeat(peer, heartbeat), heartbeat);
+    Connection connection = recordHeartbeat(peer, heartbeat);
+    queues.recordConsumers(connection.getMember(), heartbeat.getConsumedQueuesList());
+    return directives.createHeartbeatResponse(connection, heartbeat);
   }
 
   Connection recordHeartbeat(Peer peer, Heartbeat heartbeat) {
@@ -185,6 +194,18 @@ final class Leader implements MembershipListener, AutoCloseable {
         .build();
   }
 
+  CanDeployResponse checkDeployment(ServiceBuild build) {
+    return DeploymentCheck.checkBuild(state, build, backfill::hasUncheckedFailures).toBuilder()
+        .addAllWarnings(
+            UnconsumedMessages.listWarnings(
+                queues.listQueues(""), build, state.getMembers().streamBuilds().toList()))
+        .build();
+  }
+
+  Removals getRemovals() {
+    return removals;
+  }
+
   LeaderTerm getTerm() {
     return term;
   }
@@ -211,6 +232,7 @@ final class Leader implements MembershipListener, AutoCloseable {
     nonMembers.recordRemoval(connections.removeMember(member));
     links.removeMember(member);
     barrier.removeMember(member);
+    queues.recordConsumers(member, List.of());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.phasegate.postgres;
 
 import io.phasegate.core.Limits;
+import io.phasegate.core.store.ExemptMessages;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.protocol.AwaitMessagesRequest;
 import io.phasegate.protocol.ConsumerProfile;
@@ -30,13 +31,17 @@ final class Deliveries {
       """
       WITH ready AS (
         SELECT producer_id, producer_sequence, sequence, ready_at, insertion_index,
-          attempt_count >= $4 AS exhausted, $8 AS byte_count,
+          attempt_count >= $4 AS exhausted, $8,
           unsettled_delivery_count >= CASE WHEN attempt_count + 1 < $4 THEN 2 ELSE 1 END AS suspect
         FROM phasegate.messages WHERE $1 AND ready_at <= now() AND $2
         ORDER BY ready_at, insertion_index LIMIT $3 FOR UPDATE SKIP LOCKED),
       dead_letters AS (
         UPDATE phasegate.messages t SET ready_at = NULL, lease = NULL, reason = $5 FROM ready r
-        WHERE r.exhausted
+        WHERE r.exhausted AND r.version_requirement IS NULL
+          AND (t.producer_id, t.producer_sequence) = (r.producer_id, r.producer_sequence)),
+      unreadable AS (
+        UPDATE phasegate.messages t SET requirement = r.version_requirement FROM ready r
+        WHERE r.version_requirement IS NOT NULL
           AND (t.producer_id, t.producer_sequence) = (r.producer_id, r.producer_sequence)),
       selected AS (
         SELECT * FROM (
@@ -44,7 +49,7 @@ final class Deliveries {
             count(*) FILTER (WHERE sequence IS NULL) OVER delivery_order AS sequence_offset,
             sum(byte_count) OVER delivery_order AS cumulative_bytes,
             count(*) FILTER (WHERE suspect) OVER delivery_order - suspect::integer AS earlier_suspect_count
-          FROM ready WHERE NOT exhausted
+          FROM ready WHERE NOT exhausted AND version_requirement IS NULL
           WINDOW delivery_order AS (ORDER BY ready_at, insertion_index)) numbered
         WHERE cumulative_bytes <= $9 AND earlier_suspect_count = 0),
       counter AS (
@@ -91,29 +96,42 @@ final class Deliveries {
         .findFirst();
   }
 
-  static ReceiveResponse receiveMessages(Pipeline pipeline, ReceiveRequest request)
+  static ReceiveResponse receiveMessages(FencedSession session, ReceiveRequest request)
       throws SQLException {
+    Pipeline pipeline = session.pipeline();
     QueueRules.checkRequest(request);
     List<ConsumerRequirement> requirements =
         WaitingGroups.addRequirementQuery(pipeline, request.getPartition());
     pipeline.commit();
     Optional<Sql> waitingGroup =
-        findMetRequirement(request.getConsumer(), requirements)
+        findMetRequirement(QueueRules.getConsumer(request), requirements)
             .map(WaitingGroups::matchRequirement);
+    // These messages are selected only to move them to a waiting group, out of later receives.
+    List<Integer> unreadableVersions =
+        ExemptMessages.listExemptVersions(
+                session.catalog().getFence(), request.getPartition().getFormat())
+            .stream()
+            .filter(version -> !request.getReadableVersionsList().contains(version))
+            .toList();
     Sql delivery =
         Sql.of(
             RECEIVE_TEMPLATE,
             Partitions.matchPartition(request.getPartition()),
             Sql.of(
-                "$1 AND phasegate_version = ANY($2)",
+                "$1 AND (phasegate_version = ANY($2) OR (phasegate_version = ANY($3) AND $4 = ANY(phasegate_residual_versions)))",
                 waitingGroup.orElse(WaitingGroups.NO_REQUIREMENT),
-                Sql.bindIntegers(request.getReadableVersionsList())),
+                Sql.bindIntegers(request.getReadableVersionsList()),
+                Sql.bindIntegers(unreadableVersions),
+                ExemptMessages.MIN_VERSION_MARKER),
             request.getMaxCount(),
             request.getMaxAttempts(),
             QueueRules.ATTEMPTS_EXHAUSTED_REASON,
             request.getVisibilityTimeoutMillis(),
             request.getRecordsStepShards(),
-            RecordTable.ENVELOPE_BYTES,
+            Sql.of(
+                "$1 AS byte_count, $2 AS version_requirement",
+                RecordTable.ENVELOPE_BYTES,
+                WaitingGroups.selectVersionRequirement(unreadableVersions)),
             Limits.MAX_BATCH_BYTES);
     List<ReceivedMessage> messages =
         pipeline.commitQuery(

@@ -2,6 +2,7 @@ package io.phasegate.postgres;
 
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.ExemptMessages;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.core.store.Generations;
 import io.phasegate.protocol.Envelope;
@@ -31,7 +32,7 @@ record FencedSession(Pipeline pipeline, Catalog catalog, RequestHeader header) {
 
   void checkWrite(String format, Envelope envelope) {
     Limits.checkEnvelope(envelope);
-    FenceRules.checkWrite(catalog.getFence(), header, format, envelope.getVersion());
+    ExemptMessages.checkWrite(catalog.getFence(), header, format, envelope);
   }
 
   RecordTable getRowTable(String format) {

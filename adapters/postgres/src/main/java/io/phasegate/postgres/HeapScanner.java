@@ -3,6 +3,7 @@ package io.phasegate.postgres;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.core.store.ExemptMessages;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.ScanRequest;
@@ -44,12 +45,14 @@ final class HeapScanner {
             """
         t.ctid >= $1::tid AND t.ctid < $2::tid AND ($3) IS TRUE
           AND (t.phasegate_version <> $4 OR $5 > ANY(t.phasegate_residual_versions))
+          AND (t.phasegate_version > $4 AND $6 = ANY(t.phasegate_residual_versions)) IS NOT TRUE
         """,
             HeapPosition.formatTupleId(start.tupleId()),
             HeapPosition.formatTupleId(next.tupleId()),
             table.filter(),
             request.getTargetVersion(),
-            request.getMinResidualVersion());
+            request.getMinResidualVersion(),
+            ExemptMessages.MIN_VERSION_MARKER);
     // A parallel scan, or an index scan for the filter, would not return rows in physical order.
     pipeline.addSetting("max_parallel_workers_per_gather", "0");
     List<Long> pageCounts = RecordTable.addPageCountQuery(pipeline, List.of(table));

@@ -1,5 +1,6 @@
 package io.phasegate.postgres;
 
+import io.phasegate.core.store.ExemptMessages;
 import io.phasegate.protocol.Envelope;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,11 +35,13 @@ final class InputRows<T> {
       Envelope envelope = getEnvelope.apply(items.get(index));
       versions[index] = envelope.getVersion();
       payloads[index] = envelope.getPayload().toByteArray();
-      if (envelope.getResidualsCount() > 0 || envelope.getOmittedFieldsCount() > 0) {
+      if (envelope.getResidualsCount() > 0
+          || envelope.getOmittedFieldsCount() > 0
+          || envelope.getMinVersion() > 0) {
         residuals[index] = envelope.toBuilder().clearVersion().clearPayload().build().toByteArray();
         residualVersions[index] =
-            envelope.getResidualsList().stream()
-                .map(residual -> Integer.toString(residual.getVersion()))
+            ExemptMessages.listResidualVersions(envelope).stream()
+                .map(String::valueOf)
                 .collect(Collectors.joining(",", "{", "}"));
       }
     }

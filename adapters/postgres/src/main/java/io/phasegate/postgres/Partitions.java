@@ -113,6 +113,22 @@ final class Partitions {
     return response.addAllRanges(ranges.build(nextSequence)).setNextSequence(nextSequence).build();
   }
 
+  static Empty removeQueue(Pipeline pipeline, QueuePartition partition) throws SQLException {
+    Sql removal =
+        Sql.of(
+            """
+        WITH messages AS (SELECT count(*) AS message_count FROM phasegate.messages WHERE $1),
+        removed AS (
+          UPDATE phasegate.partitions SET removed_at_sequence = last_sequence FROM messages
+          WHERE $1 AND message_count = 0)
+        TABLE messages
+        """,
+            matchPartition(partition));
+    QueueRules.checkRemovable(
+        partition, pipeline.commitQuery(removal, row -> row.getLong(1)).get(0));
+    return Empty.getDefaultInstance();
+  }
+
   static DescribeQueuesResponse describeQueues(Pipeline pipeline) throws SQLException {
     Sql messages = Sql.of("phasegate.messages WHERE format = p.format AND queue = p.queue");
     Sql query =
@@ -120,7 +136,8 @@ final class Partitions {
             """
         SELECT format, queue,
           (SELECT count(*) FROM $1 AND ready_at IS NOT NULL),
-          (SELECT count(*) FROM $1 AND sequence IS NOT NULL AND ready_at IS NULL)
+          (SELECT count(*) FROM $1 AND sequence IS NOT NULL AND ready_at IS NULL),
+          removed_at_sequence = last_sequence AS removed
         FROM phasegate.partitions p ORDER BY format, queue
         """,
             messages);
@@ -143,6 +160,7 @@ final class Partitions {
             QueuePartition.newBuilder().setFormat(row.getString(1)).setQueue(row.getString(2)))
         .setPendingCount(row.getLong(3))
         .setDeadLetterCount(row.getLong(4))
+        .setRemoved(row.getBoolean("removed") && row.getLong(3) == 0)
         .build();
   }
 }

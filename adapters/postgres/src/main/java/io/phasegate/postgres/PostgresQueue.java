@@ -19,6 +19,7 @@ import io.phasegate.protocol.ListSettledRangesRequest;
 import io.phasegate.protocol.ListSettledRangesResponse;
 import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.ProducerId;
+import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.ReceiveRequest;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
@@ -111,7 +112,7 @@ final class PostgresQueue extends PostgresStore implements QueueStore {
     return callFenced(
         CallClass.FOREGROUND,
         request.getHeader(),
-        session -> Deliveries.receiveMessages(session.pipeline(), request));
+        session -> Deliveries.receiveMessages(session, request));
   }
 
   @Override
@@ -145,5 +146,11 @@ final class PostgresQueue extends PostgresStore implements QueueStore {
   @Override
   public CompletableFuture<DescribeQueuesResponse> describeQueues(DescribeQueuesRequest request) {
     return callUnfenced(CallClass.COUNT, Partitions::describeQueues);
+  }
+
+  @Override
+  public CompletableFuture<Empty> removeQueue(QueuePartition partition) {
+    return callUnfenced(
+        CallClass.BACKGROUND, pipeline -> Partitions.removeQueue(pipeline, partition));
   }
 }

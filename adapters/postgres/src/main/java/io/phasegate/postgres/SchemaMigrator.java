@@ -30,6 +30,7 @@ record SchemaMigrator(List<String> scripts) {
                   "column-types.sql",
                   "announced-sessions.sql",
                   "deliveries.sql",
+                  "removed-queues.sql",
                   "recovery.sql")
               .map(SchemaMigrator::readScript)
               .toList());

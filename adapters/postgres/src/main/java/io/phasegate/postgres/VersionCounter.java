@@ -1,11 +1,12 @@
 package io.phasegate.postgres;
 
+import io.phasegate.core.store.ExemptMessages;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.VersionCounts;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Counts a format's records by a scan that starts after {@code catalog} was read. */
@@ -23,16 +24,17 @@ record VersionCounter(Pipeline pipeline, Catalog catalog, List<RecordTable> tabl
       long scale = Collections.max(pageCounts) / SAMPLE_PAGE_COUNT;
       if (scale > 1) {
         VersionCounts estimate =
-            scanTables(Sql.of("TABLESAMPLE SYSTEM (100.0 / $1)", scale), scale);
+            scanTables(format, Sql.of("TABLESAMPLE SYSTEM (100.0 / $1)", scale), scale);
         if (estimate.getRecordCountsMap().keySet().containsAll(liveVersions)) {
           return estimate;
         }
       }
     }
-    return scanTables(Sql.of(""), 1);
+    return scanTables(format, Sql.of(""), 1);
   }
 
-  private VersionCounts scanTables(Sql sampleClause, long scale) throws SQLException {
+  private VersionCounts scanTables(String format, Sql sampleClause, long scale)
+      throws SQLException {
     Stream<Sql> queries =
         tables.stream()
             .map(
@@ -59,18 +61,14 @@ record VersionCounter(Pipeline pipeline, Catalog catalog, List<RecordTable> tabl
     // The scan sees conversions that are not yet durable. A crash must not undo one after a zero.
     new EpochFence(catalog.kind()).addLogFlush(pipeline);
     pipeline.commit();
-    Map<Integer, Long> recordCounts = new TreeMap<>();
-    Map<Integer, Long> residualCounts = new TreeMap<>();
+    FleetState fence = catalog.drainedFence();
+    int writeVersion =
+        fence.getFormatsOrDefault(format, FormatState.getDefaultInstance()).getWriteVersion();
+    VersionCounts.Builder counts = VersionCounts.newBuilder().setFenceEpoch(fence.getEpoch());
     for (Group group : groups) {
-      recordCounts.merge(group.version(), group.recordCount(), Long::sum);
-      group
-          .residualVersions()
-          .forEach(version -> residualCounts.merge(version, group.recordCount(), Long::sum));
+      ExemptMessages.addToCounts(
+          counts, group.version(), group.residualVersions(), writeVersion, group.recordCount());
     }
-    return VersionCounts.newBuilder()
-        .setFenceEpoch(catalog.drainedFence().getEpoch())
-        .putAllRecordCounts(recordCounts)
-        .putAllResidualCounts(residualCounts)
-        .build();
+    return counts.build();
   }
 }

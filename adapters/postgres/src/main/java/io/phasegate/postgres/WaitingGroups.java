@@ -1,10 +1,12 @@
 package io.phasegate.postgres;
 
+import io.phasegate.core.store.QueueRules;
 import io.phasegate.protocol.ConsumerRequirement;
 import io.phasegate.protocol.PartitionStatus;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.WaitingMessages;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The messages of a partition that only some consumers can finish, grouped by requirement. */
 final class WaitingGroups {
@@ -16,6 +18,19 @@ final class WaitingGroups {
   static Sql matchRequirement(ConsumerRequirement requirement) {
     return Sql.of(
         "requirement <> '' AND sha256(requirement) = sha256($1)", requirement.toByteArray());
+  }
+
+  /** Returns the requirement of a message that has one of {@code versions}, and else NULL. */
+  static Sql selectVersionRequirement(List<Integer> versions) {
+    Stream<Sql> cases =
+        versions.stream()
+            .map(
+                version ->
+                    Sql.of(
+                        "WHEN phasegate_version = $1 THEN $2::bytea",
+                        version,
+                        QueueRules.createVersionRequirement(version).toByteArray()));
+    return versions.isEmpty() ? Sql.of("NULL::bytea") : Sql.of("CASE $1 END", Sql.join(" ", cases));
   }
 
   /**

@@ -5,6 +5,8 @@ import io.phasegate.core.store.FencedStore;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.RequestHeader;
@@ -14,6 +16,8 @@ import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.VersionCounts;
+import io.phasegate.protocol.VersionLayout;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -31,6 +35,20 @@ record ShardReader(
     int targetVersion) {
   private static final int SAMPLE_RANGE_COUNT = 16;
   private static final int MAX_BATCH_BYTES = 256 * 1024;
+
+  /** Returns a reader of every record, exempt messages included, for a caller that decodes none. */
+  static ShardReader forAllRecords(
+      StoreKind kind, FencedStore store, int shard, String format, FleetState state) {
+    FormatState formatState = state.getFormatsOrThrow(format);
+    List<Integer> versions =
+        Stream.concat(
+                formatState.getLiveVersionsList().stream(),
+                formatState.getRegisteredVersionsList().stream().map(VersionLayout::getVersion))
+            .distinct()
+            .toList();
+    // No record has the target version or a higher one, so the scan selects all.
+    return new ShardReader(kind, store, shard, format, versions, Collections.max(versions) + 1);
+  }
 
   long countRecords() {
     VersionCounts counts =

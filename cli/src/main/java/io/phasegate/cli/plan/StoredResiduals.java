@@ -18,7 +18,6 @@ import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.StoreKind;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -149,22 +148,14 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
   }
 
   private List<ShardReader> listReaders(FleetState state) {
-    List<Integer> liveVersions = state.getFormatsOrThrow(format).getLiveVersionsList();
+
     List<ShardReader> readers = new ArrayList<>();
     stores
         .getAll()
         .forEach(
             (kind, store) -> {
               for (int shard = 0; shard < store.getShardCount(); shard++) {
-                // No record has the target version, so the scan selects all.
-                readers.add(
-                    new ShardReader(
-                        kind,
-                        store,
-                        shard,
-                        format,
-                        liveVersions,
-                        Collections.max(liveVersions) + 1));
+                readers.add(ShardReader.forAllRecords(kind, store, shard, format, state));
               }
             });
     return readers;

@@ -3,12 +3,12 @@ package io.phasegate.client.backfill;
 import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
+import io.phasegate.core.store.ExemptMessages;
 import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.QuarantinedRecord;
-import io.phasegate.protocol.Residual;
 import io.phasegate.protocol.ScannedRecord;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -112,9 +112,7 @@ final class BatchConversion {
         .setLocator(record.getLocator())
         .setExpectedRevision(record.getRevision())
         .setExpectedVersion(stored.getVersion());
-    for (Residual residual : stored.getResidualsList()) {
-      converted.addExpectedResidualVersions(residual.getVersion());
-    }
+    converted.addAllExpectedResidualVersions(ExemptMessages.listResidualVersions(stored));
     return addOutcome(result.records(), converted.build());
   }
 

@@ -18,11 +18,13 @@ import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.protocol.VersionLayout;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The fenced store requests of one lease. Thread-safe. */
 final class ShardAccess implements LeaseWork {
@@ -59,8 +61,21 @@ final class ShardAccess implements LeaseWork {
                             : lease.getExpectedState().getWriteVersion())
                     .setMinResidualVersion(lease.getExpectedState().getLiveVersions(0))
                     .setMaxBytes(maxBytes)
-                    .addAllReadableVersions(format.getVersions())
+                    .addAllReadableVersions(listScannedVersions())
                     .build()));
+  }
+
+  /**
+   * A message of a version that this build's converters skip is quarantined, so it hides no other
+   * record.
+   */
+  private List<Integer> listScannedVersions() {
+    return Stream.concat(
+            format.getVersions().stream(),
+            lease.getExpectedState().getRegisteredVersionsList().stream()
+                .map(VersionLayout::getVersion))
+        .distinct()
+        .toList();
   }
 
   /** Returns the conversion of the scanned records that are not quarantined. */

@@ -10,11 +10,13 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.LatencyReport;
+import io.phasegate.protocol.QueueName;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
@@ -22,7 +24,7 @@ import org.HdrHistogram.HistogramIterationValue;
 import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
 
-/** Records one session's foreground latency and conversion failures. Thread-safe. */
+/** Records one session's foreground latency, conversion failures and consumers. Thread-safe. */
 public final class ClientMetrics {
   private static final long MAX_LATENCY_MICROS = TimeUnit.MINUTES.toMicros(1);
 
@@ -31,6 +33,7 @@ public final class ClientMetrics {
   // Filled on first use, because a histogram would dominate the memory of an idle session.
   private final Map<OperationType, LatencyMeter> latencies = new ConcurrentHashMap<>();
   private final Map<String, Integer> conversionFailureCounts = new ConcurrentHashMap<>();
+  private final List<QueueName> consumedQueues = new CopyOnWriteArrayList<>();
 
   public ClientMetrics(Environment environment, MeterRegistry registry) {
     this.environment = environment;
@@ -73,8 +76,15 @@ public final class ClientMetrics {
     }
   }
 
+  /** Reports a consumer of {@code queue} in each heartbeat, until the result is run. */
+  public Runnable addConsumer(QueueName queue) {
+    consumedQueues.add(queue);
+    return () -> consumedQueues.remove(queue);
+  }
+
   /** Moves what was recorded since the previous call to {@code heartbeat}. */
   public synchronized void drainTo(Heartbeat.Builder heartbeat) {
+    consumedQueues.stream().distinct().forEach(heartbeat::addConsumedQueues);
     for (OperationType type : OperationType.values()) {
       LatencyMeter meter = latencies.get(type);
       if (meter != null) {

@@ -37,7 +37,11 @@ final class MessageReceiver<T> {
     this.client = client;
     this.format = format;
     this.options = options;
-    this.profile = ConsumerProfile.newBuilder().addAllSteps(options.steps()).build();
+    this.profile =
+        ConsumerProfile.newBuilder()
+            .addAllSteps(options.steps())
+            .addAllVersions(format.getVersions())
+            .build();
     this.isolation =
         new SuspectIsolation(
             client.getRunner().getEnvironment(),

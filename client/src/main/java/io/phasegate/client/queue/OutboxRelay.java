@@ -2,12 +2,14 @@ package io.phasegate.client.queue;
 
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.operation.OperationRunner;
+import io.phasegate.core.store.ExemptMessages;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
+import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.ListOutboxRequest;
 import io.phasegate.protocol.ListOutboxResponse;
@@ -15,6 +17,7 @@ import io.phasegate.protocol.OutboxEntry;
 import io.phasegate.protocol.OutboxMessage;
 import io.phasegate.protocol.ProducerId;
 import io.phasegate.protocol.QueuePartition;
+import io.phasegate.protocol.VersionLayout;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -37,9 +40,10 @@ public final class OutboxRelay {
   }
 
   /**
-   * Relays, without a codec, the entries of {@code format} that have the write version. The others
-   * wait for the backfill. Moving one unconverted could take it from a table shard that has not yet
-   * been counted to a queue shard that has counted zero, and the contract would miss it.
+   * Relays, without a codec, the entries of {@code format} that have the write version or are
+   * exempt. The others wait for the backfill. Moving one unconverted could take it from a table
+   * shard that has not yet been counted to a queue shard that has counted zero, and the contract
+   * would miss it.
    */
   public CompletableFuture<Void> relayStoredEntries(String format) {
     return relayPages(format, 0);
@@ -103,6 +107,8 @@ public final class OutboxRelay {
             .setShard(shard)
             .setFormat(format)
             .addAllReadableVersions(state.getLiveVersionsList())
+            .addAllReadableVersions(
+                state.getRegisteredVersionsList().stream().map(VersionLayout::getVersion).toList())
             .setMinSequence(minSequence)
             .setMaxCount(PAGE_ENTRY_COUNT)
             .build());
@@ -112,10 +118,15 @@ public final class OutboxRelay {
     OutboxMessage message = entry.getMessage();
     return runner.run(
         attempt ->
-            message.getEnvelope().getVersion()
-                    == attempt.getFormatState(message.getFormat()).getWriteVersion()
+            isRelayable(
+                    message.getEnvelope(),
+                    attempt.getFormatState(message.getFormat()).getWriteVersion())
                 ? enqueueEntry(attempt, entry.getSequence(), message)
                     .thenCompose(unused -> removeEntry(message.getFormat(), entry.getSequence()))
                 : CompletableFuture.completedFuture(Empty.getDefaultInstance()));
+  }
+
+  private static boolean isRelayable(Envelope envelope, int writeVersion) {
+    return envelope.getVersion() == writeVersion || ExemptMessages.isExempt(envelope, writeVersion);
   }
 }

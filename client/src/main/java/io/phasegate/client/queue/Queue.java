@@ -7,6 +7,7 @@ import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.QueueName;
 import io.phasegate.protocol.QueuePartition;
 import java.time.Duration;
 import java.util.List;
@@ -84,6 +85,12 @@ public final class Queue<T> {
   public QueueConsumer consumeAsync(ConsumerOptions options, AsyncMessageHandler<T> handler) {
     QueueConsumer consumer = QueueConsumer.start(client, this, options, handler);
     client.addConsumer(consumer);
+    consumer.addCloseListener(
+        client
+            .getRunner()
+            .getMetrics()
+            .addConsumer(
+                QueueName.newBuilder().setFormat(format.getName()).setQueue(name).build()));
     return consumer;
   }
 
@@ -109,7 +116,7 @@ public final class Queue<T> {
   }
 
   ValueSnapshot<T> captureValue(T value) {
-    return ValueSnapshot.capture(format, value, client.getRunner().getState());
+    return ValueSnapshot.captureMessage(format, value, client.getRunner().getState());
   }
 
   Envelope encodeValue(Attempt attempt, ValueSnapshot<T> value) {

@@ -16,16 +16,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ValueSnapshot<T> {
   private final Format<T> format;
+  private final boolean isMessage;
   private final FormatState capturedState;
   private final @Nullable Envelope captured;
   private final @Nullable PhasegateException failure;
 
   private ValueSnapshot(
       Format<T> format,
+      boolean isMessage,
       FormatState capturedState,
       @Nullable Envelope captured,
       @Nullable PhasegateException failure) {
     this.format = format;
+    this.isMessage = isMessage;
     this.capturedState = capturedState;
     this.captured = captured;
     this.failure = failure;
@@ -33,6 +36,11 @@ public final class ValueSnapshot<T> {
 
   /** Encodes {@code value} for {@code fleetState}. {@link #encodeRecord} reports a failure. */
   public static <T> ValueSnapshot<T> capture(Format<T> format, T value, FleetState fleetState) {
+    return capture(format, /* isMessage= */ false, value, fleetState);
+  }
+
+  private static <T> ValueSnapshot<T> capture(
+      Format<T> format, boolean isMessage, T value, FleetState fleetState) {
     Objects.requireNonNull(value, "value is null");
     FormatState state = fleetState.getFormatsMap().get(format.getName());
     if (state == null) {
@@ -40,9 +48,11 @@ public final class ValueSnapshot<T> {
       state = FormatState.newBuilder().addLiveVersions(version).setWriteVersion(version).build();
     }
     try {
-      return new ValueSnapshot<>(format, state, format.encode(value, state, null), null);
+      Envelope captured =
+          isMessage ? format.encodeMessage(value, state) : format.encode(value, state, null);
+      return new ValueSnapshot<>(format, isMessage, state, captured, null);
     } catch (PhasegateException failure) {
-      return new ValueSnapshot<>(format, state, null, failure);
+      return new ValueSnapshot<>(format, isMessage, state, null, failure);
     }
   }
 
@@ -51,14 +61,22 @@ public final class ValueSnapshot<T> {
     return capture(format, value, FleetState.getDefaultInstance());
   }
 
+  /** Captures a value that {@link Format#encodeMessage} encodes. */
+  public static <T> ValueSnapshot<T> captureMessage(
+      Format<T> format, T value, FleetState fleetState) {
+    return capture(format, /* isMessage= */ true, value, fleetState);
+  }
+
   /** Returns what {@link Format#encode} would have returned for the value at its capture. */
   public Envelope encodeRecord(FormatState state, @Nullable Envelope previous) {
     if (captured == null) {
       throw Objects.requireNonNull(failure);
     }
-    return previous == null && state.equals(capturedState)
-        ? captured
-        : format.encode(format.decode(captured), state, previous);
+    if (previous == null && state.equals(capturedState)) {
+      return captured;
+    }
+    T value = format.decode(captured);
+    return isMessage ? format.encodeMessage(value, state) : format.encode(value, state, previous);
   }
 
   /** Encodes the value, and counts a failure in {@code metrics}. */

@@ -82,6 +82,10 @@ public final class BackfillService implements AutoCloseable {
    */
   public void updateTargets(FleetState state, Map<String, BackfillPolicy> policies) {
     completedState = state;
+    jobs.values().stream()
+        .filter(job -> !state.containsFormats(job.format))
+        .forEach(FormatJob::close);
+    jobs.values().removeIf(FormatJob::isClosed);
     state
         .getFormatsMap()
         .forEach(

@@ -5,6 +5,7 @@ import io.phasegate.coordinator.log.ZeroCount;
 import io.phasegate.coordinator.state.VersionRegistry;
 import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.core.store.FencedStore;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.VersionCounts;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -60,14 +62,20 @@ public final class ZeroCountCollector {
   public void recordCounts(String format, StoreKind store, int shard, VersionCounts counts) {
     lastAnswerNanos.put(new Shard(store, shard), term.getNowNanos());
     removeObsoleteTallies();
-    for (int version : term.getState().getSteps().getFormatState(format).getLiveVersionsList()) {
+    List<Integer> liveVersions =
+        term.getState()
+            .getSteps()
+            .getCommittedState()
+            .getFormatsOrDefault(format, FormatState.getDefaultInstance())
+            .getLiveVersionsList();
+    for (int version : liveVersions) {
       ZeroCount count =
           ZeroCount.newBuilder()
               .setFormat(format)
               .setVersion(version)
               .setFenceEpoch(counts.getFenceEpoch())
               .build();
-      if (counts.getRecordCountsOrDefault(version, 0) == 0 && versions.isNewProof(count)) {
+      if (isDrained(counts, store, version, liveVersions) && versions.isNewProof(count)) {
         Tally tally = tallies.computeIfAbsent(new Key(format, version), key -> startTally(count));
         tally.count.setFenceEpoch(Math.min(tally.count.getFenceEpoch(), counts.getFenceEpoch()));
         tally.zeroShards.addShard(store, shard);
@@ -77,6 +85,22 @@ public final class ZeroCountCollector {
         }
       }
     }
+  }
+
+  /**
+   * A message that was exempt can have a version that a change skipped. It counts towards the live
+   * version below it, whose contract ends the need for its codec.
+   */
+  private static boolean isDrained(
+      VersionCounts counts, StoreKind store, int version, List<Integer> liveVersions) {
+    int nextVersion =
+        store == StoreKind.CACHE
+            ? version + 1
+            : liveVersions.stream().filter(live -> live > version).findFirst().orElse(version + 1);
+    return counts.getRecordCountsMap().entrySet().stream()
+        .noneMatch(
+            count ->
+                count.getKey() >= version && count.getKey() < nextVersion && count.getValue() > 0);
   }
 
   /** Appends each complete proof to the log, where it is checked again. */

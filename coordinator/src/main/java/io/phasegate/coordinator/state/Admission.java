@@ -45,7 +45,7 @@ public final class Admission {
 
   /** Returns the NOT_ADMITTED or FINGERPRINT_MISMATCH refusal that {@code build} would get now. */
   public Optional<PhasegateException> findRefusal(ServiceBuild build) {
-    FleetState state = steps.getCommittedState();
+    FleetState state = steps.getStateForBuild(build.getCapabilitiesList());
     Optional<String> layoutConflict = findLayoutConflict(build);
     if (layoutConflict.isPresent()
         && FenceRules.findMissingCodec(state, build.getCapabilitiesList()).isEmpty()) {
@@ -102,6 +102,10 @@ public final class Admission {
       cancelUnsupportedProposal(build);
       reserveVersions(build);
       members.importMember(process.getIdentity(), build);
+      FleetState state = steps.getStateForBuild(build.getCapabilitiesList());
+      if (!state.equals(steps.getCommittedState())) {
+        commitRegistration(state.toBuilder());
+      }
     }
   }
 
@@ -155,7 +159,7 @@ public final class Admission {
   }
 
   private void registerDefinitions(RegisterRequest request, long timeMillis) {
-    FleetState committedState = steps.getCommittedState();
+    FleetState committedState = steps.getStateForBuild(request.getCapabilitiesList());
     List<FormatCapability> newFormats =
         request.getCapabilitiesList().stream()
             .filter(capability -> !committedState.containsFormats(capability.getFormat()))
@@ -189,7 +193,7 @@ public final class Admission {
           FormatState.newBuilder().addLiveVersions(version).setWriteVersion(version).build());
     }
     request.getCapabilitiesList().forEach(capability -> registerVersions(state, capability));
-    if (state.build().equals(committedState)) {
+    if (state.build().equals(steps.getCommittedState())) {
       return;
     }
     commitRegistration(state);

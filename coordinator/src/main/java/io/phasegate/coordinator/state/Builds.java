@@ -23,7 +23,7 @@ public final class Builds {
   }
 
   /** Returns the layouts of {@code format}, or none if {@code build} does not use it. */
-  static List<VersionLayout> listLayouts(ServiceBuild build, String format) {
+  public static List<VersionLayout> listLayouts(ServiceBuild build, String format) {
     for (FormatCapability capability : build.getCapabilitiesList()) {
       if (capability.getFormat().equals(format)) {
         return capability.getVersionsList();

@@ -293,6 +293,14 @@ public final class CoordinatorState {
               logCommand.getKeepsRecordedBuild()
                   ? fleetCommands.recordBuild(command.getRecordBuild())
                   : fleetCommands.replaceRememberedBuild(command.getRecordBuild());
+          case REMOVE_FORMAT -> FormatRemoval.removeFormat(this, command.getRemoveFormat());
+          // The queue shards hold the removal, so this entry only reaches the audit log.
+          case REMOVE_QUEUE ->
+              AdminResults.createChanged(
+                  "removed queue=%s of format=%s"
+                      .formatted(
+                          command.getRemoveQueue().getQueue(),
+                          command.getRemoveQueue().getFormat()));
           case REMOVE_CACHE_BINDING ->
               BindingRemoval.disableBinding(steps, command.getRemoveCacheBinding());
           case REPLACE_CACHE_REPLICA ->

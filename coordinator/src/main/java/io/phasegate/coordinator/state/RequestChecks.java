@@ -3,6 +3,7 @@ package io.phasegate.coordinator.state;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
+import io.phasegate.core.store.QueueRules;
 import io.phasegate.core.store.RecordPasses;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.CacheBinding;
@@ -110,6 +111,11 @@ public final class RequestChecks {
         checkNotNegative("maxRecordsPerSecond", job.getMaxRecordsPerSecond());
       }
       case RECORD_BUILD -> checkBuild(command.getRecordBuild());
+      case REMOVE_FORMAT -> checkName("format", command.getRemoveFormat());
+      case REMOVE_QUEUE -> {
+        checkName("format", command.getRemoveQueue().getFormat());
+        QueueRules.checkName("queue", command.getRemoveQueue().getQueue());
+      }
       case REMOVE_CACHE_BINDING ->
           checkName("cacheFormat", command.getRemoveCacheBinding().getFormat());
       case REPLACE_CACHE_REPLICA -> checkAddress(command.getReplaceCacheReplica().getAddress());

@@ -9,17 +9,21 @@ import io.phasegate.core.store.Generations;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.FormatState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The progress of the barrier: completed epoch &le; fence epoch &le; committed epoch. */
 public final class Steps {
   private final List<Operation> incompleteOperations;
+  private final Map<String, FormatState> removedFormats;
   private FleetState committedState;
   private FleetState fence;
   private FleetState completedState;
@@ -28,6 +32,7 @@ public final class Steps {
 
   Steps(StepsSnapshot snapshot) {
     incompleteOperations = new ArrayList<>(snapshot.getIncompleteOperationsList());
+    removedFormats = new TreeMap<>(snapshot.getRemovedFormatsMap());
     committedState = snapshot.getCommittedState();
     fence = snapshot.getFence();
     completedState = snapshot.getCompletedState();
@@ -37,6 +42,25 @@ public final class Steps {
 
   public FleetState getCommittedState() {
     return committedState;
+  }
+
+  /**
+   * Returns the committed state, with each removed format of {@code capabilities} as it was. So a
+   * record that outlives a removal is never read with another version.
+   */
+  public FleetState getStateForBuild(List<FormatCapability> capabilities) {
+    FleetState state = committedState;
+    for (FormatCapability capability : capabilities) {
+      FormatState removed = removedFormats.get(capability.getFormat());
+      if (removed != null) {
+        state = state.toBuilder().putFormats(capability.getFormat(), removed).build();
+      }
+    }
+    return state;
+  }
+
+  boolean isFormatRemoved(String format) {
+    return removedFormats.containsKey(format);
   }
 
   public long getCommittedEpoch() {
@@ -138,6 +162,8 @@ public final class Steps {
 
   private void commitState(FleetState.Builder state, long epoch, List<Operation> operations) {
     cancelProposal();
+    removedFormats.putAll(committedState.getFormatsMap());
+    removedFormats.keySet().removeAll(state.getFormatsMap().keySet());
     committedState = state.setEpoch(epoch).build();
     for (Operation operation : operations) {
       incompleteOperations.add(operation.toBuilder().setEpoch(getCommittedEpoch()).build());
@@ -200,6 +226,7 @@ public final class Steps {
             .setFence(fence)
             .setCompletedState(completedState)
             .setProposalId(proposalId)
+            .putAllRemovedFormats(removedFormats)
             .addAllIncompleteOperations(incompleteOperations);
     findProposal().ifPresent(snapshot::setProposal);
     return snapshot.build();

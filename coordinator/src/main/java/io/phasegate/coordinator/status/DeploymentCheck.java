@@ -66,7 +66,7 @@ public final class DeploymentCheck {
         boolean isConverterConflict =
             refusal.get().getCode() == ErrorCode.NOT_ADMITTED
                 && FenceRules.findMissingCodec(
-                        state.getSteps().getCommittedState(), List.of(capability))
+                        state.getSteps().getStateForBuild(List.of(capability)), List.of(capability))
                     .isEmpty();
         String nextAction =
             refusal.get().getCode() == ErrorCode.FINGERPRINT_MISMATCH
@@ -123,7 +123,12 @@ public final class DeploymentCheck {
 
   private static String describeNextAction(CoordinatorState state, FormatCapability capability) {
     String format = capability.getFormat();
-    List<Integer> liveVersions = state.getSteps().getFormatState(format).getLiveVersionsList();
+    List<Integer> liveVersions =
+        state
+            .getSteps()
+            .getStateForBuild(List.of(capability))
+            .getFormatsOrThrow(format)
+            .getLiveVersionsList();
     List<Integer> builtVersions =
         capability.getVersionsList().stream().map(VersionLayout::getVersion).toList();
     List<Integer> supportedPrefix =

@@ -1,23 +1,28 @@
 package io.phasegate.coordinator.status;
 
+import io.phasegate.coordinator.state.Member;
 import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.protocol.DescribeQueuesRequest;
 import io.phasegate.protocol.PartitionStatus;
+import io.phasegate.protocol.QueueName;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.QueueStatus;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.WaitingMessages;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
- * Polls the queue shards in rotation for their message counts. Confined to the coordinator's loop.
+ * Polls the queue shards in rotation for their message counts, and tracks the consumers that
+ * sessions report. Confined to the coordinator's loop.
  */
 public final class QueueMonitor {
   private static final long MIN_ROUND_MILLIS = 10_000;
@@ -27,12 +32,47 @@ public final class QueueMonitor {
 
   private final LeaderTerm term;
   private final Map<Integer, List<PartitionStatus>> partitionsByShard = new TreeMap<>();
+  private final Map<Long, Consumers> consumersBySessionId = new HashMap<>();
+
+  private record Consumers(String service, List<QueueName> queues) {}
 
   public QueueMonitor(LeaderTerm term, Stores stores) {
     this.term = term;
     if (stores.getAll().get(StoreKind.QUEUE) instanceof QueueStore store) {
       schedulePoll(store, 0);
     }
+  }
+
+  public void recordConsumers(Member member, List<QueueName> queues) {
+    if (queues.isEmpty()) {
+      consumersBySessionId.remove(member.getSessionId());
+    } else {
+      consumersBySessionId.put(
+          member.getSessionId(), new Consumers(member.identity().getService(), queues));
+    }
+  }
+
+  public List<String> listConsumerServices(QueueName name) {
+    return consumersBySessionId.values().stream()
+        .filter(consumers -> consumers.queues().contains(name))
+        .map(Consumers::service)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Omits the selected partitions until a poll reports them again. */
+  public void forgetPartitions(Predicate<QueuePartition> selector) {
+    partitionsByShard.replaceAll(
+        (shard, partitions) ->
+            partitions.stream().filter(status -> !selector.test(status.getPartition())).toList());
+  }
+
+  public static QueueName getQueueName(QueuePartition partition) {
+    return QueueName.newBuilder()
+        .setFormat(partition.getFormat())
+        .setQueue(partition.getQueue())
+        .build();
   }
 
   /** Returns the queues of {@code format}, or of all formats if it is empty. */
@@ -43,6 +83,9 @@ public final class QueueMonitor {
                 .thenComparing(QueuePartition::getQueue));
     for (List<PartitionStatus> partitions : partitionsByShard.values()) {
       for (PartitionStatus status : partitions) {
+        if (status.getRemoved()) {
+          continue;
+        }
         QueueStatus.Builder total =
             totalsByQueue.computeIfAbsent(status.getPartition(), this::describeQueue);
         total.setPendingCount(total.getPendingCount() + status.getPendingCount());
@@ -51,6 +94,12 @@ public final class QueueMonitor {
           String consumer = QueueRules.describeRequirement(waiting.getRequirement());
           total.putWaitingCounts(
               consumer, total.getWaitingCountsOrDefault(consumer, 0) + waiting.getMessageCount());
+          int version = waiting.getRequirement().getVersion();
+          if (version > 0) {
+            total.putWaitingVersionCounts(
+                version,
+                total.getWaitingVersionCountsOrDefault(version, 0) + waiting.getMessageCount());
+          }
         }
       }
     }
@@ -69,7 +118,8 @@ public final class QueueMonitor {
     return QueueStatus.newBuilder()
         .setFormat(partition.getFormat())
         .setQueue(partition.getQueue())
-        .setDecodable(decodable);
+        .setDecodable(decodable)
+        .addAllConsumerServices(listConsumerServices(getQueueName(partition)));
   }
 
   private void schedulePoll(QueueStore store, int shard) {

@@ -83,7 +83,9 @@ public final class StatusReporter {
         format.isEmpty()
             ? state.getChanges().listChanges()
             : state.getChanges().listChanges(format)) {
-      status.addChanges(describeChange(change, verdictBlockers));
+      if (steps.getCommittedState().containsFormats(change.getFormat())) {
+        status.addChanges(describeChange(change, verdictBlockers));
+      }
     }
     members.streamBuilds().forEach(build -> status.addBuilds(describeBuild(build)));
     return status;

@@ -180,6 +180,36 @@ public final class Format<T> {
   }
 
   /**
+   * Like {@link #encode}, for a message. If the converter to a live version fails on {@code value},
+   * the result has the lowest version that can represent it as its {@code min_version}, and is
+   * stored in no lower one.
+   */
+  public Envelope encodeMessage(T value, FormatState state) {
+    try {
+      return encode(value, state, null);
+    } catch (PhasegateException failure) {
+      int index = getIndex(getOldestLiveVersion(state), ErrorCode.NOT_ADMITTED);
+      if (failure.getCode() != ErrorCode.CONVERSION_FAILED || index == getNewestIndex()) {
+        throw failure;
+      }
+      int nextVersion = versionNumbers.get(index + 1);
+      Envelope envelope = encodeMessage(value, removeVersionsBelow(state, nextVersion));
+      return envelope.toBuilder()
+          .setMinVersion(Math.max(nextVersion, envelope.getMinVersion()))
+          .build();
+    }
+  }
+
+  private static FormatState removeVersionsBelow(FormatState state, int minVersion) {
+    return FormatState.newBuilder()
+        .addLiveVersions(minVersion)
+        .addAllLiveVersions(
+            state.getLiveVersionsList().stream().filter(version -> version > minVersion).toList())
+        .setWriteVersion(Math.max(minVersion, state.getWriteVersion()))
+        .build();
+  }
+
+  /**
    * Converts {@code written} to each older live version, and refuses it if that fails. Removes the
    * fields that it overrides from the residuals of those versions.
    */
@@ -225,9 +255,19 @@ public final class Format<T> {
 
   /**
    * Converts a stored record to the write version of {@code state} without losing a field, and
-   * removes the residuals of contracted versions. Fails if decoding loses data of the payload.
+   * removes the residuals of contracted versions. Fails if decoding loses data of the payload. A
+   * message is converted no lower than to its {@code min_version}.
    */
   public Envelope convert(Envelope envelope, FormatState state) {
+    int minVersion = envelope.getMinVersion();
+    return minVersion <= getOldestLiveVersion(state)
+        ? convertToWriteVersion(envelope, state)
+        : convertToWriteVersion(envelope, removeVersionsBelow(state, minVersion)).toBuilder()
+            .setMinVersion(minVersion)
+            .build();
+  }
+
+  private Envelope convertToWriteVersion(Envelope envelope, FormatState state) {
     int storedIndex = getIndex(envelope.getVersion(), ErrorCode.UNREADABLE_VERSION);
     int writeIndex = getIndex(state.getWriteVersion(), ErrorCode.NOT_ADMITTED);
     Residuals residuals = new Residuals(envelope, getOldestLiveVersion(state));

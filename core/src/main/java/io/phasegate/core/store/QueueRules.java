@@ -105,12 +105,36 @@ public final class QueueRules {
   public static boolean meetsRequirement(
       ConsumerProfile consumer, ConsumerRequirement requirement) {
     return consumer.getStepsList().containsAll(requirement.getStepsList())
-        && !consumer.getNeededResultsList().contains(requirement.getMissingResult());
+        && !consumer.getNeededResultsList().contains(requirement.getMissingResult())
+        && decodesVersion(consumer, requirement.getVersion());
+  }
+
+  /** A consumer with only higher versions runs after the backfill has converted the message. */
+  private static boolean decodesVersion(ConsumerProfile consumer, int version) {
+    return version == 0
+        || consumer.getVersionsList().contains(version)
+        || (consumer.getVersionsCount() > 0 && consumer.getVersions(0) > version);
+  }
+
+  /** Returns the profile of the consumer that sent {@code request}. */
+  public static ConsumerProfile getConsumer(ReceiveRequest request) {
+    return request.getConsumer().toBuilder()
+        .clearVersions()
+        .addAllVersions(request.getReadableVersionsList())
+        .build();
+  }
+
+  /** Returns the requirement of an exempt message of {@code version}. */
+  public static ConsumerRequirement createVersionRequirement(int version) {
+    return ConsumerRequirement.newBuilder().setVersion(version).build();
   }
 
   /** Returns a noun phrase for the consumers that meet {@code requirement}. */
   public static String describeRequirement(ConsumerRequirement requirement) {
     List<String> conditions = new ArrayList<>();
+    if (requirement.getVersion() > 0) {
+      conditions.add("decodes version=" + requirement.getVersion());
+    }
     if (requirement.getStepsCount() > 0) {
       conditions.add("declares steps=" + requirement.getStepsList());
     }
@@ -200,6 +224,16 @@ public final class QueueRules {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT,
           parameter + "=" + value + " must be between " + min + " and " + max);
+    }
+  }
+
+  public static void checkRemovable(QueuePartition partition, long messageCount) {
+    if (messageCount > 0) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "queue=%s of format=%s has messageCount=%d in shard=%d, including dead letters"
+              .formatted(
+                  partition.getQueue(), partition.getFormat(), messageCount, partition.getShard()));
     }
   }
 }

@@ -12,6 +12,7 @@ import io.phasegate.protocol.ListSettledRangesRequest;
 import io.phasegate.protocol.ListSettledRangesResponse;
 import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.ProducerId;
+import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.ReceiveRequest;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
@@ -51,7 +52,8 @@ public interface QueueStore extends FencedStore {
   /**
    * Leases ready messages, in the order in which they became ready, until the visibility timeout.
    * Fenced. A message whose version is not readable, or whose requirement the consumer does not
-   * meet, uses no attempt and blocks no other message. A response ends at its first {@linkplain
+   * meet, uses no attempt and blocks no other message. An {@linkplain ExemptMessages exempt} one
+   * then waits for a consumer with its version. A response ends at its first {@linkplain
    * QueueRules#isSuspect suspect} message. The messages of a lost response are delivered again
    * after the visibility timeout.
    */
@@ -74,4 +76,11 @@ public interface QueueStore extends FencedStore {
 
   /** Returns the counts of each partition in a shard. */
   CompletableFuture<DescribeQueuesResponse> describeQueues(DescribeQueuesRequest request);
+
+  /**
+   * Marks an empty partition as removed until its next message, and else fails with
+   * FAILED_PRECONDITION. It keeps its sequence, because a table's watermark would cover the
+   * messages of a new one. Ignores a partition that does not exist.
+   */
+  CompletableFuture<Empty> removeQueue(QueuePartition partition);
 }

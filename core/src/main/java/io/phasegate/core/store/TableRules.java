@@ -43,10 +43,12 @@ public final class TableRules {
       }
       if (write.hasPut()) {
         checkKeptResiduals(write);
+        checkNoMinVersion(write.getPut());
         writeCheck.accept(write.getFormat(), write.getPut());
       }
     }
     if (request.getMarker().hasResult()) {
+      checkNoMinVersion(request.getMarker().getResult());
       writeCheck.accept(request.getMarker().getResultFormat(), request.getMarker().getResult());
     }
     for (OutboxMessage message : request.getOutboxMessagesList()) {
@@ -60,6 +62,7 @@ public final class TableRules {
     Set<String> keys = new HashSet<>();
     for (Row row : request.getRowsList()) {
       checkKey(row.getKey(), request.getShard(), shardCount);
+      checkNoMinVersion(row.getEnvelope());
       writeCheck.accept(request.getFormat(), row.getEnvelope());
       if (!keys.add(row.getKey())) {
         throw createRepeatedKeyError(request.getFormat(), row.getKey());
@@ -71,6 +74,11 @@ public final class TableRules {
     Limits.checkKey(request.getSource());
     QueueRules.checkRange("sequence", request.getSequence(), 0, Long.MAX_VALUE - 1);
     QueueRules.checkRange("deliveryCount", request.getDeliveryCount(), 1, Integer.MAX_VALUE);
+  }
+
+  /** A reader cannot wait for a build that decodes a row or result, so neither can be exempt. */
+  private static void checkNoMinVersion(Envelope envelope) {
+    QueueRules.checkRange("minVersion", envelope.getMinVersion(), 0, 0);
   }
 
   private static void checkKeptResiduals(RowWrite write) {

@@ -75,6 +75,16 @@ record Build(int oldestVersion, int newestVersion, int converterVariant) {
     };
   }
 
+  /** Returns a payload that, depending on {@code id}, needs version 2 or 3 if the build has it. */
+  Payload createMessage(long id) {
+    long sinceV2 = id % 4 == 0 ? Payload.NEW_JOB_TYPE : id;
+    return switch (newestVersion) {
+      case 1 -> createPayload(id);
+      case 2 -> new Payload.V2(id, id, id, sinceV2, 0);
+      default -> new Payload.V3(id, sinceV2, id % 4 == 1 ? Payload.NEW_JOB_TYPE : id);
+    };
+  }
+
   @SuppressWarnings("unchecked") // A build writes only the values of its createPayload.
   Format<Payload> getFormat(String name) {
     return (Format<Payload>)

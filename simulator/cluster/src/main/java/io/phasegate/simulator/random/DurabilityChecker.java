@@ -5,6 +5,7 @@ import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.VersionCounts;
 import io.phasegate.simulator.DeliveredCall;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,10 +76,22 @@ final class DurabilityChecker implements Checker {
               (version, count) ->
                   run.checkProperty(
                       Property.P2,
-                      count == 0 || liveVersions.contains(version),
+                      count == 0
+                          || liveVersions.contains(version)
+                          || isSkippedMessageVersion(format, version, liveVersions),
                       () ->
                           "recordCount=%d of format=%s have the contracted version=%d"
                               .formatted(count, format, version)));
     }
+  }
+
+  /**
+   * A message that was exempt keeps a version that its change skips until the backfill converts it.
+   */
+  private static boolean isSkippedMessageVersion(
+      String format, int version, List<Integer> liveVersions) {
+    return format.equals(Build.ORDER)
+        && liveVersions.get(0) < version
+        && version < Collections.max(liveVersions);
   }
 }

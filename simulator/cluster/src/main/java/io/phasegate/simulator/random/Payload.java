@@ -9,6 +9,15 @@ import java.util.TreeMap;
  * write, so each field of a stored record names the write that it came from. A default is 0.
  */
 interface Payload {
+  /** A value of a field that no version without that field can represent. Only messages have it. */
+  long NEW_JOB_TYPE = Long.MIN_VALUE + 26;
+
+  private static void checkRepresentable(long lostValue) {
+    if (lostValue == NEW_JOB_TYPE) {
+      throw new IllegalArgumentException("the older version lacks jobType=" + lostValue);
+    }
+  }
+
   long id();
 
   /** Returns the values by field name, in a fixed order. */
@@ -31,6 +40,7 @@ interface Payload {
   record V2(long id, long untilV2, long onlyV2, long sinceV2, int derivedBy) implements Payload {
     /** Loses {@code untilV2} of a value that another variant derived. */
     V1 toV1(int converterVariant) {
+      checkRepresentable(sinceV2);
       return new V1(id, 0, derivedBy == 0 || derivedBy == converterVariant ? untilV2 : 0);
     }
 
@@ -47,6 +57,7 @@ interface Payload {
 
   record V3(long id, long renamedSinceV2, long onlyV3) implements Payload {
     V2 toV2() {
+      checkRepresentable(onlyV3);
       return new V2(id, 0, 0, renamedSinceV2, 0);
     }
 

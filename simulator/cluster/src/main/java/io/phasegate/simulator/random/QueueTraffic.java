@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -67,7 +68,7 @@ final class QueueTraffic {
   }
 
   void enqueueOrder(Application application) {
-    Payload order = createPayload(application);
+    Payload order = createPayload(application.build::createMessage);
     Duration delay = run.drawBoolean(0.3) ? run.drawDuration(100, 5000) : Duration.ZERO;
     checkers.exactlyOnce.recordRequest(
         Stream.of(DEBIT, CREDIT, RECEIPT).map(step -> step + order.id()).toList(),
@@ -106,9 +107,10 @@ final class QueueTraffic {
             Ledger.getKey(effect, application.build),
             application.orders.getFormat(),
             transaction -> {
-              Payload receipt = createPayload(application);
-              orderIdsByReceipt.put(receipt.id(), orderId);
-              transaction.enqueue(application.receipts, receipt);
+              Payload receipt = createPayload(application.build::createPayload);
+              Payload followUp = createPayload(application.build::createMessage);
+              orderIdsByReceipt.put(followUp.id(), orderId);
+              transaction.enqueue(application.receipts, followUp);
               return appendEffect(application, transaction, effect).thenApply(unused -> receipt);
             });
     return checkers
@@ -142,7 +144,7 @@ final class QueueTraffic {
             application.orders.getFormat(),
             transaction ->
                 appendEffect(application, transaction, effect)
-                    .thenApply(unused -> createPayload(application)));
+                    .thenApply(unused -> createPayload(application.build::createPayload)));
     return checkers
         .trackStep(
             application,
@@ -214,8 +216,8 @@ final class QueueTraffic {
     return message.getValue().id();
   }
 
-  private Payload createPayload(Application application) {
-    Payload payload = application.build.createPayload(run.generateId());
+  private Payload createPayload(LongFunction<Payload> factory) {
+    Payload payload = factory.apply(run.generateId());
     checkers.durability.recordSentPayload(payload);
     return payload;
   }

@@ -456,6 +456,89 @@ public abstract class QueueConformance extends FencedStoreConformance {
     return awaitResult(getStore().receiveMessages(request.build())).getMessagesList();
   }
 
+  @Test
+  void exemptMessageWaitsForItsVersionAndIsCountedAfterSwitch() {
+    Envelope refund = createEnvelope(2, "refund").toBuilder().setMinVersion(2).build();
+    raiseFence(2, 1, 1);
+    assertFailure(writeRecord(1, "", refund), ErrorCode.STALE_EPOCH);
+    assertFailure(
+        writeRecord(2, "", refund.toBuilder().setVersion(3).setMinVersion(3).build()),
+        ErrorCode.WRONG_VERSION);
+    awaitResult(writeRecord(2, "", refund));
+    awaitResult(writeRecord(2, "", createEnvelope(1, "email")));
+
+    assertThat(
+            getPayloads(
+                receiveMessages(createReceive(2).clearReadableVersions().addReadableVersions(1))))
+        .containsExactly("email");
+    assertThat(getStatus().getWaitingList())
+        .containsExactly(
+            WaitingMessages.newBuilder()
+                .setRequirement(QueueRules.createVersionRequirement(2))
+                .setMessageCount(1)
+                .build());
+    assertThat(isReadyForVersion(1)).isFalse();
+    assertThat(isReadyForVersion(2)).isTrue();
+    assertThat(countRecords()).isEqualTo(Map.of(1, 1L));
+    assertThat(countResiduals()).isEmpty();
+    assertThat(countVersions(0).getExemptCountsMap()).isEqualTo(Map.of(2, 1L));
+    assertThat(prepareConversions(2, 1)).isEmpty();
+
+    raiseFence(3, 2, 1, 2);
+    assertThat(countRecords()).isEqualTo(Map.of(1, 1L, 2, 1L));
+    assertThat(receiveMessages(createReceive(3)))
+        .singleElement()
+        .satisfies(
+            received -> {
+              assertThat(received.getEnvelope()).isEqualTo(refund);
+              assertThat(received.getMessage().getAttemptCount()).isEqualTo(1);
+            });
+  }
+
+  @Test
+  void rollbackConvertsMessageToExemptVersion() {
+    raiseFence(2, 3, 1, 2, 3);
+    awaitResult(
+        writeRecord(2, "", createEnvelope(3, "refund").toBuilder().setMinVersion(2).build()));
+    raiseFence(3, 1, 1, 2, 3);
+
+    scanShards(
+        StoreFixtures.createScan(3, 0, 1),
+        (scan, page) ->
+            sendConversions(
+                List.of(
+                    StoreFixtures.createConversion(
+                        scan, page, envelope -> envelope.toBuilder().setVersion(2).build()))));
+
+    assertThat(countRecords()).isEmpty();
+    assertThat(countVersions(0).getExemptCountsMap()).isEqualTo(Map.of(2, 1L));
+  }
+
+  @Test
+  void removedQueueKeepsItsSequence() {
+    enqueuePayloads("1");
+    assertFailure(getStore().removeQueue(PARTITION), ErrorCode.FAILED_PRECONDITION);
+    settleMessages(Action.ACKNOWLEDGE, receiveMessages(createReceive(1)));
+    assertThat(getStatus().getRemoved()).isFalse();
+
+    awaitResult(getStore().removeQueue(PARTITION));
+    assertThat(getStatus().getRemoved()).isTrue();
+
+    enqueuePayloads("2");
+    assertThat(getStatus().getRemoved()).isFalse();
+    assertThat(receiveMessages(createReceive(1)).get(0).getMessage().getSequence()).isEqualTo(2);
+  }
+
+  private boolean isReadyForVersion(int version) {
+    return awaitResult(
+            getStore()
+                .awaitMessages(
+                    createAwait(0).toBuilder()
+                        .setConsumer(ConsumerProfile.newBuilder().addVersions(version))
+                        .build()))
+        .getReady();
+  }
+
   protected final void settleMessages(Action action, List<ReceivedMessage> messages) {
     awaitResult(getStore().settleMessages(createSettlement(1, action, messages)));
   }

@@ -1,6 +1,7 @@
 package io.phasegate.store.conformance;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.core.store.ExemptMessages;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.Envelope;
@@ -11,6 +12,7 @@ import io.phasegate.protocol.Residual;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.protocol.VersionLayout;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -49,6 +51,7 @@ public final class StoreFixtures {
             FormatState.newBuilder()
                 .setWriteVersion(writeVersion)
                 .addAllLiveVersions(List.of(liveVersions))
+                .addRegisteredVersions(VersionLayout.newBuilder().setVersion(2))
                 .build())
         .putFormats(
             OTHER_FORMAT, FormatState.newBuilder().setWriteVersion(1).addLiveVersions(1).build())
@@ -90,8 +93,7 @@ public final class StoreFixtures {
               .setLocator(record.getLocator())
               .setExpectedRevision(record.getRevision())
               .setExpectedVersion(envelope.getVersion())
-              .addAllExpectedResidualVersions(
-                  envelope.getResidualsList().stream().map(Residual::getVersion).toList())
+              .addAllExpectedResidualVersions(ExemptMessages.listResidualVersions(envelope))
               .setEnvelope(converter.apply(envelope)));
     }
     return request.build();

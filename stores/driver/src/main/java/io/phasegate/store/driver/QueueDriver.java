@@ -15,6 +15,7 @@ import io.phasegate.protocol.ListSettledRangesRequest;
 import io.phasegate.protocol.ListSettledRangesResponse;
 import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.ProducerId;
+import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.ReceiveRequest;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
@@ -91,5 +92,10 @@ public final class QueueDriver extends ReplicatedStoreDriver implements QueueSto
   @Override
   public CompletableFuture<DescribeQueuesResponse> describeQueues(DescribeQueuesRequest request) {
     return call(request.getShard(), QueueMethods.DESCRIBE_QUEUES, request);
+  }
+
+  @Override
+  public CompletableFuture<Empty> removeQueue(QueuePartition partition) {
+    return call(partition.getShard(), QueueMethods.REMOVE_QUEUE, partition);
   }
 }

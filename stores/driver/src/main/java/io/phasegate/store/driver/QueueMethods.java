@@ -12,13 +12,16 @@ import io.phasegate.protocol.ListSettledRangesRequest;
 import io.phasegate.protocol.ListSettledRangesResponse;
 import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.ProducerId;
+import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.ReceiveRequest;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
 import io.phasegate.protocol.SettleRequest;
 import io.phasegate.protocol.SettleResponse;
 import io.phasegate.rpc.Priority;
+import io.phasegate.rpc.Role;
 import io.phasegate.rpc.RpcMethod;
+import java.util.Set;
 
 /** The RPC methods of the built-in queue. */
 public final class QueueMethods {
@@ -113,6 +116,15 @@ public final class QueueMethods {
               ListSettledRangesResponse.parser(),
               Priority.FOREGROUND,
               StoreMethods.ALL_ROLES);
+
+  public static final RpcMethod<QueuePartition, Empty> REMOVE_QUEUE =
+      new RpcMethod<>(
+          526,
+          "queue.removeQueue",
+          QueuePartition.parser(),
+          Empty.parser(),
+          Priority.FOREGROUND,
+          Set.of(Role.COORDINATOR));
 
   private QueueMethods() {}
 }

@@ -105,11 +105,9 @@ final class Partition {
 
   /** Adds the messages of {@code request} that have the producer sequences in {@code range}. */
   void appendMessages(EnqueueRequest request, SequenceRange range) {
-    if (state.getLastSequence() == 0) {
-      byte[] countKey = Keys.createKey(QueueKeys.PARTITION_COUNT);
-      long queueCount = transaction.getLong(countKey) + 1;
-      Limits.checkSize("queueCount", queueCount, MAX_QUEUE_COUNT);
-      transaction.putLong(countKey, queueCount);
+    if (!isCounted()) {
+      addToQueueCount(1);
+      state.clearRemoved();
     }
     int messageCount = (int) (range.end() - range.start());
     long firstSequence = transaction.getNextValue(state.getLastSequence());
@@ -146,6 +144,26 @@ final class Partition {
     return message.getSequence() < floor && message.getDeliveryCount() < minDeliveryCount
         ? message.toBuilder().setDeliveryCount(minDeliveryCount).build()
         : message;
+  }
+
+  void markRemoved() {
+    QueueRules.checkRemovable(
+        state.getPartition(), state.getPendingCount() + state.getDeadLetterCount());
+    if (isCounted()) {
+      addToQueueCount(-1);
+      state.setRemoved(true);
+    }
+  }
+
+  private boolean isCounted() {
+    return state.getLastSequence() > 0 && !state.getRemoved();
+  }
+
+  private void addToQueueCount(int delta) {
+    byte[] countKey = Keys.createKey(QueueKeys.PARTITION_COUNT);
+    long queueCount = transaction.getLong(countKey) + delta;
+    Limits.checkSize("queueCount", queueCount, MAX_QUEUE_COUNT);
+    transaction.putLong(countKey, queueCount);
   }
 
   /** Returns the payload of a message, or empty if the message is settled. */
@@ -308,6 +326,7 @@ final class Partition {
         .setPendingCount(state.getPendingCount())
         .setDeadLetterCount(state.getDeadLetterCount())
         .addAllWaiting(waiting.listGroups())
+        .setRemoved(state.getRemoved())
         .build();
   }
 

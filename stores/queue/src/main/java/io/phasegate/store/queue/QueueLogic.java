@@ -74,6 +74,7 @@ final class QueueLogic implements ShardLogic {
         QueueMethods.LIST_SETTLED_RANGES,
         request -> request.getPartition().getShard(),
         queue::listSettledRanges);
+    operations.addWrite(QueueMethods.REMOVE_QUEUE, QueuePartition::getShard, queue::removeQueue);
     operations.addRead(
         QueueMethods.DESCRIBE_QUEUES,
         DescribeQueuesRequest::getShard,

@@ -105,4 +105,11 @@ final class QueueOperations {
     }
     return response.build();
   }
+
+  Empty removeQueue(ShardTransaction transaction, QueuePartition id) {
+    Partition partition = new Partition(transaction, id);
+    partition.markRemoved();
+    partition.saveChanges();
+    return Empty.getDefaultInstance();
+  }
 }

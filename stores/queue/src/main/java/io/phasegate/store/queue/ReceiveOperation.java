@@ -30,7 +30,7 @@ final class ReceiveOperation {
   private final Partition partition;
   private final ReceiveRequest request;
   private final List<Candidate> deliverable = new ArrayList<>();
-  private final List<QueuedMessage> unreadable = new ArrayList<>();
+  private final List<Candidate> unreadable = new ArrayList<>();
   private Map<Long, ScannedRecord> prefetchedPayloads = Map.of();
   private long lastSequence;
   private int consecutiveCount;
@@ -45,12 +45,13 @@ final class ReceiveOperation {
 
   ReceiveResponse leaseMessages() {
     Schedule schedule = partition.getSchedule();
-    partition.getWaitingGroups().removeMessages(request.getConsumer(), this::examineMessage);
+    partition
+        .getWaitingGroups()
+        .removeMessages(QueueRules.getConsumer(request), this::examineMessage);
     if (!isFull()) {
       schedule.removeReadyMessages(this::examineMessage);
     }
-    // An unreadable message stays ready, behind the messages that are ready now.
-    schedule.addMessages(unreadable, 0);
+    returnUnreadableMessages();
     long lease =
         schedule.addMessages(
             deliverable.stream().map(Candidate::message).toList(),
@@ -66,6 +67,25 @@ final class ReceiveOperation {
     return response.build();
   }
 
+  /**
+   * A message that needs its version waits for it, at no cost to this consumer. Any other stays
+   * ready, behind the messages that are ready now.
+   */
+  private void returnUnreadableMessages() {
+    List<QueuedMessage> ready = new ArrayList<>();
+    for (Candidate candidate : unreadable) {
+      int version = candidate.envelope().getVersion();
+      if (candidate.envelope().getMinVersion() == version) {
+        partition
+            .getWaitingGroups()
+            .addMessage(candidate.message(), QueueRules.createVersionRequirement(version));
+      } else {
+        ready.add(candidate.message());
+      }
+    }
+    partition.getSchedule().addMessages(ready, 0);
+  }
+
   /** Classifies a ready message, and returns whether the receive takes another. */
   private boolean examineMessage(QueuedMessage message) {
     examinedCount++;
@@ -77,7 +97,7 @@ final class ReceiveOperation {
       Envelope envelope = payload.get().getEnvelope();
       examinedBytes += envelope.getSerializedSize();
       if (!request.getReadableVersionsList().contains(envelope.getVersion())) {
-        unreadable.add(message);
+        unreadable.add(new Candidate(message, envelope));
       } else if (message.getAttemptCount() >= request.getMaxAttempts()) {
         partition.addDeadLetter(message, QueueRules.ATTEMPTS_EXHAUSTED_REASON);
       } else {

@@ -1,6 +1,7 @@
 package io.phasegate.store.replicated;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.core.store.ExemptMessages;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.LocatorRange;
@@ -12,9 +13,7 @@ import io.phasegate.protocol.SplitRangeResponse;
 import io.phasegate.protocol.VersionCounts;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,20 +33,18 @@ final class BackfillOperations {
 
   static VersionCounts countVersions(ShardTransaction transaction, CountVersionsRequest request) {
     GroupCounts counts = transaction.getState().getGroupCounts();
-    Map<Integer, Long> recordCounts = new TreeMap<>();
-    Map<Integer, Long> residualCounts = new TreeMap<>();
+    int writeVersion = transaction.getWriteVersion(request.getFormat());
+    VersionCounts.Builder totals =
+        VersionCounts.newBuilder().setFenceEpoch(transaction.getFence().getEpoch());
     for (VersionGroup group : counts.getGroups(request.getFormat())) {
-      long count = counts.getCount(group);
-      recordCounts.merge(group.getVersion(), count, Long::sum);
-      group
-          .getResidualVersions()
-          .forEach(version -> residualCounts.merge(version, count, Long::sum));
+      ExemptMessages.addToCounts(
+          totals,
+          group.getVersion(),
+          group.getResidualVersions(),
+          writeVersion,
+          counts.getCount(group));
     }
-    return VersionCounts.newBuilder()
-        .setFenceEpoch(transaction.getFence().getEpoch())
-        .putAllRecordCounts(recordCounts)
-        .putAllResidualCounts(residualCounts)
-        .build();
+    return totals.build();
   }
 
   /** Divides the range by the sizes of the largest group that does not have the write version. */
@@ -97,6 +94,10 @@ final class BackfillOperations {
   }
 
   private static boolean isSelected(VersionGroup group, ScanRequest request) {
+    if (ExemptMessages.isExempt(
+        group.getVersion(), group.getResidualVersions(), request.getTargetVersion())) {
+      return false;
+    }
     return group.getVersion() != request.getTargetVersion()
         || group.getResidualVersions().stream()
             .anyMatch(version -> version < request.getMinResidualVersion());

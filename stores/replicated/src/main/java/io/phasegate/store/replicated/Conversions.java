@@ -1,7 +1,7 @@
 package io.phasegate.store.replicated;
 
 import io.phasegate.core.Limits;
-import io.phasegate.core.store.FenceRules;
+import io.phasegate.core.store.ExemptMessages;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.ConvertedRecord;
@@ -55,11 +55,12 @@ final class Conversions {
   static ConvertResponse applyConversion(
       ShardTransaction transaction, PackedConversion conversion) {
     for (PackedRecords target : conversion.getTargetsList()) {
-      FenceRules.checkWrite(
+      ExemptMessages.checkWrite(
           transaction.getFence(),
           conversion.getHeader(),
           conversion.getFormat(),
-          target.getVersion());
+          target.getVersion(),
+          target.getResidualVersionsList());
     }
     ConvertResponse.Builder response = ConvertResponse.newBuilder();
     LocatorSpan span =

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.core.Limits;
+import io.phasegate.core.store.ExemptMessages;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.store.replicated.protocol.PackedPage;
 import io.phasegate.store.replicated.protocol.PackedRecords;
@@ -38,14 +39,14 @@ final class PageCodec {
       Limits.checkSize("versionGroupCount", groups.size() + 1, MAX_GROUP_COUNT);
       int version = remaining.get(0).getEnvelope().getVersion();
       List<Integer> residualVersions =
-          RecordValues.listResidualVersions(remaining.get(0).getEnvelope());
+          ExemptMessages.listResidualVersions(remaining.get(0).getEnvelope());
       Map<Boolean, List<ScannedRecord>> inGroup =
           remaining.stream()
               .collect(
                   Collectors.partitioningBy(
                       record ->
                           record.getEnvelope().getVersion() == version
-                              && RecordValues.listResidualVersions(record.getEnvelope())
+                              && ExemptMessages.listResidualVersions(record.getEnvelope())
                                   .equals(residualVersions)));
       groups.add(
           packGroup(requireNonNull(inGroup.get(true)))

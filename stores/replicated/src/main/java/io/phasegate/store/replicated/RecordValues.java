@@ -4,12 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.phasegate.protocol.Envelope;
-import io.phasegate.protocol.Residual;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.store.driver.Messages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 
 /**
  * The value of a record key: an 8-byte revision, then the serialized envelope. The revision's
@@ -56,11 +54,5 @@ final class RecordValues {
         .setRevision(ByteBuffer.wrap(value).getLong() & ~PAGE_COPY_FLAG)
         .setEnvelope(Messages.parseStoredMessage(Envelope.parser(), envelope))
         .build();
-  }
-
-  static List<Integer> listResidualVersions(Envelope envelope) {
-    return envelope.getResidualsCount() == 0
-        ? List.of()
-        : envelope.getResidualsList().stream().map(Residual::getVersion).toList();
   }
 }

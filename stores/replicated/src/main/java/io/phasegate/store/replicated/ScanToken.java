@@ -1,6 +1,7 @@
 package io.phasegate.store.replicated;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.core.store.ExemptMessages;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.ScanRequest;
@@ -34,7 +35,7 @@ final class ScanToken {
           record.getLocator(),
           record.getRevision(),
           record.getEnvelope().getVersion(),
-          RecordValues.listResidualVersions(record.getEnvelope()));
+          ExemptMessages.listResidualVersions(record.getEnvelope()));
     }
     return token.serialize();
   }

@@ -1,6 +1,7 @@
 package io.phasegate.store.replicated;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.core.store.ExemptMessages;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.store.replicated.protocol.PackedConversion;
@@ -55,7 +56,7 @@ final class SpanReplacement {
   }
 
   private boolean isInSource(Envelope envelope) {
-    List<Integer> residualVersions = RecordValues.listResidualVersions(envelope);
+    List<Integer> residualVersions = ExemptMessages.listResidualVersions(envelope);
     return sources.stream()
         .anyMatch(
             source ->

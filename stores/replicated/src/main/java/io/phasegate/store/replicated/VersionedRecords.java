@@ -2,7 +2,7 @@ package io.phasegate.store.replicated;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.core.Limits;
-import io.phasegate.core.store.FenceRules;
+import io.phasegate.core.store.ExemptMessages;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.RequestHeader;
@@ -36,7 +36,7 @@ public final class VersionedRecords {
 
   /** Throws unless {@code envelope} is within the limits and the fence permits storing it. */
   public void checkWrite(RequestHeader header, String format, Envelope envelope) {
-    FenceRules.checkWrite(transaction.getFence(), header, format, envelope.getVersion());
+    ExemptMessages.checkWrite(transaction.getFence(), header, format, envelope);
     checkLimits(envelope);
   }
 
@@ -185,7 +185,7 @@ public final class VersionedRecords {
   }
 
   private GroupRecords openGroup(String format, Envelope envelope) {
-    return openGroup(format, envelope.getVersion(), RecordValues.listResidualVersions(envelope));
+    return openGroup(format, envelope.getVersion(), ExemptMessages.listResidualVersions(envelope));
   }
 
   private GroupRecords openGroup(String format, int version, List<Integer> residualVersions) {

@@ -1,0 +1,118 @@
+package io.phasegate.cli;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.phasegate.cli.plan.MessageRemoval;
+import io.phasegate.coordinator.state.Builds;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.membership.AdminClient;
+import io.phasegate.protocol.AdminCommand;
+import io.phasegate.protocol.BuildStatus;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FleetStatus;
+import io.phasegate.protocol.ServiceBuild;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "remove",
+    description = "Removes a format, a queue or messages that no build uses.",
+    subcommands = {
+      RemoveCommand.RemoveFormat.class,
+      RemoveCommand.RemoveQueue.class,
+      RemoveCommand.RemoveMessages.class
+    })
+final class RemoveCommand {
+  private RemoveCommand() {}
+
+  @Command(
+      name = "format",
+      description = {
+        "Removes a format that has no build, row, message or cache binding.",
+        "A build that declares it again restores it at the same version."
+      },
+      footer = {"%nExample:", "  phasegate remove format fax"})
+  static final class RemoveFormat extends MutatingCommand {
+    @Parameters(paramLabel = "FORMAT", description = "The name of the format.")
+    private String format;
+
+    @Override
+    void setAction(AdminCommand.Builder command) {
+      command.setRemoveFormat(format);
+    }
+  }
+
+  @Command(
+      name = "queue",
+      description = {
+        "Removes a queue that has no consumer and no message.",
+        "An enqueue restores it."
+      },
+      footer = {"%nExample:", "  phasegate remove queue fax faxes"})
+  static final class RemoveQueue extends MutatingCommand {
+    @Parameters(index = "0", paramLabel = "FORMAT", description = "The format of the messages.")
+    private String format;
+
+    @Parameters(index = "1", paramLabel = "QUEUE", description = "The name of the queue.")
+    private String queue;
+
+    @Override
+    void setAction(AdminCommand.Builder command) {
+      command.getRemoveQueueBuilder().setFormat(format).setQueue(queue);
+    }
+  }
+
+  @Command(
+      name = "messages",
+      description = "Discards the queued messages of a version that no build has.",
+      footer = {"%nExample:", "  phasegate remove messages job 2 --confirm"})
+  static final class RemoveMessages extends OperatorCommand {
+    @Parameters(index = "0", paramLabel = "FORMAT", description = "The format of the messages.")
+    private String format;
+
+    @Parameters(
+        index = "1",
+        paramLabel = "VERSION",
+        converter = Arguments.PositiveIntegerConverter.class,
+        description = "The version in which they are stored.")
+    private int version;
+
+    @Option(names = "--confirm", description = "Confirm that the messages are lost permanently.")
+    private boolean confirmed;
+
+    @Override
+    int runCommand(AdminClient admin) {
+      if (!confirmed) {
+        throw new PhasegateException(
+            ErrorCode.INVALID_ARGUMENT,
+            "discarding the messages of version=" + version + " cannot be undone; add --confirm");
+      }
+      long messageCount =
+          callStores(
+              (environment, stores) ->
+                  new MessageRemoval(
+                          stores.getQueue(), format, version, () -> readStateIfUnused(admin))
+                      .discardMessages());
+      printResult(
+          JsonNodeFactory.instance.objectNode().put("messageCount", messageCount),
+          List.of("discarded messageCount=" + messageCount));
+      return ExitCode.SUCCESS;
+    }
+
+    private FleetState readStateIfUnused(AdminClient admin) {
+      FleetStatus status = admin.getStatus(format).join();
+      for (BuildStatus buildStatus : status.getBuildsList()) {
+        ServiceBuild build = buildStatus.getBuild();
+        if (Builds.findLayout(build, format, version).isPresent()) {
+          throw new PhasegateException(
+              ErrorCode.FAILED_PRECONDITION,
+              "build=%s of service=%s has version=%d; apply and deploy a build without it, or retire the service"
+                  .formatted(build.getBuild(), build.getService(), version));
+        }
+      }
+      return status.getCommittedState();
+    }
+  }
+}
