@@ -1,16 +1,12 @@
 # 25 releases whose only command is `apply`: canaries, reverts, a hotfix, a converter that fails on
-# some reviews and its correction, and a job type that is added and removed.
-extends: [common/light-fleet.yaml]
+# some reviews and its correction, a new job type that old workers cannot decode, and a removed one.
+extends: [common/release-fleet.yaml]
+
 variables:
   revertWindow: 60s
   releaseInterval: 2s
-  baselineDuration: 20s
   shop: [canary, web, worker]
-  shopDatasets: [listings, logins, orders, reviews]
-  second: {name: v1-v2, parameters: {reviews: corrected}}
-  third: {name: v1-v2-v3, parameters: {reviews: corrected}}
-data:
-  records: {reviews: 200000, submitted-listings: 5000}
+
 fleet:
   canary:
     service: web
@@ -19,24 +15,18 @@ fleet:
     traffic:
       - {dataset: listings, operation: table_write, ratePerSecond: $messagesPerSecond}
       - {dataset: listings, operation: cached_read, ratePerSecond: $messagesPerSecond}
-  web: {service: web, datasets: $shopDatasets}
-  worker: {service: worker, datasets: $shopDatasets}
-  moderation:
-    service: moderation
-    datasets: [submitted-listings]
-    traffic:
-      - {dataset: submitted-listings, operation: enqueue, ratePerSecond: $messagesPerSecond}
-      - {dataset: submitted-listings, operation: consume, ratePerSecond: $messagesPerSecond}
+      - {dataset: tasks, operation: enqueue, ratePerSecond: $deletesPerSecond}
+
 timeline:
   - apply: {release: v1, groups: $shop, revertWindow: $revertWindow}
   - load: {release: v1, threads: $bulkThreads, datasets: $shopDatasets}
   - deploy: {release: v1, targets: $shop}
   - stage: baseline
-  - sleep: $baselineDuration
+  - sleep: 30s
   - stage: change
   - repeat:
       values:
-        - {release: v1-v2, groups: [canary]} # Its converter fails on some reviews.
+        - {release: v1-v2, groups: [canary]} # The new job type, and the failing converter.
         - {release: v1, groups: [canary]}
         - {release: $second, groups: [canary]} # The correction.
         - {release: $second, groups: [web]}
@@ -64,7 +54,7 @@ timeline:
         - apply: {release: $release, groups: $groups, revertWindow: $revertWindow}
         - deploy: {release: $release, targets: $groups}
         - sleep: $releaseInterval
-  - waitForPhase: {formats: [listing, login, order, review], version: 2, phase: stable}
+  - waitForPhase: {formats: [listing, login, order, review, task], version: 2, phase: stable}
   - expectPhase: {formats: [listing, order], version: 3, phase: pending}
   - expectRefused: v1
   - repeat:
@@ -83,16 +73,19 @@ timeline:
         - {release: v3, groups: [canary]} # The old codecs are deleted.
         - {release: $third, groups: [canary]}
         - {release: v3, groups: [canary, web]}
-        - {release: v3, groups: [moderation]} # The new job type.
+        - {release: v3, groups: [moderation]} # A job type with its own queue.
         - {release: v3, groups: [worker]}
       actions:
         - apply: {release: $release, groups: $groups, revertWindow: $revertWindow}
         - deploy: {release: $release, targets: $groups}
         - sleep: $releaseInterval
   - stop: moderation
+  - drain: {release: v3, datasets: [submitted-listings]}
+  - removeQueue: {format: listing, queue: submitted-listings}
   - stage: verification
   - stop: $shop
   - drain: {release: v3}
   - verify: {release: v3, threads: $bulkThreads}
+
 expectedMaximums:
   revertMillis/0: 1000

@@ -1,50 +1,43 @@
-extends: [../release-week.yaml, ../common/two-cores.yaml]
+extends: [../common/release-fleet.yaml, ../common/two-cores.yaml]
+
 variables:
-  revertWindow: 25s
-  releaseInterval: 100ms
-  baselineDuration: 1s
   shop: [web, worker]
+
 data:
-  records: {reviews: 1000, submitted-listings: 100}
+  records: {reviews: 1000, tasks: 20, submitted-listings: 100}
+
 timeline:
-  - apply: {release: v1, groups: $shop, revertWindow: $revertWindow}
+  - apply: {release: v1, groups: $shop, revertWindow: 1d}
   - load: {release: v1, threads: $bulkThreads, datasets: $shopDatasets}
   - deploy: {release: v1, targets: $shop}
-  - stage: baseline
-  - sleep: $baselineDuration
   - stage: change
-  - repeat:
-      values:
-        - {release: v1-v2, groups: [worker]}
-        - {release: $second, groups: [web, worker]}
-      actions:
-        - apply: {release: $release, groups: $groups, revertWindow: $revertWindow}
-        - deploy: {release: $release, targets: $groups}
-        - sleep: $releaseInterval
+  # The new job type waits, and the converter fails on some reviews.
+  - apply: {release: v1-v2, groups: [web], revertWindow: 1d}
+  - deploy: {release: v1-v2, targets: web}
+  - sleep: 2s
+  - apply: {release: $second, groups: $shop, revertWindow: 1d}
+  - deploy: {release: $second, targets: $shop}
   # The revert of the whole fleet needs no command.
   - deploy: {release: v1, targets: $shop}
-  - expectPhase: {formats: $formats, phase: pending}
-  - repeat:
-      values:
-        - {release: $second, groups: [web, worker]}
-      actions:
-        - apply: {release: $release, groups: $groups, revertWindow: $revertWindow}
-        - deploy: {release: $release, targets: $groups}
-        - sleep: $releaseInterval
-  - load: {release: $second, datasets: [submitted-listings]}
-  - repeat:
-      values:
-        - {release: $second, groups: [moderation]}
-      actions:
-        - apply: {release: $release, groups: $groups, revertWindow: $revertWindow}
-        - deploy: {release: $release, targets: $groups}
-        - sleep: $releaseInterval
+  - expectPhase: {formats: [listing, login, order, review, task], phase: pending}
+  - deploy: {release: $second, targets: $shop}
+  # A window that is short enough to wait for could end before the revert on a slow machine.
+  - promote: {formats: [listing, login, order, review, task]}
+  - waitForPhase: {formats: [listing, login, order, review, task], phase: stable}
+  - apply: {release: $third, groups: $shop, revertWindow: 1s}
+  - deploy: {release: $third, targets: $shop}
+  - waitForPhase: {formats: [listing, order], version: 3, phase: stable}
+  # A job type with its own queue is added and removed.
+  - load: {release: v3, datasets: [submitted-listings]}
+  - apply: {release: v3, groups: [moderation], revertWindow: 1d}
+  - deploy: {release: v3, targets: moderation}
   - stop: moderation
-  - waitForPhase: {formats: [listing, login, order, review], phase: stable}
+  - drain: {release: v3, datasets: [submitted-listings]}
+  - removeQueue: {format: listing, queue: submitted-listings}
   - stage: verification
   - stop: $shop
-  - drain: {release: $second}
-  - verify: {release: $second, threads: $bulkThreads}
-# On two cores, class loading dominates a first connection.
-expectedMaximums:
-  revertMillis/0: 25000
+  - drain: {release: v3}
+  - verify: {release: v3, threads: $bulkThreads}
+
+expectedMinimums:
+  revertMillis/1: 0 # Both reverted processes were admitted.

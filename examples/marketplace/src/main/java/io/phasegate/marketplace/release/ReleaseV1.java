@@ -5,6 +5,7 @@ import io.phasegate.harness.workload.Release;
 import io.phasegate.marketplace.Formats;
 import io.phasegate.marketplace.Marketplace;
 import io.phasegate.marketplace.review.ReviewV1;
+import io.phasegate.marketplace.task.TaskV1;
 import io.phasegate.marketplace.v1.FormatsV1;
 import io.phasegate.marketplace.v1.ListingV1;
 import io.phasegate.marketplace.v1.LoginV1;
@@ -24,6 +25,6 @@ public final class ReleaseV1 implements Release {
 
   @Override
   public List<Dataset<?>> createDatasets(Map<String, String> parameters) {
-    return ModelsV1.MODELS.createDatasets(FORMATS, ReviewV1.DATASET);
+    return ModelsV1.MODELS.createDatasets(FORMATS, ReviewV1.DATASET, TaskV1.DATASET);
   }
 }

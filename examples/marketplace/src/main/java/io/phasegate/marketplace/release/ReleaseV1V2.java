@@ -6,6 +6,7 @@ import io.phasegate.marketplace.Formats;
 import io.phasegate.marketplace.Marketplace;
 import io.phasegate.marketplace.change.V1ToV2;
 import io.phasegate.marketplace.review.ReviewV2;
+import io.phasegate.marketplace.task.TaskV2;
 import io.phasegate.marketplace.v1.FormatsV1;
 import io.phasegate.marketplace.v2.ListingV2;
 import io.phasegate.marketplace.v2.LoginV2;
@@ -26,6 +27,7 @@ public final class ReleaseV1V2 implements Release {
 
   @Override
   public List<Dataset<?>> createDatasets(Map<String, String> parameters) {
-    return ModelsV2.MODELS.createDatasets(FORMATS, ReviewV2.selectDataset(parameters));
+    return ModelsV2.MODELS.createDatasets(
+        FORMATS, ReviewV2.selectDataset(parameters), TaskV2.createConvertingDataset());
   }
 }

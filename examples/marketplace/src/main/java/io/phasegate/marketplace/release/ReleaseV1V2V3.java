@@ -7,6 +7,7 @@ import io.phasegate.marketplace.Marketplace;
 import io.phasegate.marketplace.change.V1ToV2;
 import io.phasegate.marketplace.change.V2ToV3;
 import io.phasegate.marketplace.review.ReviewV2;
+import io.phasegate.marketplace.task.TaskV2;
 import io.phasegate.marketplace.v1.FormatsV1;
 import io.phasegate.marketplace.v2.LoginV2;
 import io.phasegate.marketplace.v3.ListingV3;
@@ -27,6 +28,7 @@ public final class ReleaseV1V2V3 implements Release {
 
   @Override
   public List<Dataset<?>> createDatasets(Map<String, String> parameters) {
-    return ModelsV3.MODELS.createDatasets(FORMATS, ReviewV2.selectDataset(parameters));
+    return ModelsV3.MODELS.createDatasets(
+        FORMATS, ReviewV2.selectDataset(parameters), TaskV2.createConvertingDataset());
   }
 }

@@ -5,6 +5,7 @@ import io.phasegate.harness.workload.Release;
 import io.phasegate.marketplace.Formats;
 import io.phasegate.marketplace.Marketplace;
 import io.phasegate.marketplace.review.ReviewV2;
+import io.phasegate.marketplace.task.TaskV2;
 import io.phasegate.marketplace.v2.LoginV2;
 import io.phasegate.marketplace.v3.FormatsV3;
 import io.phasegate.marketplace.v3.ListingV3;
@@ -24,6 +25,7 @@ public final class ReleaseV3 implements Release {
 
   @Override
   public List<Dataset<?>> createDatasets(Map<String, String> parameters) {
-    return ModelsV3.MODELS.createDatasets(FORMATS, ReviewV2.CORRECTED_DATASET);
+    return ModelsV3.MODELS.createDatasets(
+        FORMATS, ReviewV2.CORRECTED_DATASET, TaskV2.createDataset());
   }
 }

@@ -22,12 +22,23 @@ final class ChangeAttempt {
   private final List<Event.PhaseObserved> phases;
   private final List<EpochSummary> epochs = new ArrayList<>();
   private final long rollbackMicros;
+  private final long revertWindowMicros;
   private final ChangeOutcome outcome;
   private final long endMicros;
 
   private ChangeAttempt(
       Event.CommandIssued start, Timeline timeline, List<EpochSummary> allEpochs) {
     this.start = start;
+    revertWindowMicros =
+        timeline.getEvents(Event.RevertWindowRequested.class).stream()
+            .filter(
+                window ->
+                    window.format().equals(start.format())
+                        && window.version() == start.version()
+                        && window.timeMicros() >= start.timeMicros())
+            .mapToLong(Event.RevertWindowRequested::durationMicros)
+            .findFirst()
+            .orElse(0);
     commands =
         timeline.getEvents(Event.CommandIssued.class).stream()
             .filter(command -> command.format().equals(start.format()))
@@ -119,14 +130,15 @@ final class ChangeAttempt {
 
   Report.Change summarizeChange(List<Admission> admissions) {
     Optional<EpochSummary> expand = findEpoch(0, this::isExpanded);
+    long rolledOutMicros =
+        Math.max(start.timeMicros(), expand.map(EpochSummary::lastIncapableExitMicros).orElse(0L));
+    // A revert window is a hold, which a promotion ends early.
     long releasedMicros =
         getCommandTimes(CommandKind.PROMOTE, start.timeMicros(), getCommitMicros(expand))
             .findFirst()
-            .orElse(start.timeMicros());
+            .orElse(rolledOutMicros + revertWindowMicros);
     Double switchDelayMillis =
-        computeMillis(
-            Math.max(releasedMicros, expand.map(EpochSummary::lastIncapableExitMicros).orElse(0L)),
-            getSwitchedMicros());
+        computeMillis(Math.max(releasedMicros, rolledOutMicros), getSwitchedMicros());
     Double conversionMillis = computeMillis(getConversionStartMicros(), getConversionEndMicros());
     Double contractMillis = null;
     if (outcome == ChangeOutcome.CONTRACTED) {

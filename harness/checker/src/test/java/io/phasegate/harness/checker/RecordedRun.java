@@ -129,4 +129,9 @@ final class RecordedRun {
   Report assertNoViolation() throws IOException {
     return assertViolations();
   }
+
+  void logRevertWindow(long millis, long durationMillis) {
+    log.appendEvent(
+        new Event.RevertWindowRequested(millis * 1000, FORMAT, 2, durationMillis * 1000));
+  }
 }

@@ -51,6 +51,14 @@ class ReportTest extends CheckerTestBase {
   }
 
   @Test
+  void leavesRevertWindowOutOfSwitchDelay() throws IOException {
+    recordSwitch();
+    run.logRevertWindow(1_000, 50);
+
+    assertThat(run.assertNoViolation().changes().get(0).switchDelayMillis()).isEqualTo(30.0);
+  }
+
+  @Test
   void measuresRollbackUntilOldBuildIsAdmitted() throws IOException {
     recordSwitch();
     run.logCommand(3_000, CommandKind.ROLLBACK);

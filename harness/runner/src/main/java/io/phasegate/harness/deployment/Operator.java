@@ -55,6 +55,15 @@ public final class Operator implements AutoCloseable {
     log.appendEvent(micros -> new Event.CommandIssued(micros, kind, format, version));
   }
 
+  /** Records for the checker that {@code apply} is about to start a change with a revert window. */
+  public void recordAppliedChange(String format, int version, Duration revertWindow) {
+    recordCommand(Event.CommandKind.START, format, version);
+    log.appendEvent(
+        micros ->
+            new Event.RevertWindowRequested(
+                micros, format, version, TimeUnit.MICROSECONDS.convert(revertWindow)));
+  }
+
   public void executeCommand(AdminCommand.Builder command) throws InterruptedException {
     try {
       admin.executeCommand(command).get();

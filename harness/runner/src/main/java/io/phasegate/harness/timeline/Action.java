@@ -26,6 +26,7 @@ import java.util.stream.Stream;
   @JsonSubTypes.Type(name = "expectAdmitted", value = FleetActions.ExpectAdmitted.class),
   @JsonSubTypes.Type(name = "expectRefused", value = FleetActions.ExpectRefused.class),
   @JsonSubTypes.Type(name = "apply", value = ApplyAction.class),
+  @JsonSubTypes.Type(name = "removeQueue", value = ChangeActions.RemoveQueue.class),
   @JsonSubTypes.Type(name = "start", value = ChangeActions.Start.class),
   @JsonSubTypes.Type(name = "promote", value = ChangeActions.Promote.class),
   @JsonSubTypes.Type(name = "contract", value = ChangeActions.Contract.class),

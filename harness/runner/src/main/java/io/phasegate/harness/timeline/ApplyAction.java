@@ -5,7 +5,6 @@ import static io.phasegate.rpc.config.YamlFiles.requireSetting;
 import io.phasegate.core.format.Format;
 import io.phasegate.harness.application.ReleaseLoader;
 import io.phasegate.harness.deployment.Operator;
-import io.phasegate.harness.history.Event;
 import io.phasegate.harness.process.Machines;
 import io.phasegate.harness.setup.FleetGroup;
 import io.phasegate.harness.setup.Release;
@@ -79,7 +78,7 @@ record ApplyAction(Release release, List<String> groups, Duration revertWindow)
     }
   }
 
-  private static void recordStarts(Operator operator, List<FormatCapability> capabilities)
+  private void recordStarts(Operator operator, List<FormatCapability> capabilities)
       throws InterruptedException {
     FleetState state = operator.getCurrentStatus().getCommittedState();
     for (FormatCapability capability : capabilities) {
@@ -88,8 +87,8 @@ record ApplyAction(Release release, List<String> groups, Duration revertWindow)
           .filter(layout -> format != null && layout.getVersion() > format.getWriteVersion())
           .forEach(
               layout ->
-                  operator.recordCommand(
-                      Event.CommandKind.START, capability.getFormat(), layout.getVersion()));
+                  operator.recordAppliedChange(
+                      capability.getFormat(), layout.getVersion(), revertWindow));
     }
   }
 }

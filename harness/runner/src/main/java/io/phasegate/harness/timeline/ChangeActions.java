@@ -15,6 +15,7 @@ import io.phasegate.protocol.FleetStatus;
 import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.PromoteChange;
+import io.phasegate.protocol.QueueName;
 import io.phasegate.protocol.RollbackChange;
 import io.phasegate.protocol.StartChange;
 import io.phasegate.protocol.ThrottleChange;
@@ -85,6 +86,23 @@ final class ChangeActions {
               AdminCommand.newBuilder()
                   .setContract(
                       ContractChange.newBuilder().setFormat(format).setTargetVersion(version)));
+    }
+  }
+
+  record RemoveQueue(String format, String queue) implements Action.OfOperator {
+    RemoveQueue {
+      requireSetting("format", format);
+      requireSetting("queue", queue);
+    }
+
+    @Override
+    public void run(Branch branch) throws InterruptedException {
+      branch.printProgress("Removing queue " + queue);
+      branch
+          .getOperator()
+          .executeCommand(
+              AdminCommand.newBuilder()
+                  .setRemoveQueue(QueueName.newBuilder().setFormat(format).setQueue(queue)));
     }
   }
 

@@ -85,6 +85,10 @@ public sealed interface Event {
   record CommandIssued(long timeMicros, CommandKind kind, String format, int version)
       implements Event {}
 
+  /** Logged before an {@code apply} that can start the change to {@code version}. */
+  record RevertWindowRequested(long timeMicros, String format, int version, long durationMicros)
+      implements Event {}
+
   /**
    * Logged after a status response that differs from the previous one for {@code format}.
    *
