@@ -1,6 +1,6 @@
 # The switch delay of 100 changes, with 2,100 sessions and 50 joins and exits a second. Each change
 # waits for one old process, which is then replaced.
-extends: [common/marketplace-cluster.yaml, common/benchmark-jvms.yaml]
+extends: [common/marketplace-cluster.yaml]
 
 variables:
   changeCount: 100

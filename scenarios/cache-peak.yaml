@@ -1,11 +1,11 @@
 # 250,000 cache writes a second through a whole change.
-extends: [common/marketplace-cluster.yaml, common/benchmark-jvms.yaml]
+extends: [common/marketplace-cluster.yaml]
 
 variables:
   writesPerSecond: 250000
 
 topology:
-  cache: {jvmOptions: [-Xmx4g, -Xmn3g, -XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
+  cache: {jvmOptions: [-Xmx4g, -XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
 
 data:
   records: {logins: 5000000}
@@ -15,16 +15,16 @@ fleet:
     processes: 4
     sessionsPerProcess: 10
     warmup: 12s
-    jvmOptions: [-Xmx3g, -Xmn2400m]
+    jvmOptions: [-Xmx3g]
     traffic:
       - {dataset: logins, operation: cache_write, ratePerSecond: $writesPerSecond}
       - {dataset: logins, operation: cache_read, ratePerSecond: 10000}
   converter:
     backfillThreadsPerProcess: 4
-    jvmOptions: [-Xmx2g, -XX:+UseParallelGC, -XX:ParallelGCThreads=2]
+    jvmOptions: [-Xmx2g]
 
 timeline:
-  - load: {release: v1, threads: 8, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}
+  - load: {release: v1, threads: 8, jvmOptions: [-Xmx3g]}
   - deploy: {release: v1}
   - sleep: 5s
   - stage: baseline
@@ -38,4 +38,4 @@ timeline:
   - sleep: 12s
   - stage: verification
   - stop: applications
-  - verify: {release: v2, threads: 8, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}
+  - verify: {release: v2, threads: 8, jvmOptions: [-Xmx3g]}

@@ -1,8 +1,8 @@
 # The cost of conversion: 30 million rows, with no foreground load and no throttle.
-extends: [common/marketplace-cluster.yaml, common/benchmark-jvms.yaml]
+extends: [common/marketplace-cluster.yaml]
 
 topology:
-  table: {shards: 12, jvmOptions: [-Xmx4g, -Xmn2g]}
+  table: {shards: 12, jvmOptions: [-Xmx4g]}
 
 data:
   records: {listings: 30000000}
@@ -10,10 +10,10 @@ data:
 fleet:
   converter:
     backfillThreadsPerProcess: 16
-    jvmOptions: [-Xmx3g, -Xmn2g, -XX:+UseParallelGC, -XX:ParallelGCThreads=4]
+    jvmOptions: [-Xmx3g]
 
 timeline:
-  - load: {release: v1, threads: 12, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}
+  - load: {release: v1, threads: 12, jvmOptions: [-Xmx3g]}
   - deploy: {release: v1-v2}
   - stage: change
   - start: {formats: [listing], version: 2}
@@ -22,7 +22,7 @@ timeline:
   - waitForPhase: {formats: [listing], phase: stable}
   - stage: verification
   - stop: applications
-  - verify: {release: v2, threads: 12, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}
+  - verify: {release: v2, threads: 12, jvmOptions: [-Xmx3g]}
 
 expectedMinimums:
   changes/0/convertedRecordCount: 30000000

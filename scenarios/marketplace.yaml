@@ -1,5 +1,5 @@
 # One release changes a table row, a cache entry and a message, at peak traffic.
-extends: [common/marketplace-cluster.yaml, common/benchmark-jvms.yaml]
+extends: [common/marketplace-cluster.yaml]
 
 variables:
   bulkThreads: 12
@@ -10,9 +10,9 @@ variables:
   messagesPerSecond: 700
 
 topology:
-  table: {shards: 6, jvmOptions: [-Xmx7g, -Xmn6g, -XX:CICompilerCount=2]}
-  queue: {shards: 3, jvmOptions: [-Xmx3g, -Xmn2g, -XX:CICompilerCount=2]}
-  cache: {jvmOptions: [-Xmx4g, -Xmn3g, -XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
+  table: {shards: 6, jvmOptions: [-Xmx7g]}
+  queue: {shards: 3, jvmOptions: [-Xmx3g]}
+  cache: {jvmOptions: [-Xmx4g, -XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
 
 data:
   records: {listings: 30000000, logins: 5000000, orders: 5000000}
@@ -23,7 +23,7 @@ fleet:
     sessionsPerProcess: 200
     sendingSessionsPerProcess: 50
     warmup: 14s
-    jvmOptions: [-Xmx3g, -Xmn2400m]
+    jvmOptions: [-Xmx3g]
     traffic:
       - {dataset: listings, operation: cached_read, ratePerSecond: $readsPerSecond}
       - {dataset: logins, operation: cache_read, ratePerSecond: $readsPerSecond}
@@ -39,10 +39,10 @@ fleet:
       - {dataset: orders, operation: consume, ratePerSecond: $messagesPerSecond}
   converter:
     backfillThreadsPerProcess: 12
-    jvmOptions: [-Xmx3g, -Xmn2g, -XX:CICompilerCount=3, -Dphasegate.idleScheduling.allThreads=true]
+    jvmOptions: [-Xmx3g]
 
 timeline:
-  - load: {release: v1, threads: $bulkThreads, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}
+  - load: {release: v1, threads: $bulkThreads, jvmOptions: [-Xmx3g]}
   - deploy: {release: v1}
   - sleep: $windowDuration
   - stage: baseline
@@ -56,8 +56,8 @@ timeline:
   - sleep: $windowDuration
   - stage: verification
   - stop: applications
-  - drain: {release: v2, concurrency: 4096, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}
-  - verify: {release: v2, threads: $bulkThreads, jvmOptions: [-Xmx3g, -XX:+UseParallelGC]}
+  - drain: {release: v2, concurrency: 4096, jvmOptions: [-Xmx3g]}
+  - verify: {release: v2, threads: $bulkThreads, jvmOptions: [-Xmx3g]}
 
 expectedMinimums:
   sessionCount: 2100

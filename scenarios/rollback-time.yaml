@@ -2,7 +2,7 @@
 extends: [marketplace.yaml]
 
 topology:
-  table: {jvmOptions: [-Xmx3g, -Xmn2g]}
+  table: {jvmOptions: [-Xmx3g]}
   queue: {jvmOptions: [-Xmx1500m]}
   cache: {jvmOptions: [-Xmx1500m, -XX:MaxDirectMemorySize=5g]}
 
@@ -19,7 +19,7 @@ fleet:
   old: {joinDuration: 200ms}
 
 timeline:
-  - load: {release: v1, threads: $bulkThreads, jvmOptions: [-Xmx4g, -XX:+UseParallelGC]}
+  - load: {release: v1, threads: $bulkThreads, jvmOptions: [-Xmx4g]}
   - deploy: {targets: old, release: v1}
   - deploy: {targets: [web, worker, converter], release: v1-v2}
   - stage: change

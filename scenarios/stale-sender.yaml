@@ -1,6 +1,6 @@
 # The latency of healthy processes while a stale one sends as fast as the nodes respond. Windows
 # with and without it alternate, so that a drift affects both alike.
-extends: [common/light-fleet.yaml, common/benchmark-jvms.yaml]
+extends: [common/light-fleet.yaml]
 
 variables:
   readsPerSecond: 25000

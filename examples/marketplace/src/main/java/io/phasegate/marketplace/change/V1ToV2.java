@@ -1,6 +1,5 @@
 package io.phasegate.marketplace.change;
 
-import io.phasegate.core.format.Converter;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.marketplace.Formats;
 import io.phasegate.marketplace.v1.ListingV1;
@@ -21,22 +20,13 @@ public final class V1ToV2 {
     return new Formats<>(
         old.listing()
             .addVersion(
-                2,
-                JsonCodec.of(ListingV2.class),
-                Converter.of(V1ToV2::upgradeListing).declareLossless(),
-                Converter.of(V1ToV2::downgradeListing)),
+                2, JsonCodec.of(ListingV2.class), V1ToV2::upgradeListing, V1ToV2::downgradeListing),
         old.login()
             .addVersion(
-                2,
-                JsonCodec.of(LoginV2.class),
-                Converter.of(V1ToV2::upgradeLogin).declareLossless(),
-                Converter.of(V1ToV2::downgradeLogin)),
+                2, JsonCodec.of(LoginV2.class), V1ToV2::upgradeLogin, V1ToV2::downgradeLogin),
         old.order()
             .addVersion(
-                2,
-                JsonCodec.of(OrderV2.class),
-                Converter.of(V1ToV2::upgradeOrder).declareLossless(),
-                Converter.of(V1ToV2::downgradeOrder)),
+                2, JsonCodec.of(OrderV2.class), V1ToV2::upgradeOrder, V1ToV2::downgradeOrder),
         new Formats.Types<>(ListingV2.class, LoginV2.class, OrderV2.class));
   }
 
