@@ -12,6 +12,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A coordinator in this JVM, with its table and queue on PostgreSQL and a built-in cache. */
 final class PostgresCluster implements AutoCloseable {
@@ -20,6 +22,12 @@ final class PostgresCluster implements AutoCloseable {
   private final Path directory;
 
   PostgresCluster(Path directory) throws IOException, InterruptedException {
+    this(directory, /* queueServer= */ null);
+  }
+
+  /** Keeps the queue on {@code queueServer}, or beside the table if that is null. */
+  PostgresCluster(Path directory, @Nullable PostgresServer queueServer)
+      throws IOException, InterruptedException {
     ServerAssumptions.assumeServersInstalled();
     this.directory = directory;
     server = PostgresServer.start(directory, ProcessBuilder::start, List.of("search_path=public"));
@@ -28,12 +36,13 @@ final class PostgresCluster implements AutoCloseable {
         coordinator: {nodes: %1$s}
         cache: {replicas: 1, nodes: %2$s}
         table: {type: postgres, options: {url: '%3$s'}}
-        queue: {type: postgres, options: {url: '%3$s'}}
+        queue: {type: postgres, options: {url: '%4$s'}}
         """
             .formatted(
                 TestCluster.formatNodes("coordinator", 1),
                 TestCluster.formatNodes("cache", 1),
-                server.getUri());
+                server.getUri(),
+                Objects.requireNonNullElse(queueServer, server).getUri());
     nodes =
         new TestCluster(Files.writeString(directory.resolve("cluster.yaml"), settings))
             .startAllNodes();

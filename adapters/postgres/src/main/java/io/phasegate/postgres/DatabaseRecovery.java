@@ -118,14 +118,18 @@ final class DatabaseRecovery {
     // setval could undo the nextval of a store that serves.
     if (snapshot.stored().suspension() != Heartbeat.Suspension.NONE) {
       addUnchangedCondition(pipeline, snapshot.stored(), snapshot.currentRun());
+      long sequenceFloor = Generations.getSequenceFloor(request.getFence().getEpoch());
+      pipeline.addStatement(
+          Sql.of("SELECT phasegate.raise_counters($1, $2)", kind.name(), sequenceFloor));
       pipeline.addStatement(
           Sql.of(
-              "SELECT phasegate.raise_counters($1, $2)",
-              kind.name(),
-              Generations.getSequenceFloor(request.getFence().getEpoch())));
-      pipeline.addStatement(
-          Sql.of(
-              "UPDATE phasegate.heartbeats SET suspension = 'NONE' WHERE store = $1", kind.name()));
+              """
+              UPDATE phasegate.heartbeats
+              SET suspension = 'NONE', delivery_count_floor = greatest(delivery_count_floor, $1)
+              WHERE store = $2
+              """,
+              Generations.getDeliveryCountFloor(sequenceFloor),
+              kind.name()));
       pipeline.commit();
     }
   }

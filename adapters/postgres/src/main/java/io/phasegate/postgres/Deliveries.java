@@ -22,16 +22,19 @@ import java.util.TreeMap;
 /** Leases and settles messages. */
 final class Deliveries {
   /**
-   * A message gets its sequence in its first delivery. A sequence taken at the enqueue could commit
-   * after a higher one, and the watermark would declare it settled before it became visible. The
-   * update of a delivered message is {@link QueueRules#recordDelivery} in SQL, and the column
-   * suspect is {@link QueueRules#isSuspect}.
+   * A message without a sequence gets it in its first delivery; see {@link Producers}. The update
+   * of a delivered message is {@link QueueRules#recordDelivery} in SQL, and the column suspect is
+   * {@link QueueRules#isSuspect}. earlier_delivery_count includes the deliveries that a restore may
+   * have lost, so that the consumer fences them and learns their steps.
    */
   private static final String RECEIVE_TEMPLATE =
       """
       WITH ready AS (
         SELECT producer_id, producer_sequence, sequence, ready_at, insertion_index,
           attempt_count >= $4 AS exhausted, $8,
+          greatest(delivery_count, (SELECT delivery_count_floor FROM phasegate.heartbeats
+            WHERE store = 'QUEUE' AND sequence < sequence_floor)) AS earlier_delivery_count,
+          delivery_count = 0 AS is_first_delivery,
           unsettled_delivery_count >= CASE WHEN attempt_count + 1 < $4 THEN 2 ELSE 1 END AS suspect
         FROM phasegate.messages WHERE $1 AND ready_at <= now() AND $2
         ORDER BY ready_at, insertion_index LIMIT $3 FOR UPDATE SKIP LOCKED),
@@ -45,7 +48,8 @@ final class Deliveries {
           AND (t.producer_id, t.producer_sequence) = (r.producer_id, r.producer_sequence)),
       selected AS (
         SELECT * FROM (
-          SELECT producer_id, producer_sequence, row_number() OVER delivery_order AS delivery_index,
+          SELECT producer_id, producer_sequence, earlier_delivery_count, is_first_delivery,
+            row_number() OVER delivery_order AS delivery_index,
             count(*) FILTER (WHERE sequence IS NULL) OVER delivery_order AS sequence_offset,
             sum(byte_count) OVER delivery_order AS cumulative_bytes,
             count(*) FILTER (WHERE suspect) OVER delivery_order - suspect::integer AS earlier_suspect_count
@@ -62,15 +66,20 @@ final class Deliveries {
           sequence = coalesce(sequence, (SELECT previous_sequence FROM counter) + sequence_offset),
           ready_at = now() + $6 * interval '1 millisecond',
           attempt_count = attempt_count + 1,
-          delivery_count = delivery_count + 1,
-          lease = delivery_count + 1,
+          delivery_count = earlier_delivery_count + 1,
+          lease = earlier_delivery_count + 1,
           requirement = '',
           unsettled_delivery_count = unsettled_delivery_count + 1,
           recorded_delivery_count =
-            recorded_delivery_count + ($7 AND recorded_delivery_count = delivery_count)::integer
+            recorded_delivery_count + ($7 AND recorded_delivery_count = earlier_delivery_count)::integer
         FROM selected s
         WHERE (t.producer_id, t.producer_sequence) = (s.producer_id, s.producer_sequence)
-        RETURNING t.*, delivery_index)
+        RETURNING t.*, delivery_index, is_first_delivery),
+      delivered_sequence AS (
+        INSERT INTO phasegate.delivered_sequences AS t
+        SELECT format, queue, max(sequence) FROM delivered WHERE is_first_delivery GROUP BY format, queue
+        ON CONFLICT (format, queue)
+        DO UPDATE SET max_sequence = greatest(t.max_sequence, excluded.max_sequence))
       """;
 
   private Deliveries() {}

@@ -81,16 +81,19 @@ final class Partitions {
     return Empty.getDefaultInstance();
   }
 
-  /** One statement reads the counter and the messages, so they come from one snapshot. */
+  /**
+   * One statement reads the counter and the messages, so they come from one snapshot. It skips the
+   * backlog above the highest delivered sequence.
+   */
   static ListSettledRangesResponse listSettledRanges(
       Pipeline pipeline, ListSettledRangesRequest request) throws SQLException {
     QueueRules.checkRequest(request);
     Sql query =
         Sql.of(
             """
-        SELECT coalesce((SELECT last_sequence FROM phasegate.partitions WHERE $1), 0),
-          ARRAY(SELECT sequence FROM phasegate.messages
-            WHERE $1 AND sequence >= $2 ORDER BY sequence LIMIT $3)
+        SELECT max_sequence, ARRAY(SELECT sequence FROM phasegate.messages
+            WHERE $1 AND sequence BETWEEN $2 AND max_sequence ORDER BY sequence LIMIT $3)
+        FROM coalesce((SELECT max_sequence FROM phasegate.delivered_sequences WHERE $1), 0) max_sequence
         """,
             matchPartition(request.getPartition()),
             request.getStartSequence(),

@@ -1,15 +1,25 @@
 package io.phasegate.postgres;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.ClusterLayouts;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.ProducerId;
 import io.phasegate.protocol.QueuePartition;
+import io.phasegate.protocol.StoreKind;
 import java.sql.SQLException;
 
-/** Enqueues messages, and deduplicates them by the sequences that each producer has used. */
+/**
+ * Enqueues messages, and deduplicates them by the sequences that each producer has used.
+ *
+ * <p>A partition's sequences must commit in order, or the watermark would declare a message settled
+ * before it became visible. So assigning one locks the partition, which is left to the first
+ * delivery where possible. If the inbox is outside this database, the enqueue assigns it: after a
+ * restore of the queue alone, a message with another sequence would run its steps again.
+ */
 final class Producers {
   /** The number of latest assigned producer IDs whose history is kept. */
   private static final int HISTORY_CAPACITY = 1_000_000;
@@ -61,11 +71,19 @@ final class Producers {
     pipeline.addStatement(
         Sql.of(
             """
+        WITH added AS (
+          SELECT u.*, row_number() OVER (ORDER BY u.ordinality) AS sequence_offset
+          FROM phasegate.producers, $7
+          WHERE id = $8 AND NOT accepted_sequences @> ($2 + u.ordinality - 1)),
+        counter AS (
+          UPDATE phasegate.partitions SET last_sequence = last_sequence + added_count
+          FROM (SELECT count(*) AS added_count FROM added) counted WHERE $9 AND added_count > 0
+          RETURNING last_sequence - added_count AS previous_sequence)
         INSERT INTO phasegate.messages
-          (producer_id, producer_sequence, format, queue, ready_at, payload, $1)
-        SELECT id, $2 + u.ordinality - 1, $3, $4, now() + $5 * interval '1 millisecond', u.payload, $6
-        FROM phasegate.producers, $7
-        WHERE id = $8 AND NOT accepted_sequences @> ($2 + u.ordinality - 1) ORDER BY u.ordinality
+          (producer_id, producer_sequence, sequence, format, queue, ready_at, payload, $1)
+        SELECT $8, $2 + u.ordinality - 1, (TABLE counter) + sequence_offset, $3, $4,
+          now() + $5 * interval '1 millisecond', u.payload, $6
+        FROM added u ORDER BY u.ordinality
         """,
             InputRows.METADATA_NAMES,
             firstSequence,
@@ -74,7 +92,11 @@ final class Producers {
             request.getDelayMillis(),
             InputRows.METADATA_VALUES,
             new InputRows<>(request.getEnvelopesList(), envelope -> envelope).toRelation(),
-            producerId));
+            producerId,
+            Sql.of(
+                "$1 AND $2",
+                Partitions.matchPartition(partition),
+                createExternalInboxCondition(session.catalog().getFence()))));
     pipeline.addStatement(
         Sql.of(
             """
@@ -91,6 +113,13 @@ final class Producers {
           ErrorCode.HISTORY_EXPIRED, SqlErrors.findFailedCondition(e).orElseThrow(() -> e));
     }
     return Empty.getDefaultInstance();
+  }
+
+  /** The coordinator's heartbeats show whether the table store shares this database. */
+  private static Sql createExternalInboxCondition(FleetState fence) {
+    return Sql.of(
+        "$1 AND NOT EXISTS (SELECT FROM phasegate.heartbeats WHERE store = 'TABLE' AND run_id = phasegate.get_run_id())",
+        ClusterLayouts.containsStore(fence.getCluster().getLayoutMap(), StoreKind.TABLE));
   }
 
   static ProducerId decodeId(long id) {

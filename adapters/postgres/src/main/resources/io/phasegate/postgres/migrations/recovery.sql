@@ -13,7 +13,9 @@ CREATE TABLE phasegate.heartbeats (
   -- A constant of Heartbeat.Suspension.
   suspension text NOT NULL DEFAULT 'NONE',
   recovery_id bigint NOT NULL DEFAULT 0,
-  sequence_floor bigint NOT NULL DEFAULT 0
+  sequence_floor bigint NOT NULL DEFAULT 0,
+  -- Above the delivery_count that any lost state had for a message below sequence_floor.
+  delivery_count_floor integer NOT NULL DEFAULT 0
 );
 INSERT INTO phasegate.heartbeats (store) VALUES ('TABLE'), ('QUEUE');
 
@@ -83,6 +85,16 @@ $$;
 
 -- A partition can have existed in the lost state.
 ALTER TABLE phasegate.partitions ALTER last_sequence SET DEFAULT phasegate.get_queue_sequence_floor();
+
+-- The highest sequence of each partition that has had a delivery. A column of phasegate.partitions
+-- would make deliveries wait for the enqueues that assign sequences.
+CREATE TABLE phasegate.delivered_sequences (
+  format text,
+  queue text,
+  max_sequence bigint NOT NULL,
+  PRIMARY KEY (format, queue)
+);
+INSERT INTO phasegate.delivered_sequences SELECT format, queue, last_sequence FROM phasegate.partitions;
 
 CREATE FUNCTION phasegate.raise_sequence(sequence_id regclass, min_value bigint) RETURNS void
 LANGUAGE sql AS $$
