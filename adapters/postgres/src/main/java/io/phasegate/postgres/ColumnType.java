@@ -47,6 +47,8 @@ record ColumnType(String name, String scalarName, Kind kind) {
     TIME,
     TIMESTAMP,
     TIMESTAMPTZ,
+    /** Like OTHER, in the notation that the role's settings select. */
+    DEFAULT_NOTATION,
     /** The server compares the written value with the JSON form of the stored one. */
     OTHER
   }
@@ -69,9 +71,26 @@ record ColumnType(String name, String scalarName, Kind kind) {
     };
   }
 
+  /**
+   * Returns this type in the notation of release 0.1.0, whose programs could only read a bytea or
+   * an interval as the string that the server prints.
+   */
+  ColumnType withDefaultNotation() {
+    return kind == Kind.BYTEA || scalarName.startsWith("interval")
+        ? new ColumnType(name, scalarName, Kind.DEFAULT_NOTATION)
+        : this;
+  }
+
+  /** Returns {@code value} as json, with the values of this type in their notation. */
+  Sql convertToJson(Sql value) {
+    return Sql.of(
+        kind == Kind.DEFAULT_NOTATION ? "phasegate.convert_to_default_json($1)" : "to_json($1)",
+        value);
+  }
+
   /** Returns whether only the server can tell if it keeps a value that ends with {@code token}. */
   boolean needsServerCheck(JsonToken token) {
-    return kind == Kind.OTHER
+    return (kind == Kind.OTHER || kind == Kind.DEFAULT_NOTATION)
         && switch (token) {
           case VALUE_NULL -> false;
           case VALUE_STRING -> !name.equals("text");
@@ -113,7 +132,7 @@ record ColumnType(String name, String scalarName, Kind kind) {
         case TIME ->
             checkFraction(LocalTime.parse(parser.getText()).get(ChronoField.NANO_OF_SECOND));
         case REAL, DOUBLE -> checkFloatingPoint(parser);
-        case JSON, OTHER -> {}
+        case JSON, DEFAULT_NOTATION, OTHER -> {}
       }
       return null;
     } catch (DateTimeException e) {

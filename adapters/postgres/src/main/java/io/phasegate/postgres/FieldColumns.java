@@ -71,9 +71,12 @@ final class FieldColumns implements PayloadColumns {
 
   /** The expression for a version that is not live stays valid after its columns are dropped. */
   private Sql readColumn(int version, String column) {
-    return versions.contains(version)
-        ? Sql.of("t.$1", Sql.quoteIdentifier(column))
-        : Sql.of("to_json(t.*) -> $1::text", column);
+    ColumnType type = getType(column);
+    if (!versions.contains(version)) {
+      return Sql.of("$1 -> $2::text", type.convertToJson(Sql.of("t.*")), column);
+    }
+    Sql value = Sql.of("t.$1", Sql.quoteIdentifier(column));
+    return type.kind() == ColumnType.Kind.DEFAULT_NOTATION ? type.convertToJson(value) : value;
   }
 
   private Sql createReadCase(int version) {
@@ -109,8 +112,9 @@ final class FieldColumns implements PayloadColumns {
 
   private Sql getValue(String column) {
     return Sql.of(
-        "CASE WHEN v.e$1 IS NULL OR phasegate.require_exact(to_jsonb(v.c$1), v.e$1, $2) THEN v.c$1 END",
+        "CASE WHEN v.e$1 IS NULL OR phasegate.require_exact($2::jsonb, v.e$1, $3) THEN v.c$1 END",
         formatIndex(column),
+        getType(column).convertToJson(Sql.of("v.c$1", formatIndex(column))),
         getType(column).describeColumn(column));
   }
 

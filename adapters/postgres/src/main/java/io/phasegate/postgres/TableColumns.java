@@ -48,6 +48,14 @@ record TableColumns(Map<String, ColumnType> types, Set<String> notNullNames, lon
     return tables;
   }
 
+  /** Applies {@link ColumnType#withDefaultNotation} to the columns in {@code names}. */
+  TableColumns withDefaultNotation(Set<String> names) {
+    Map<String, ColumnType> changedTypes = new TreeMap<>(types);
+    names.forEach(
+        name -> changedTypes.computeIfPresent(name, (unused, type) -> type.withDefaultNotation()));
+    return new TableColumns(changedTypes, notNullNames, hash);
+  }
+
   private static ColumnRow readRow(ResultSet row) throws SQLException {
     return new ColumnRow(
         row.getString(1),

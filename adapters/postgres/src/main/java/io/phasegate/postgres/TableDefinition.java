@@ -18,6 +18,8 @@ import java.util.Set;
  *
  * @param preparedColumns the empty columns that were added for a version that is not yet live
  * @param obsoleteColumns the columns of removed versions that are not yet dropped
+ * @param defaultNotationColumns the columns that release 0.1.0 mapped; see {@link
+ *     ColumnType#withDefaultNotation}
  */
 record TableDefinition(
     TableMapping mapping,
@@ -25,29 +27,40 @@ record TableDefinition(
     PayloadType payloadType,
     boolean enforced,
     Set<String> preparedColumns,
-    Set<String> obsoleteColumns) {
+    Set<String> obsoleteColumns,
+    Set<String> defaultNotationColumns) {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   TableDefinition {
-    // Release 0.1.0 stored neither.
+    // Release 0.1.0 stored none of these.
     preparedColumns = requireNonNullElse(preparedColumns, Set.of());
     obsoleteColumns = requireNonNullElse(obsoleteColumns, Set.of());
+    defaultNotationColumns =
+        requireNonNullElse(
+            defaultNotationColumns, mapping.getColumnTypes(mapping.versions().keySet()).keySet());
   }
 
   /** Creates the definition of a table that is not yet enforced. */
   static TableDefinition create(
       TableMapping mapping, List<KeyType> keyTypes, PayloadType payloadType) {
     return new TableDefinition(
-        mapping, keyTypes, payloadType, /* enforced= */ false, Set.of(), Set.of());
+        mapping, keyTypes, payloadType, /* enforced= */ false, Set.of(), Set.of(), Set.of());
   }
 
   TableDefinition withMapping(TableMapping extended) {
     return new TableDefinition(
-        extended, keyTypes, payloadType, enforced, preparedColumns, obsoleteColumns);
+        extended,
+        keyTypes,
+        payloadType,
+        enforced,
+        preparedColumns,
+        obsoleteColumns,
+        defaultNotationColumns);
   }
 
   TableDefinition withUnusedColumns(Set<String> prepared, Set<String> obsolete) {
-    return new TableDefinition(mapping, keyTypes, payloadType, enforced, prepared, obsolete);
+    return new TableDefinition(
+        mapping, keyTypes, payloadType, enforced, prepared, obsolete, defaultNotationColumns);
   }
 
   /** Creates the triggers of an enforced table, and stores the definition as enforced. */
@@ -56,7 +69,13 @@ record TableDefinition(
         Sql.of("SELECT phasegate.install_triggers($1)", MAPPER.valueToTree(this).toString()));
     TableDefinition stored =
         new TableDefinition(
-            mapping, keyTypes, payloadType, /* enforced= */ true, preparedColumns, obsoleteColumns);
+            mapping,
+            keyTypes,
+            payloadType,
+            /* enforced= */ true,
+            preparedColumns,
+            obsoleteColumns,
+            defaultNotationColumns);
     stored.addUpsert(pipeline);
     return stored;
   }
@@ -76,7 +95,8 @@ record TableDefinition(
         mapping.quoteTableName(),
         new KeyColumns(mapping.keyColumns(), keyTypes),
         payloadColumn == null
-            ? new FieldColumns(mapping, liveVersions, existingColumns)
+            ? new FieldColumns(
+                mapping, liveVersions, existingColumns.withDefaultNotation(defaultNotationColumns))
             : new SinglePayloadColumn(payloadColumn, payloadType),
         Sql.of("true"));
   }

@@ -1,17 +1,24 @@
 package io.phasegate.postgres;
 
+import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
+import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.core.runtime.Futures;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.OpenProducerRequest;
 import io.phasegate.protocol.ProducerId;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Upgrades from the schema of release 0.1.0. */
 class SchemaMigratorTest extends TableFixture {
@@ -61,6 +68,46 @@ class SchemaMigratorTest extends TableFixture {
     executeSql("SET phasegate.epoch = 1; DELETE FROM carts");
 
     assertThat(executeSql("SELECT key FROM phasegate.changed_rows")).containsExactly("a%3Ab:7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      # type     | stored         | JSON in 0.1.0    | JSON of a column that is mapped now
+      interval   | 1 day 02:00:00 | "1 day 02:00:00" | "P1DT2H"
+      interval[] | {90 minutes}   | ["01:30:00"]     | ["PT1H30M"]
+      bytea      | abc            | "\\\\x616263"    | "YWJj"
+      """)
+  void keepsNotationOfColumnThatWasMappedBeforeUpgrade(
+      String type, String stored, String oldJson, String newJson) throws SQLException {
+    migrateSchema(INITIAL_SCRIPT);
+    executeSql(
+        """
+        CREATE TABLE public.carts (id text PRIMARY KEY, value %1$s,
+          phasegate_version integer DEFAULT 1, phasegate_revision bigint DEFAULT 1,
+          phasegate_residuals bytea, phasegate_residual_versions integer[]);
+        INSERT INTO carts VALUES ('a', '%2$s');
+        CREATE TRIGGER phasegate_fence BEFORE UPDATE ON carts EXECUTE FUNCTION phasegate.check_writer();
+        INSERT INTO phasegate.formats VALUES ('cart', '{"mapping": {"format": "cart",
+          "schema": "public", "table": "carts", "keyColumns": ["id"], "baselineVersion": 1,
+          "versions": {"1": {"v": {"column": "value", "type": "%1$s"}}}}, "keyTypes": ["TEXT"],
+          "payloadType": "JSONB", "enforced": true}')
+        """
+            .formatted(type, stored));
+    raiseFence(1, 1, 1);
+    adoptTable("cart", "carts", Map.of("v", new TableMapping.Column("value", type)));
+    Envelope expected = createEnvelope(1, "{\"v\":" + oldJson + "}");
+
+    awaitResult(sendWrite(1, createPut("b", expected)));
+    assertFailure(
+        sendWrite(1, createPut("c", createEnvelope(1, "{\"v\":" + newJson + "}"))),
+        ErrorCode.INVALID_ARGUMENT);
+
+    assertThat(getRow(1, "a").getEnvelope()).isEqualTo(expected);
+    assertThat(getRow(1, "b").getEnvelope()).isEqualTo(expected);
+    assertThat(executeSql("SELECT count(DISTINCT value) FROM carts")).containsExactly("1");
   }
 
   @Test
