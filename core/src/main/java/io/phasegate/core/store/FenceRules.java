@@ -1,5 +1,6 @@
 package io.phasegate.core.store;
 
+import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterIdentities;
 import io.phasegate.protocol.ConfirmProposalRequest;
@@ -18,6 +19,11 @@ import java.util.Set;
 
 /** The checks and control state transitions that a shard applies atomically with each operation. */
 public final class FenceRules {
+  private static final int MAX_UNREGISTERED_PROCESS_COUNT = 20_000;
+
+  /** No step could complete if a shard's unregistered processes did not fit into one response. */
+  private static final int MAX_CONTROL_STATE_BYTES = Limits.MAX_FRAME_BYTES / 2;
+
   private FenceRules() {}
 
   /** Throws STALE_EPOCH, with the fence attached, if the request's epoch is below {@code fence}. */
@@ -175,8 +181,8 @@ public final class FenceRules {
 
   /**
    * Records {@code process} as unregistered. Throws NOT_ADMITTED unless it is compatible with the
-   * fence and the confirmed proposal, and UNKNOWN_FORMAT if the fence lacks one of its formats or
-   * versions.
+   * fence and the confirmed proposal, UNKNOWN_FORMAT if the fence lacks one of its formats or
+   * versions, and LIMIT_EXCEEDED if the state would be too large.
    */
   public static ShardControlState admitProcess(
       ShardControlState control, UnregisteredProcess process) {
@@ -210,9 +216,16 @@ public final class FenceRules {
                 .formatted(version.get(), capability.getFormat()));
       }
     }
-    return removeProcesses(control, List.of(process.getIdentity().getSessionId()))
-        .addUnregisteredProcesses(process)
-        .build();
+    ShardControlState next =
+        removeProcesses(control, List.of(process.getIdentity().getSessionId()))
+            .addUnregisteredProcesses(process)
+            .build();
+    Limits.checkSize(
+        "unregisteredProcessCount",
+        next.getUnregisteredProcessesCount(),
+        MAX_UNREGISTERED_PROCESS_COUNT);
+    Limits.checkSize("controlStateBytes", next.getSerializedSize(), MAX_CONTROL_STATE_BYTES);
+    return next;
   }
 
   private static ShardControlState.Builder removeProcesses(

@@ -1,6 +1,5 @@
 package io.phasegate.store.replicated;
 
-import io.phasegate.core.Limits;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.AdmitProcessRequest;
 import io.phasegate.protocol.ConfirmProposalRequest;
@@ -11,8 +10,6 @@ import io.phasegate.protocol.RaiseFenceRequest;
 
 /** Applies the transitions of {@link FenceRules} to a shard. */
 final class ControlOperations {
-  private static final int MAX_UNREGISTERED_PROCESS_COUNT = 20_000;
-
   private ControlOperations() {}
 
   static Empty raiseFence(ShardTransaction transaction, RaiseFenceRequest request) {
@@ -30,10 +27,6 @@ final class ControlOperations {
 
   static FleetState admitProcess(ShardTransaction transaction, AdmitProcessRequest request) {
     transaction.setControl(FenceRules.admitProcess(transaction.getControl(), request.getProcess()));
-    Limits.checkSize(
-        "unregisteredProcessCount",
-        transaction.getControl().getUnregisteredProcessesCount(),
-        MAX_UNREGISTERED_PROCESS_COUNT);
     return transaction.getFence();
   }
 }
