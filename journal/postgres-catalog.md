@@ -23,6 +23,9 @@ lengths, enums, domains, arrays and composites. Only the types whose JSON form d
 server have Java code. I first planned to take types from the mapping, but an `ALTER TYPE` under a running
 client would then round again, so each write compares a hash of `pg_attribute`.
 
+**Columns that 0.1.0 mapped keep its notation.** The adapter cannot see a field's Java type. But 0.1.0 returned a `bytea` and an `interval`
+as the server prints them, which only a string field could read. So a stored definition without the new list marks all of its columns.
+
 **Deferred row triggers record other changes.** Statement triggers with transition tables would copy every row
 of a conversion, and miss direct writes to a partition. The row trigger's condition is false for the library's
 own puts and conversions, so they queue no event.

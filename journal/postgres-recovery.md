@@ -36,6 +36,17 @@ table for its duration. The second path that drops columns, an expand that reuse
 **A lower fence also suspends.** I first relied on the heartbeat alone for a started server. A test then completed a whole change between
 a backup and the next heartbeat, and the restore passed for a restart.
 
+**A queue that is restored without its table.** Older messages get the generation's delivery count, as in the built-in queue. That was
+not enough: a message without a delivery in the backup got a new sequence, so the inbox did not know it and its steps ran again. If the
+inbox is outside the queue's database, the enqueue now assigns the sequence, under the partition's row lock. Without both changes, 3 of the 4
+cases of `PostgresQueueRestoreTest` fail. These alternatives were reasoned, not built:
+
+| Option | Why not |
+|---|---|
+| Always assign at the enqueue | It serializes a queue's enqueues also where a restore includes the inbox |
+| Use `insertion_index` as the sequence | It needs no lock, but the watermark needs a bound on uncommitted indexes, and 0.1.0's sequences overlap them |
+| Make such messages dead letters | A restart during a leader change counts as a restore, and would stop the whole backlog |
+
 ## Cost
 
 Each transaction reads one more row, which was not measured. A server that restarts while no coordinator runs serves nothing until one does. Letting
@@ -45,4 +56,5 @@ applications vouch for it was rejected: an idle or new process knows nothing of 
 
 - A snapshot from after the last heartbeat: less than a second of writes, or more if the leader alone was cut off from the server.
 - An asynchronous old primary that a new leader reaches before the fence of the new generation is complete.
-- A queue that is restored without its table. A message that had no delivery in the backup gets a new sequence, so its steps run again.
+- A message that 0.1.0 enqueued and that had no delivery in the backup of a queue that is restored without its table.
+- The throughput of enqueues that assign sequences was not measured.
