@@ -5,32 +5,47 @@
 New code wrote `first` and `last` while version 1, with `name`, was the write version. Old code then cleared `name`, and
 carried the residual with both parts along. After a rollback no build could ever merge it, so the parts stayed.
 
-## Options
+A wrong removal loses a field (P2), while a missing one only keeps bytes that no read returns.
 
-Only the last was built.
+## Options
 
 | Option | Outcome |
 |---|---|
-| Encrypt a part with its round-trip value | A corrected `up` changes the key, and loses the part |
-| Encrypt a part with its source field | Needs no store change, but a name can be guessed, and 0.1.0 cannot read the residual |
-| Find the dependencies of each record at its write | Costs a conversion for each field, which is quadratic for lists |
-| Find them once on samples, and record them in the residual | Chosen. 0.1.0 ignores them. |
+| Encrypt a part with its round-trip value | Not built. A corrected `up` changes the key, and loses the part |
+| Encrypt a part with its source field | Not built. A name can be guessed, and 0.1.0 cannot read the residual |
+| Infer on samples which edits make the merge discard a field, and record that in the residual | Built (db884a9, 15402ea), and removed: it lost fields. It also added 75 ms to a cold start of 880 ms |
+| Run the merge on each record for each erasing edit | Not built. It is exact only for a write that changes nothing else, and quadratic for lists |
+| Remove only what old code saw whole and removed from the record, as traced on that record | Chosen. 0.1.0 ignores the dependencies |
 
-A wrong dependency loses a field, while a missing one only keeps bytes that no read returns. So the analysis is conservative:
-the merge must discard the field after every trial edit. A residual with dependencies is also exempt from the store's
-carry-over in a put without a read, which costs such a put a conflict and a read.
+## Why the inference failed
 
-The analysis added about 75 ms to the 880 ms of a cold start of the marketplace's formats, in one measurement.
+It required that the merge discard a field in every trial edit, with the smallest and the largest sample value. An independent
+review wrote six ordinary converters against it, now in `ErasureTest`. Four lost a field that the merge keeps:
 
-## Wrong guesses
+| Converters | Edit by old code | Lost |
+|---|---|---|
+| `name` is the company if `type` is `company`, and otherwise first and last name | Renames the company | The contact's name |
+| `endHour` becomes `durationMinutes` | Moves start and end together | 90 minutes read as 60 |
+| `up` always adds the channel `sms`, disabled if absent | Removes that channel | Its hidden sound |
+| `address` and `formerAddress` become one object and a flag | Moves the address | Its hidden street |
 
-- "Discarded in every trial" was not enough. With `reservedCount <= count` in a constructor and small replacement values, every
-  trial would discard `reservedCount`, and an ordinary decrement would lose it. Trials now use the smallest and the largest
-  sample value, and a part must be derived by `up` or occur in the source's text.
-- Removing single parts is unsafe: the merge's second rule would accept `last` without `first`. Parts go as a group.
-- Replacing an element's key by another element's key made its fields appear to survive.
+More samples cannot repair the second and the fourth: each edit alone does discard the field. No finite set of trials predicts a
+merge after an arbitrary edit, so the rule no longer tries to.
+
+## The rule
+
+- A text is a copy if, on this record, a marker appended to it appears in the payload and comes back through `up`. The first
+  condition excludes a hidden field that happens to equal a visible one. The second excludes a derived label that old code recomputes.
+- An element is shared if both versions have its key under the same names, and `up` adds no element to the emptied list. Equal
+  values alone are no evidence: a generated position equals a quantity.
+- Old code removes either only when the text or key occurs nowhere in what it writes, so a move removes nothing.
+- The merge's second rule would accept one part of a text without the others. So the remaining parts get a checksum that never
+  matches, and a text that also depends on a hidden field that is no copy, such as on an initial, has no dependencies.
+
+The trace costs up to three more converter calls for a record with a split text, and one for each list with hidden fields.
+A residual with dependencies is exempt from the store's carry-over in a put without a read, which costs that put a conflict and a read.
 
 ## Not covered
 
-Merge functions, opaque codecs, lists within lists, converter branches that no sample reaches, and a residual that is two
-versions above the writer's.
+Further digits of a number and the hidden fields of an object that is set to null, both of which the inference removed; merge
+functions; renamed lists; and a residual that is two versions above the writer's. They stay until a merge or a purge.

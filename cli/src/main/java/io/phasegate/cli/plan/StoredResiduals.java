@@ -15,6 +15,7 @@ import io.phasegate.protocol.Residual;
 import io.phasegate.protocol.ResidualData;
 import io.phasegate.protocol.ResidualField;
 import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.protocol.SourceDependency;
 import io.phasegate.protocol.StoreKind;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
           record -> {
             for (Residual residual : record.getEnvelope().getResidualsList()) {
               parseResidual(residual).getFieldsList().stream()
-                  .map(StoredResiduals::getFieldName)
+                  .map(field -> getFieldName(field.getPathList()))
                   .distinct()
                   .forEach(
                       field ->
@@ -161,7 +162,7 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
     return readers;
   }
 
-  private static Envelope removeFields(Envelope envelope, int version, Set<String> fields) {
+  static Envelope removeFields(Envelope envelope, int version, Set<String> fields) {
     Envelope.Builder purged = envelope.toBuilder().clearResiduals().clearHiddenFieldsDigest();
     for (Residual residual : envelope.getResidualsList()) {
       if (residual.getVersion() != version) {
@@ -170,21 +171,28 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
         ResidualData data = parseResidual(residual);
         List<ResidualField> kept =
             data.getFieldsList().stream()
-                .filter(field -> !fields.contains(getFieldName(field)))
+                .filter(field -> !fields.contains(getFieldName(field.getPathList())))
+                .toList();
+        // A dependency has a copy of its field's text.
+        List<SourceDependency> dependencies =
+            data.getDependenciesList().stream()
+                .filter(dependency -> !fields.contains(getFieldName(dependency.getPathList())))
                 .toList();
         if (!kept.isEmpty()) {
+          ResidualData.Builder remaining = data.toBuilder().clearFields().clearDependencies();
+          remaining.addAllFields(kept).addAllDependencies(dependencies);
           purged.addResiduals(
               residual.toBuilder()
-                  .setData(
-                      data.toBuilder().clearFields().addAllFields(kept).build().toByteString()));
+                  .setHasDependencies(!dependencies.isEmpty())
+                  .setData(remaining.build().toByteString()));
         }
       }
     }
     return purged.build();
   }
 
-  private static String getFieldName(ResidualField field) {
-    return field.getPathCount() == 0 ? WHOLE_VALUE : field.getPath(0);
+  private static String getFieldName(List<String> path) {
+    return path.isEmpty() ? WHOLE_VALUE : path.get(0);
   }
 
   private static ResidualData parseResidual(Residual residual) {

@@ -106,10 +106,14 @@ sealed interface CollectionShape extends Shape {
             key instanceof String || key instanceof Number
                 ? key.toString()
                 : keyField.shape().codec().encode(key).toString(StandardCharsets.ISO_8859_1);
-        return Long.toHexString(Layouts.hashText(text));
+        return hashKeyText(text);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+
+    static String hashKeyText(String text) {
+      return Long.toHexString(Layouts.hashText(text));
     }
   }
 }

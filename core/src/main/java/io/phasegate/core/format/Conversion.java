@@ -8,24 +8,15 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One direction between two adjacent versions.
- *
- * @param dependencies what a residual of {@code source} records for builds that lack that version
- */
+/** One direction between two adjacent versions. */
 record Conversion(
     Version source,
     Version target,
     Converter<Object, Object> forward,
-    Converter<Object, Object> backward,
-    SourceDependencies dependencies) {
-  Conversion(
-      Version source,
-      Version target,
-      Converter<Object, Object> forward,
-      Converter<Object, Object> backward) {
-    this(source, target, forward, backward, SourceDependencies.NONE);
-  }
+    Converter<Object, Object> backward) {
+  /** The {@code fields} in which {@code roundTripped} differs from {@code sourceValue}. */
+  record Loss(
+      Object sourceValue, Object targetValue, Object roundTripped, List<ResidualField> fields) {}
 
   Conversion reverse() {
     return new Conversion(target, source, backward, forward);
@@ -138,7 +129,9 @@ record Conversion(
         : ResidualData.newBuilder()
             .setEncodingVersion(Residuals.ENCODING_VERSION)
             .addAllFields(fields)
-            .addAllDependencies(dependencies.selectDependencies(this, fields, targetValue))
+            .addAllDependencies(
+                SourceDependencies.findDependencies(
+                    this, new Loss(sourceValue, targetValue, roundTripped, fields)))
             .build();
   }
 

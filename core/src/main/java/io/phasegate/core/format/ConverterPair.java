@@ -31,13 +31,9 @@ record ConverterPair(
     }
     Converter<Object, Object> checkedUp = declared.forward().withFunction(up);
     Converter<Object, Object> checkedDown = declared.backward().withFunction(down);
-    SourceDependencies dependencies =
-        identity.getImpurity().isEmpty()
-            ? DependencyAnalysis.findDependencies(declared.reverse())
-            : SourceDependencies.NONE;
     return new ConverterPair(
         new Conversion(older, newer, checkedUp, checkedDown),
-        new Conversion(newer, older, checkedDown, checkedUp, dependencies),
+        new Conversion(newer, older, checkedDown, checkedUp),
         identity.build());
   }
 

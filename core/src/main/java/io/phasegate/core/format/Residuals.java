@@ -100,7 +100,7 @@ final class Residuals {
       if (residual.getHasDependencies() && residual.getConvertedVersion() == newest.number()) {
         ResidualData data =
             SourceDependencies.removeErasedFields(
-                parseData(residual), new ValueNode(newest.shape(), written));
+                parseData(residual), ValueTexts.listTexts(newest.shape(), written));
         if (data.getFieldsCount() == 0) {
           residuals.remove(index);
         } else {

@@ -3,241 +3,112 @@ package io.phasegate.core.format;
 import io.phasegate.protocol.ResidualData;
 import io.phasegate.protocol.ResidualField;
 import io.phasegate.protocol.SourceDependency;
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Says which fields of a residual are parts of which fields of the older version. A build that
- * lacks the residual's version cannot merge it, and uses these to remove the parts of what it
- * erases.
+ * Lets a build that lacks a residual's version remove the fields that it has erased itself: a text
+ * that it saw whole, and the content of an element. That build cannot run the merge, and no trial
+ * shows what a merge keeps after every possible edit. So it removes no other field.
  */
-record SourceDependencies(Map<List<String>, List<SourceDependency>> dependenciesByPattern) {
-  static final SourceDependencies NONE = new SourceDependencies(Map.of());
+final class SourceDependencies {
+  private static final Pattern KEY_SEPARATOR = Pattern.compile("[,;|\\s]+");
 
-  /** The segment of a pattern that matches every element of a list or map. */
-  static final String ANY_ELEMENT = "[]";
+  private interface Finder {
+    List<SourceDependency> findDependencies(Conversion down, Conversion.Loss loss)
+        throws IOException;
+  }
 
-  private static final Pattern WORD_SEPARATOR = Pattern.compile("[^\\p{L}\\p{N}]+");
+  private SourceDependencies() {}
 
-  /**
-   * A value of the older version, which is null if it is absent or empty, and its residual fields.
-   */
-  record Source(String key, @Nullable ValueNode node, List<ResidualField> parts) {}
-
-  /**
-   * Returns the dependencies that hold between {@code fields} and the older version's {@code
-   * payloadValue}.
-   */
-  List<SourceDependency> selectDependencies(
-      Conversion down, List<ResidualField> fields, Object payloadValue) {
-    if (fields.isEmpty() || dependenciesByPattern.isEmpty()) {
+  /** A merge function can restore any field, so its residuals have no dependencies. */
+  static List<SourceDependency> findDependencies(Conversion conversion, Conversion.Loss loss) {
+    if (conversion.isUpward() || conversion.backward().merge != null) {
       return List.of();
     }
-    Map<List<String>, List<ResidualField>> fieldsByPattern = new LinkedHashMap<>();
-    for (ResidualField field : fields) {
-      fieldsByPattern
-          .computeIfAbsent(
-              computePattern(down.source().shape(), field), unused -> new ArrayList<>())
-          .add(field);
+    List<SourceDependency> dependencies = new ArrayList<>();
+    for (Finder finder :
+        List.<Finder>of(TextCopies::findDependencies, SharedCollections::findDependencies)) {
+      try {
+        dependencies.addAll(finder.findDependencies(conversion, loss));
+      } catch (CheckedFunction.ImpurityException e) {
+        throw e;
+      } catch (IOException | RuntimeException | AssertionError | StackOverflowError rejected) {
+        // A trial value need not be valid data. The fields then stay until a merge.
+      }
     }
-    ValueNode root = new ValueNode(down.target().shape(), payloadValue);
-    List<SourceDependency> selected = new ArrayList<>();
-    fieldsByPattern.forEach(
-        (pattern, matches) -> {
-          for (SourceDependency dependency :
-              dependenciesByPattern.getOrDefault(pattern, List.of())) {
-            List<Source> sources = listSources(dependency, root, matches);
-            SourceDependency.Builder builder = dependency.toBuilder();
-            for (Source source : sources) {
-              if (source.node() != null && dependency.getComparesValue()) {
-                builder.putChecksums(source.key(), computeChecksum(source.node()));
-              }
-            }
-            if (dependency.getComparesValue()
-                ? builder.getChecksumsCount() > 0
-                : sources.stream().allMatch(source -> source.node() != null)) {
-              selected.add(builder.build());
-            }
-          }
-        });
-    return selected;
+    return dependencies;
   }
 
   /**
-   * Returns {@code data} without the parts of the fields that {@code written} has erased or
-   * replaced.
+   * Returns {@code data} without the texts and elements that occur nowhere in {@code writtenTexts}.
+   * One that the write only moved still occurs.
    */
-  static ResidualData removeErasedFields(ResidualData data, ValueNode written) {
-    Set<ResidualField> erased = new HashSet<>();
-    Map<List<?>, List<ResidualField>> partsBySource = new HashMap<>();
+  static ResidualData removeErasedFields(ResidualData data, List<String> writtenTexts) {
+    String writtenText = String.join("\n", writtenTexts);
+    Set<List<String>> erasedPaths = new HashSet<>();
+    Set<Integer> erasedGroups = new HashSet<>();
+    Set<String> segments = null;
     for (SourceDependency dependency : data.getDependenciesList()) {
-      for (Source source :
-          listSources(dependency, written, listMatches(dependency, data.getFieldsList()))) {
-        Integer checksum = dependency.getChecksumsMap().get(source.key());
-        if (checksum != null) {
-          partsBySource
-              .computeIfAbsent(
-                  List.of(
-                      dependency.getSourcePathList(),
-                      source.key(),
-                      dependency.getElementPathList()),
-                  unused -> new ArrayList<>())
-              .addAll(source.parts());
-        } else if (dependency.getComparesValue()) {
-          continue;
-        }
-        ValueNode node = source.node();
-        if (node == null
-            || (checksum != null
-                && checksum != computeChecksum(node)
-                && !containsParts(node, source.parts()))) {
-          erased.addAll(source.parts());
-        }
+      if (!dependency.hasText()) {
+        segments = segments == null ? listKeySegments(writtenTexts) : segments;
+        erasedPaths.addAll(listErasedElementFields(data, dependency.getPathList(), segments));
+      } else if (!writtenText.contains(dependency.getText())) {
+        erasedPaths.add(dependency.getPathList());
+        erasedGroups.add(dependency.getGroup());
       }
     }
-    // The merge must not see some parts of a field without the others.
-    for (int previousCount = 0; previousCount != erased.size(); ) {
-      previousCount = erased.size();
-      for (List<ResidualField> parts : partsBySource.values()) {
-        if (parts.stream().anyMatch(erased::contains)) {
-          erased.addAll(parts);
-        }
+    ResidualData.Builder result = data.toBuilder().clearFields().clearDependencies();
+    Set<List<String>> siblingPaths = new HashSet<>();
+    for (SourceDependency dependency : data.getDependenciesList()) {
+      if (dependency.hasText() && erasedGroups.contains(dependency.getGroup())) {
+        siblingPaths.add(dependency.getPathList());
+      }
+      if (!erasedPaths.contains(dependency.getPathList())) {
+        result.addDependencies(dependency);
       }
     }
-    if (erased.isEmpty()) {
-      return data;
-    }
-    List<ResidualField> remaining =
-        data.getFieldsList().stream().filter(field -> !erased.contains(field)).toList();
-    ResidualData.Builder result =
-        data.toBuilder().clearFields().addAllFields(remaining).clearDependencies();
-    for (SourceDependency dependency : data.getDependenciesList()) {
-      List<ResidualField> parts = listMatches(dependency, remaining);
-      if (!parts.isEmpty()) {
-        result.addDependencies(retainChecksums(dependency, parts));
+    for (ResidualField field : data.getFieldsList()) {
+      if (!erasedPaths.contains(field.getPathList())) {
+        result.addFields(siblingPaths.contains(field.getPathList()) ? markEdited(field) : field);
       }
     }
     return result.build();
   }
 
-  /** Returns the path of {@code field} with {@link #ANY_ELEMENT} in place of each element key. */
-  static List<String> computePattern(Shape root, ResidualField field) {
-    List<String> pattern = new ArrayList<>(field.getPathList());
-    Shape shape = root;
-    for (int depth = 0; depth < pattern.size(); depth++) {
-      if (shape instanceof StructShape struct) {
-        shape = Objects.requireNonNull(struct.findField(pattern.get(depth))).shape();
-      } else if (shape instanceof CollectionShape collection
-          && !pattern.get(depth).equals(FieldDiff.ORDER_SEGMENT)) {
-        pattern.set(depth, ANY_ELEMENT);
-        shape = collection.element();
-      }
-    }
-    return pattern;
+  /** Without the erased part of its text, the merge could take {@code field} for unedited. */
+  private static ResidualField markEdited(ResidualField field) {
+    return field.toBuilder().setRoundTripChecksum(field.getRoundTripChecksum() + 1).build();
   }
 
-  /**
-   * Returns the sources in {@code root} of {@code fields}, which match the dependency's pattern.
-   */
-  static List<Source> listSources(
-      SourceDependency dependency, ValueNode root, List<ResidualField> fields) {
-    ValueNode source = root.findNode(dependency.getSourcePathList());
-    if (!dependency.hasKeyField()) {
-      return List.of(new Source("", source == null || isCleared(source) ? null : source, fields));
-    }
-    ValueNode collection = source == null ? null : addKey(source, dependency.getKeyField());
-    int depth = dependency.getFieldPatternList().indexOf(ANY_ELEMENT);
-    Map<String, Source> sources = new LinkedHashMap<>();
-    for (ResidualField field : fields) {
-      sources
-          .computeIfAbsent(
-              field.getPath(depth),
-              key -> {
-                ValueNode element = collection == null ? null : collection.findNode(List.of(key));
-                return new Source(
-                    key,
-                    element == null ? null : element.findNode(dependency.getElementPathList()),
-                    new ArrayList<>());
-              })
-          .parts()
-          .add(field);
-    }
-    return List.copyOf(sources.values());
+  /** Returns the path segments of all elements whose key is one of {@code texts} or within one. */
+  private static Set<String> listKeySegments(List<String> texts) {
+    Set<String> keys = new HashSet<>(texts);
+    texts.forEach(text -> KEY_SEPARATOR.splitAsStream(text).forEach(keys::add));
+    Set<String> segments = new HashSet<>(keys);
+    keys.forEach(key -> segments.add(CollectionShape.ListShape.hashKeyText(key)));
+    return segments;
   }
 
-  private static ValueNode addKey(ValueNode collection, String keyField) {
-    if (!(collection.getShape() instanceof CollectionShape.ListShape list)) {
-      return collection;
-    }
-    StructShape.Field key =
-        Objects.requireNonNull(((StructShape) list.element()).findField(keyField));
-    return new ValueNode(
-        new CollectionShape.ListShape(list.codec(), list.element(), () -> key, list.factory()),
-        collection.getValue());
-  }
-
-  /**
-   * Returns {@code dependency} without the keys of elements that have no field among {@code parts}.
-   */
-  private static SourceDependency retainChecksums(
-      SourceDependency dependency, List<ResidualField> parts) {
-    if (!dependency.hasKeyField()) {
-      return dependency;
-    }
-    int depth = dependency.getFieldPatternList().indexOf(ANY_ELEMENT);
-    Map<String, Integer> checksums = new LinkedHashMap<>(dependency.getChecksumsMap());
-    checksums
-        .keySet()
-        .retainAll(parts.stream().map(field -> field.getPath(depth)).collect(Collectors.toSet()));
-    return dependency.toBuilder().clearChecksums().putAllChecksums(checksums).build();
-  }
-
-  private static List<ResidualField> listMatches(
-      SourceDependency dependency, List<ResidualField> fields) {
-    return fields.stream()
-        .filter(field -> isMatch(dependency.getFieldPatternList(), field.getPathList()))
+  private static List<List<String>> listErasedElementFields(
+      ResidualData data, List<String> collectionPath, Set<String> segments) {
+    int depth = collectionPath.size();
+    return data.getFieldsList().stream()
+        .filter(
+            field ->
+                field.getPathCount() > depth + 1
+                    && isWithin(field, collectionPath)
+                    && !segments.contains(field.getPath(depth)))
+        .<List<String>>map(ResidualField::getPathList)
         .toList();
   }
 
-  private static boolean isMatch(List<String> pattern, List<String> path) {
-    boolean matches = pattern.size() == path.size();
-    for (int depth = 0; matches && depth < path.size(); depth++) {
-      matches =
-          pattern.get(depth).equals(ANY_ELEMENT)
-              ? !path.get(depth).equals(FieldDiff.ORDER_SEGMENT)
-              : pattern.get(depth).equals(path.get(depth));
-    }
-    return matches;
-  }
-
-  private static boolean isCleared(ValueNode node) {
-    return node.getShape() instanceof CollectionShape
-        && (node.getValue() instanceof Map<?, ?> map
-            ? map.isEmpty()
-            : CollectionShape.ListShape.getElements(node.getValue()).isEmpty());
-  }
-
-  /** An edit of one word of a text erases none of the others, and the merge may restore them. */
-  static boolean containsParts(ValueNode source, List<ResidualField> fields) {
-    if (!(source.getValue() instanceof String text) || text.isEmpty()) {
-      return false;
-    }
-    Set<String> words = WORD_SEPARATOR.splitAsStream(text).collect(Collectors.toSet());
-    return fields.stream()
-        .flatMap(field -> WORD_SEPARATOR.splitAsStream(field.getValue().toStringUtf8()))
-        .allMatch(word -> word.isEmpty() || words.contains(word));
-  }
-
-  private static int computeChecksum(ValueNode node) {
-    return Long.hashCode(ValueDigests.computeDigest(node.getShape(), node.getValue()));
+  private static boolean isWithin(ResidualField field, List<String> path) {
+    return field.getPathCount() >= path.size()
+        && field.getPathList().subList(0, path.size()).equals(path);
   }
 }

@@ -7,6 +7,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -82,14 +84,19 @@ class ErasureTest {
   }
 
   @Test
-  void removesRefinement() {
-    checkErasure(new OldPerson(OLD.name(), null, OLD.address(), OLD.friends()), "19800517");
-    checkErasure(new OldPerson(OLD.name(), 0, OLD.address(), OLD.friends()), "19800517");
+  void leavesRefinementAndHiddenFieldsOfObjectToTheMerge() {
+    OldPerson erased = new OldPerson(OLD.name(), null, null, OLD.friends());
+    checkErasure(erased);
+
+    Envelope converted =
+        PEOPLE.newBuild().convert(PEOPLE.writeThenEdit(PERSON, erased), States.SWITCHED);
+
+    assertThat(converted.toByteString().toString(StandardCharsets.ISO_8859_1))
+        .doesNotContain("19800517", "Kaigata");
   }
 
   @Test
-  void removesHiddenFieldsOfErasedObjectOrElement() {
-    checkErasure(new OldPerson(OLD.name(), OLD.birthYear(), null, OLD.friends()), "Kaigata");
+  void removesHiddenFieldsOfErasedElement() {
     checkErasure(
         new OldPerson(OLD.name(), OLD.birthYear(), OLD.address(), List.of(new Friend("b"))),
         "Bobby");
@@ -140,35 +147,64 @@ class ErasureTest {
   }
 
   @Test
-  void removesRefinementWithinOneElement() {
-    record OldLine(String sku, String legacySku, long dollars) {}
-    record Line(String sku, long cents, String note) {}
-    record OldOrder(List<OldLine> lines) {}
-    record Order(List<Line> lines) {}
-    Upgrade<OldOrder, Order> upgrade =
+  void removesPartsOfSplitFieldWithinOneElement() {
+    record OldGuest(String id, String name) {}
+    record Guest(String id, String first, String last, String diet) {}
+    record OldParty(List<OldGuest> guests) {}
+    record Party(List<Guest> guests) {}
+    Upgrade<OldParty, Party> upgrade =
         Upgrade.of(
-            JsonCodec.of(OldOrder.class).withListKey("lines", "sku"),
-            JsonCodec.of(Order.class).withListKey("lines", "sku"),
+            JsonCodec.of(OldParty.class).withListKey("guests", "id"),
+            JsonCodec.of(Party.class).withListKey("guests", "id"),
             old ->
-                new Order(
-                    old.lines().stream()
-                        .map(line -> new Line(line.sku(), line.dollars() * 100, ""))
+                new Party(
+                    old.guests().stream()
+                        .map(guest -> new Guest(guest.id(), guest.name(), "", ""))
                         .toList()),
-            order ->
-                new OldOrder(
-                    order.lines().stream()
-                        .map(line -> new OldLine(line.sku(), line.sku(), line.cents() / 100))
+            party ->
+                new OldParty(
+                    party.guests().stream()
+                        .map(
+                            guest ->
+                                new OldGuest(
+                                    guest.id(), (guest.first() + " " + guest.last()).strip()))
                         .toList()));
 
     Envelope stored =
         upgrade.writeThenEdit(
-            new Order(List.of(new Line("a", 123456, "ripe"), new Line("b", 654321, "sliced"))),
-            new OldOrder(List.of(new OldLine("b", "edited", 6543), new OldLine("a", "a", 0))));
+            new Party(
+                List.of(new Guest("a", "Mary", "Smith", "vegan"), new Guest("b", "Bo", "Li", ""))),
+            new OldParty(List.of(new OldGuest("b", "Bo Li"), new OldGuest("a", "deleted"))));
 
     assertThat(stored.toByteString().toString(StandardCharsets.ISO_8859_1))
-        .doesNotContain("123456");
-    assertThat(upgrade.newBuild().decode(stored).lines())
-        .containsExactly(new Line("b", 654321, "sliced"), new Line("a", 0, "ripe"));
+        .doesNotContain("Mary", "Smith");
+    assertThat(upgrade.newBuild().decode(stored).guests())
+        .containsExactly(new Guest("b", "Bo", "Li", ""), new Guest("a", "deleted", "", "vegan"));
+  }
+
+  @Test
+  void restoresNoSiblingOfAnErasedPart() {
+    record OldName(String name) {}
+    record Name(String first, String middle, String last) {}
+    Upgrade<OldName, Name> upgrade =
+        Upgrade.of(
+            OldName.class,
+            Name.class,
+            old -> {
+              String[] words = old.name().split(" ", 3);
+              return words.length == 3
+                  ? new Name(words[0], words[1], words[2])
+                  : new Name(words[0], "", words.length == 2 ? words[1] : "");
+            },
+            name ->
+                new OldName(
+                    (name.first() + " " + (name.middle() + " " + name.last()).strip()).strip()));
+
+    Envelope stored =
+        upgrade.writeThenEdit(new Name("Mary Ann", "", "Smith"), new OldName("Jo Ann Smith"));
+
+    assertThat(stored.toByteString().toString(StandardCharsets.ISO_8859_1)).doesNotContain("Mary");
+    assertThat(upgrade.newBuild().decode(stored)).isEqualTo(new Name("Jo", "Ann", "Smith"));
   }
 
   @Test
@@ -191,6 +227,167 @@ class ErasureTest {
         .doesNotContain("Mary", "Smith");
     assertThat(upgrade.newBuild().decode(stored))
         .isEqualTo(OrderMessages.V2.newBuilder().setCents(5).build());
+  }
+
+  @Test
+  void keepsFieldsThatABranchOfTheConverterHides() {
+    record OldCustomer(String type, String name) {}
+    record Customer(String type, String company, String first, String last) {}
+    Upgrade<OldCustomer, Customer> upgrade =
+        Upgrade.of(
+            OldCustomer.class,
+            Customer.class,
+            old ->
+                "company".equals(old.type())
+                    ? new Customer(old.type(), old.name(), "", "")
+                    : new Customer(old.type(), "", old.name(), ""),
+            value ->
+                new OldCustomer(
+                    value.type(),
+                    "company".equals(value.type())
+                        ? value.company()
+                        : (value.first() + " " + value.last()).strip()));
+
+    // The second company's name contains the hidden fields, but is not computed from them.
+    for (String company : List.of("Acme", "Mary Smith")) {
+      assertThat(
+              upgrade.readAfterEdit(
+                  new Customer("company", company, "Mary", "Smith"),
+                  new OldCustomer("company", "Initech")))
+          .isEqualTo(new Customer("company", "Initech", "Mary", "Smith"));
+    }
+  }
+
+  @Test
+  void keepsRefinementAfterConsistentEditOfTwoFields() {
+    record OldBooking(long startHour, long endHour) {}
+    record Booking(long startHour, long durationMinutes) {}
+    assertThat(
+            Upgrade.of(
+                    OldBooking.class,
+                    Booking.class,
+                    old -> new Booking(old.startHour(), (old.endHour() - old.startHour()) * 60),
+                    value ->
+                        new OldBooking(
+                            value.startHour(), value.startHour() + value.durationMinutes() / 60))
+                .readAfterEdit(new Booking(9, 90), new OldBooking(14, 15)))
+        .isEqualTo(new Booking(14, 90));
+  }
+
+  @Test
+  void keepsRefinementAfterEditToSentinelValue() {
+    record OldLimit(long seconds) {}
+    record Limit(boolean unlimited, long millis) {}
+    assertThat(
+            Upgrade.of(
+                    OldLimit.class,
+                    Limit.class,
+                    old ->
+                        old.seconds() == 9999
+                            ? new Limit(true, 0)
+                            : new Limit(false, old.seconds() * 1000),
+                    value -> new OldLimit(value.unlimited() ? 9999 : value.millis() / 1000))
+                .readAfterEdit(new Limit(false, 1500), new OldLimit(9999)))
+        .isEqualTo(new Limit(true, 1500));
+  }
+
+  @Test
+  void keepsHiddenFieldsOfElementThatMovesToAnotherList() {
+    record OldCart(List<Friend> items, List<Friend> saved) {}
+    record Item(String id, boolean saved, String note) {}
+    record Cart(List<Item> items) {}
+    BiFunction<Cart, Boolean, List<Friend>> selectItems =
+        (cart, saved) ->
+            cart.items().stream()
+                .filter(item -> item.saved() == saved)
+                .map(item -> new Friend(item.id()))
+                .toList();
+    Upgrade<OldCart, Cart> upgrade =
+        Upgrade.of(
+            JsonCodec.of(OldCart.class).withListKey("items", "id").withListKey("saved", "id"),
+            JsonCodec.of(Cart.class).withListKey("items", "id"),
+            old ->
+                new Cart(
+                    Stream.concat(
+                            old.items().stream().map(item -> new Item(item.id(), false, "")),
+                            old.saved().stream().map(item -> new Item(item.id(), true, "")))
+                        .toList()),
+            cart -> new OldCart(selectItems.apply(cart, false), selectItems.apply(cart, true)));
+
+    assertThat(
+            upgrade.readAfterEdit(
+                new Cart(List.of(new Item("a", false, "gift"))),
+                new OldCart(List.of(), List.of(new Friend("a")))))
+        .isEqualTo(new Cart(List.of(new Item("a", true, "gift"))));
+  }
+
+  @Test
+  void keepsHiddenFieldsOfElementThatTheConverterAdds() {
+    record OldAlerts(List<Friend> channels) {}
+    record Channel(String id, boolean enabled, String sound) {}
+    record Alerts(List<Channel> channels) {}
+    Upgrade<OldAlerts, Alerts> upgrade =
+        Upgrade.of(
+            JsonCodec.of(OldAlerts.class).withListKey("channels", "id"),
+            JsonCodec.of(Alerts.class).withListKey("channels", "id"),
+            old ->
+                new Alerts(
+                    Stream.concat(old.channels().stream().map(Friend::id), Stream.of("sms"))
+                        .distinct()
+                        .map(id -> new Channel(id, old.channels().contains(new Friend(id)), ""))
+                        .toList()),
+            alerts ->
+                new OldAlerts(
+                    alerts.channels().stream()
+                        .filter(Channel::enabled)
+                        .map(channel -> new Friend(channel.id()))
+                        .toList()));
+
+    assertThat(
+            upgrade.readAfterEdit(
+                new Alerts(List.of(new Channel("sms", true, "bell"))), new OldAlerts(List.of())))
+        .isEqualTo(new Alerts(List.of(new Channel("sms", false, "bell"))));
+  }
+
+  @Test
+  void keepsHiddenFieldsOfObjectThatMovesToAnotherField() {
+    record OldTenant(Address address, Address formerAddress) {}
+    record Tenant(FullAddress address, boolean movedOut) {}
+    Upgrade<OldTenant, Tenant> upgrade =
+        Upgrade.of(
+            OldTenant.class,
+            Tenant.class,
+            old -> {
+              Address address = old.address() == null ? old.formerAddress() : old.address();
+              return new Tenant(
+                  address == null ? null : new FullAddress(address.city(), ""),
+                  old.formerAddress() != null);
+            },
+            value -> {
+              Address address =
+                  value.address() == null ? null : new Address(value.address().city());
+              return value.movedOut() ? new OldTenant(null, address) : new OldTenant(address, null);
+            });
+
+    assertThat(
+            upgrade.readAfterEdit(
+                new Tenant(new FullAddress("Oslo", "Kaigata"), false),
+                new OldTenant(null, new Address("Oslo"))))
+        .isEqualTo(new Tenant(new FullAddress("Oslo", "Kaigata"), true));
+  }
+
+  @Test
+  void keepsFieldThatOnlyADerivedTextShows() {
+    record OldBook(String title, String label) {}
+    record Book(String title, String author, String language) {}
+    assertThat(
+            Upgrade.of(
+                    OldBook.class,
+                    Book.class,
+                    old -> new Book(old.title(), "unknown", "en"),
+                    book -> new OldBook(book.title(), book.title() + " by " + book.author()))
+                .readAfterEdit(new Book("Emma", "Austen", "de"), new OldBook("Emma", "Emma")))
+        .isEqualTo(new Book("Emma", "Austen", "de"));
   }
 
   /** Also asserts that the new build reads what it would have merged from the whole residual. */

@@ -8,27 +8,27 @@ import org.junit.jupiter.api.Test;
 
 /** A put that skips its read must not carry the parts of an erased field over. */
 class ErasedFieldTest extends AccountFixture {
-  record Dollars(long dollars) {}
+  record FullName(String name) {}
 
-  record Cents(long cents, String coupon) {}
+  record SplitName(String first, String last, String coupon) {}
 
   @Test
   void putOfOldBuildRemovesPartsOfErasedField() {
-    Format<Dollars> oldFormat = Format.define(FORMAT, 1, JsonCodec.of(Dollars.class));
-    Format<Cents> newFormat =
+    Format<FullName> oldFormat = Format.define(FORMAT, 1, JsonCodec.of(FullName.class));
+    Format<SplitName> newFormat =
         oldFormat.addVersion(
             2,
-            JsonCodec.of(Cents.class),
-            old -> new Cents(old.dollars() * 100, ""),
-            value -> new Dollars(value.cents() / 100));
-    Application<Dollars> oldApplication = startApplication("old", oldFormat);
-    Application<Cents> newApplication = startApplication("new", newFormat);
-    newApplication.put("key", new Cents(1999, "A")).getOrThrow();
+            JsonCodec.of(SplitName.class),
+            old -> new SplitName(old.name(), "", ""),
+            value -> new FullName((value.first() + " " + value.last()).strip()));
+    Application<FullName> oldApplication = startApplication("old", oldFormat);
+    Application<SplitName> newApplication = startApplication("new", newFormat);
+    newApplication.put("key", new SplitName("Mary", "Smith", "A")).getOrThrow();
 
-    oldApplication.put("key", new Dollars(0)).getOrThrow();
-    // The merge would restore the cents now if the residual still had them.
-    oldApplication.put("key", new Dollars(19)).getOrThrow();
+    oldApplication.put("key", new FullName("")).getOrThrow();
+    // The merge would restore the parts now if the residual still had them.
+    oldApplication.put("key", new FullName("Mary Smith")).getOrThrow();
 
-    assertThat(newApplication.get("key")).contains(new Cents(1900, "A"));
+    assertThat(newApplication.get("key")).contains(new SplitName("Mary Smith", "", "A"));
   }
 }
