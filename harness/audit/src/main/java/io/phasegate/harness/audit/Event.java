@@ -34,12 +34,14 @@ record Event(
     CACHE_DELETE,
     CACHE_READ,
     ENQUEUE,
+    /** A failure that the consumer reported to its listener, and that no handler threw. */
+    CONSUMER_FAILURE,
     DELIVERY,
     /** Throughout the interval, the change was complete with the outcome's version. */
     SETTLED_VERSION,
     /** The process named by the key was paused, evicted or without a quorum. */
     UNHEALTHY,
-    /** A cache replica was down or had not yet recovered, so entries may have been lost. */
+    /** Two cache replicas were down or had not yet recovered, so entries may have been lost. */
     CACHE_LOSS,
     /** A forward step that was requested during a partition. OK if it committed. */
     PARTITIONED_ADVANCE,

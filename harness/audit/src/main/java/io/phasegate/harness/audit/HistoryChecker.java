@@ -25,6 +25,10 @@ final class HistoryChecker {
   private static final Set<Kind> VERSION_EXEMPT_KINDS =
       EnumSet.of(Kind.CACHED_LOG_READ, Kind.CACHE_READ, Kind.DELIVERY);
 
+  /** These writes report no version. */
+  private static final Set<Kind> UNVERSIONED_WRITE_KINDS =
+      EnumSet.of(Kind.DELETE, Kind.CACHE_DELETE, Kind.STEP);
+
   private final History history;
   private final History calls;
   private final List<Violation> violations = new ArrayList<>();
@@ -53,7 +57,7 @@ final class HistoryChecker {
     Map<String, Predicate<Event>> requirements = new TreeMap<>();
     Set<Kind> refusedKinds =
         EnumSet.of(Kind.PARTITIONED_ADVANCE, Kind.UNCONFIRMED_ADVANCE, Kind.INCAPABLE_CONNECT);
-    for (Kind kind : Kind.values()) {
+    for (Kind kind : EnumSet.complementOf(EnumSet.of(Kind.CONSUMER_FAILURE))) {
       requirements.put(
           kind.name(),
           event ->
@@ -138,10 +142,17 @@ final class HistoryChecker {
     for (Event interval : history.selectSuccesses(Kind.SETTLED_VERSION)) {
       int expectedVersion = interval.outcome().version();
       for (Event call : calls.events()) {
+        if (call.startNanos() <= interval.startNanos() || call.endNanos() >= interval.endNanos()) {
+          continue;
+        }
         int version = call.outcome().version();
-        if (!VERSION_EXEMPT_KINDS.contains(call.kind())
-            && call.startNanos() > interval.startNanos()
-            && call.endNanos() < interval.endNanos()
+        if (UNVERSIONED_WRITE_KINDS.contains(call.kind())
+            && call.isOk()
+            && !call.build().hasCodec(expectedVersion)) {
+          violations.add(
+              new Violation(
+                  Promise.P4, "a build without version=" + expectedVersion + " wrote", call));
+        } else if (!VERSION_EXEMPT_KINDS.contains(call.kind())
             && version != 0
             && version != expectedVersion) {
           violations.add(

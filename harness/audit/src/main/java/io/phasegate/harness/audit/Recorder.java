@@ -13,6 +13,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,24 @@ final class Recorder {
     }
     finishEvent(event, outcome);
     return outcome;
+  }
+
+  /**
+   * Records the failure of a call that the library made, at most {@code maxAge} after its start.
+   */
+  void recordFailure(Kind kind, PhasegateException failure, Duration maxAge) {
+    long endNanos = System.nanoTime();
+    writeEvent(
+        new Event(
+            process,
+            nextSequence.incrementAndGet(),
+            build,
+            kind,
+            "",
+            "",
+            endNanos - maxAge.toNanos(),
+            endNanos,
+            Outcome.fromStatus(Status.UNKNOWN, failure.getCode() + " " + failure)));
   }
 
   private synchronized void writeEvent(Event event) {

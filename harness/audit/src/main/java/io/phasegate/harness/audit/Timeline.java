@@ -111,11 +111,9 @@ final class Timeline {
     printProgress("Rolling back; killing a worker, and restarting replica 2 with an empty disk");
     cluster.runCommand("rollback", FORMAT);
     killApplication("dual1");
-    Event cacheLoss = recorder.startEvent(Kind.CACHE_LOSS, "", "");
     cluster.killNodes(cluster.listNodes(2));
     cluster.eraseDisks(cluster.listNodes(2));
     cluster.startNodes(cluster.listNodes(2));
-    recorder.finishEvent(cacheLoss, COMPLETED);
     waitForPhase("rolled-back");
     Event settled = recorder.startEvent(Kind.SETTLED_VERSION, "", "");
     startApplications(Build.OLD, "old3");
@@ -138,7 +136,14 @@ final class Timeline {
     // Once old3 is evicted, only old4 blocks the expand, and a shard admitted that process.
     Thread.sleep(SILENCE_MILLIS);
     finishAdvance(advance, "[1]");
+
+    printProgress("Stopping the last old process while an application is partitioned");
+    proxy.startPartition();
+    Event partitionedExpand = recorder.startEvent(Kind.PARTITIONED_ADVANCE, "", "");
     getApplication("old4").waitForSuccess();
+    Thread.sleep(SILENCE_MILLIS);
+    finishAdvance(partitionedExpand, "[1]");
+    proxy.healPartition();
     waitForPhase("migrating");
     restartCluster();
     waitForPhase("migrated");
@@ -147,9 +152,9 @@ final class Timeline {
   /** Leaves the latest writes on replica 2 only, and lets the two others start first. */
   private void restartCluster() throws IOException, InterruptedException {
     printProgress("Killing the whole cluster; a lagging replica and an old disk return first");
-    Event cacheLoss = recorder.startEvent(Kind.CACHE_LOSS, "", "");
     cluster.killNodes(cluster.listNodes(3));
     Thread.sleep(3000);
+    Event cacheLoss = recorder.startEvent(Kind.CACHE_LOSS, "", "");
     Event outage = recorder.startEvent(Kind.UNHEALTHY, Event.ALL_PROCESSES, "");
     cluster.killNodes(cluster.listNodes(1, 2));
     cluster.restoreDisks(cluster.listNodes(1));
@@ -206,11 +211,9 @@ final class Timeline {
   }
 
   private void restartWithOldDisks() throws IOException, InterruptedException {
-    Event cacheLoss = recorder.startEvent(Kind.CACHE_LOSS, "", "");
     cluster.killNodes(cluster.listNodes(1));
     cluster.restoreDisks(cluster.listNodes(1));
     cluster.startNodes(cluster.listNodes(1));
-    recorder.finishEvent(cacheLoss, COMPLETED);
   }
 
   /** The throttle makes the backfill last long enough for faults to interrupt it. */

@@ -11,6 +11,7 @@ import io.phasegate.client.queue.QueueConsumer;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.client.table.Table;
+import io.phasegate.core.PhasegateException;
 import io.phasegate.harness.audit.Build.Schema;
 import io.phasegate.harness.audit.Build.Value;
 import io.phasegate.harness.audit.Event.Kind;
@@ -33,6 +34,17 @@ final class Workload<T> {
   private static final int ENTRY_COUNT = 50;
   private static final String REGISTER_PREFIX = "register";
   private static final int MAX_DELAY_MILLIS = 25_000;
+
+  /** The client's default. */
+  private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final class RedeliveryException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    RedeliveryException(String message) {
+      super(message);
+    }
+  }
 
   private final Schema<T> schema;
   private final Recorder recorder;
@@ -98,8 +110,14 @@ final class Workload<T> {
             .withVisibilityTimeout(Duration.ofSeconds(5))
             .withRetryDelay(Duration.ofMillis(50))
             .withMaxAttempts(1000)
-            .withErrorListener(error -> System.err.println(error.getMessage())),
+            .withErrorListener(this::recordConsumerFailure),
         this::handleMessage);
+  }
+
+  private void recordConsumerFailure(PhasegateException failure) {
+    if (!(failure.getCause() instanceof RedeliveryException)) {
+      recorder.recordFailure(Kind.CONSUMER_FAILURE, failure, OPERATION_TIMEOUT);
+    }
   }
 
   private void handleMessage(Message<T> message) {
@@ -115,7 +133,7 @@ final class Workload<T> {
         recorder.recordCall(Kind.STEP, key, token, () -> runStep(message, key, token));
     boolean forceRedelivery = ThreadLocalRandom.current().nextInt(8) == 0;
     if (outcome.status() != Status.OK || forceRedelivery) {
-      throw new IllegalStateException(
+      throw new RedeliveryException(
           "redelivering token=" + token + " after status=" + outcome.status());
     }
   }

@@ -84,6 +84,17 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsDeleteAndStepOfStaleBuild() {
+    addInterval(Kind.SETTLED_VERSION, "");
+    for (Kind kind : List.of(Kind.DELETE, Kind.CACHE_DELETE, Kind.STEP)) {
+      build = Build.DUAL;
+      addEvent(kind, KEY, "", Outcome.fromVersion(0));
+      build = Build.NEW;
+      assertViolation(Promise.P4, () -> addEvent(kind, KEY, "", Outcome.fromVersion(0)));
+    }
+  }
+
+  @Test
   void detectsReplacedCacheOnlyEntryAndMissWithoutReplicaLoss() {
     addEvent(Kind.CACHE_SET, KEY, "a", OK);
     addEvent(Kind.CACHE_LOSS, "", "", OK);
@@ -107,6 +118,7 @@ class HistoryCheckerTest {
     addInterval(Kind.UNHEALTHY, "other");
     addEvent(Kind.UNHEALTHY, Event.ALL_PROCESSES, "", OK);
     assertViolation(Promise.P8, () -> addEvent(Kind.PUT, KEY, "a", REFUSED));
+    assertViolation(Promise.P8, () -> addEvent(Kind.CONSUMER_FAILURE, "", "", REFUSED));
   }
 
   @Test
