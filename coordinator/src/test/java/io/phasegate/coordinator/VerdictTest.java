@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class VerdictTest extends FleetFixture {
@@ -330,6 +331,29 @@ class VerdictTest extends FleetFixture {
     killCoordinators();
     COORDINATOR_HOSTS.forEach(this::startCoordinator);
     assertStartBlocked("web-0", "UNREACHABLE");
+    simulation.getNetwork().healPartitions();
+    waitForPhase(Phase.STABLE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void evictedProcessThatResumesBehindOneWayPartitionBlocks(boolean isOutbound, boolean resets) {
+    applications.get(0).connectToStore();
+    applications.get(0).process.pause();
+    waitForStatus(status -> status.getSessionCount() == applications.size() - 1);
+    for (String coordinatorHost : COORDINATOR_HOSTS) {
+      String sourceHost = isOutbound ? "web-0" : coordinatorHost;
+      String destinationHost = isOutbound ? coordinatorHost : "web-0";
+      if (resets) {
+        simulation.getNetwork().rejectTraffic(sourceHost, destinationHost);
+      } else {
+        simulation.getNetwork().dropTraffic(sourceHost, destinationHost);
+      }
+    }
+    applications.get(0).process.resume();
+    simulation.runFor(Duration.ofMillis(10));
+
+    assertStartBlocked("web-0", "PARTITIONED");
     simulation.getNetwork().healPartitions();
     waitForPhase(Phase.STABLE);
   }

@@ -12,9 +12,12 @@ import io.phasegate.client.table.Table;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.ListPendingWorkRequest;
+import io.phasegate.store.driver.TableMethods;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -84,6 +87,15 @@ class TableClientTest extends AccountFixture {
 
   @Test
   void refusesOnlyTheCombinedUpdateThatThrows() {
+    Set<Object> commitRequests = new HashSet<>();
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              if (call.method().id() == TableMethods.COMMIT.id()) {
+                commitRequests.add(call.request());
+              }
+            });
     CompletableFuture<WriteResult> first =
         application.table.updateAsync("key", AccountFixture::incrementBalance);
     CompletableFuture<WriteResult> failing =
@@ -98,6 +110,7 @@ class TableClientTest extends AccountFixture {
     assertThat(simulation.awaitResult(first).getOrThrow())
         .isPositive()
         .isLessThan(simulation.awaitResult(last).getOrThrow());
+    assertThat(commitRequests).hasSize(1);
     assertRefused(simulation.awaitResult(failing), ErrorCode.INVALID_ARGUMENT);
     assertThat(application.get("key").orElseThrow().balance()).isEqualTo(2);
   }
