@@ -23,10 +23,10 @@ The host's load differed between the runs, so the counts do not measure the chan
 In the two misses, one server seems to have lacked the set, with its slot's bound raised above the entry by another key. The reads took 40 and
 67 ms, and a reader gave up on the third server after 20 ms. It now waits, unless the bound comes from a restart.
 
-## Still open
+## Refusals between builds
 
-While builds with different newest versions write one key, a majority can refuse a set that one replica has applied and a reader has
-seen. It must be sent again, because the other build's merge may lack its fields, and that also restores the shared fields. So readers see
+While builds with different newest versions write one key, a majority could refuse a set that one replica has applied and a reader has
+seen. It must be sent again, because the other build's merge may lack its fields, and that also restores the shared fields. So readers saw
 A, B, A, although B began after A was read. A and B overlap, so the final value is still one that some order of the calls gives.
 A contending delete can cause the same for a set that is in flight.
 
@@ -37,5 +37,17 @@ A contending delete can cause the same for a set that is in flight.
 | Readers return only what a majority holds | A hot key rarely has such a value, and a crashed writer can leave none |
 | No preemption of a reservation that a majority granted | Needs releases and an expiry, and fails when the expiry does |
 
-An exact rule seems to need two parts. A reader writes a minority's entry back before returning it, and each entry records the highest order of
-each writer version that it has merged, from which a refused writer learns that it is done. None of this was built.
+Easing the checker to regular-register semantics would have passed, and was not considered a fix. At an eighth of `marketplace`'s data, one run
+had 9,228 violations, whose kinds were not kept.
+
+The rule has two parts. A reader returns only a *chosen* entry, which every later write merges. And each entry records the last order of each
+other writer version that it has merged, from which a refused writer learns that it is done. `CacheWriteOnceTest` failed in 8 of 8 seeds before it.
+
+| Way to make an entry chosen | Result |
+|---|---|
+| Only a majority with one revision counts | Not built: the replicas of a hot key hold three revisions. A later write of the same version also counts, if the replica says that no other version reserved in between |
+| Read again, then rewrite the entry under a new reservation | Rewrites preempted each other and the writers. 14 tests failed with errors or misses under lost links and reordering |
+| Send the entry's own write again, and rewrite only after three refusals (chosen) | It preempts nobody, and all tests pass |
+
+The earlier rule, that a set is done if each replica of a majority holds some later set, could also lose a field: an unfinished write of another build could lie between the two. It now needs a chosen entry.
+A restarted replica's copies have no history, so a writer takes it from any replica with that revision.

@@ -38,7 +38,11 @@ final class EntryCommands {
   private CompletableFuture<EntryReply> runCommand(EntryCommand command) {
     return switch (command.getKind()) {
       case READ ->
-          runFenced(new FunctionCall("read_entry").addAddress(command), command)
+          runFenced(
+                  new FunctionCall("read_entry")
+                      .addAddress(command)
+                      .addNumber(command.getMergeBelowVersion()),
+                  command)
               .thenApply(reply -> parseRead(command, reply));
       case FILL ->
           storeEnvelope(
@@ -85,7 +89,7 @@ final class EntryCommands {
         .addAddress(command)
         .addOrder(command.getOrder())
         .addNumber(WriteOrders.getSequenceAbove(command.getOrder()))
-        .addNumber(command.getWriterVersion())
+        .addNumber(Integer.toUnsignedLong(command.getWriterVersion()))
         .addNumber(command.getPriority())
         .addNumber(command.getMergeBelowVersion());
   }
@@ -95,7 +99,8 @@ final class EntryCommands {
         .addAddress(command)
         .addIdentifier(EntryBatches.getWriteRevision(command))
         .addOrder(command.getOrder())
-        .addNumber(command.getWriterVersion());
+        .addNumber(Integer.toUnsignedLong(command.getWriterVersion()))
+        .addBytes(command.getMergedWrites());
   }
 
   private CompletableFuture<FunctionReply> runFenced(FunctionCall call, EntryCommand command) {
@@ -139,8 +144,14 @@ final class EntryCommands {
           .setRevision(elements.readIdentifier())
           .setTableBacked(elements.readFlag())
           .setEnvelope(elements.readBytes())
-          .setWriterVersion(elements.hasRemaining() ? (int) elements.readNumber() : 0)
-          .setDerivations(elements.hasRemaining() ? elements.readIdentifier() : 0);
+          .setWriterVersion((int) elements.readNumber())
+          .setExclusiveSequenceCount(elements.readNumber());
+      if (command.getKind() == EntryCommand.Kind.READ) {
+        reply.setDerivations(elements.readIdentifier());
+      }
+      if (elements.hasRemaining()) {
+        reply.setMergedWrites(elements.readBytes()).setTtlMillis(elements.readNumber());
+      }
     }
     return reply.build();
   }

@@ -163,7 +163,7 @@ final class EntryCopier {
                 .addIdentifier(state.incarnation())
                 .addIdentifier(entry.getRevision())
                 .addOrder(entry.getOrder())
-                .addNumber(entry.getWriterVersion())
+                .addNumber(Integer.toUnsignedLong(entry.getWriterVersion()))
                 .addNumber(ttlMillis),
             RequestHeader.newBuilder()
                 .setEpoch(fence.getEpoch())

@@ -106,7 +106,11 @@ final class FunctionCall {
   }
 
   FunctionCall addMessage(MessageLite message) {
-    arguments.add(message.toByteArray());
+    return addBytes(message.toByteString());
+  }
+
+  FunctionCall addBytes(ByteString bytes) {
+    arguments.add(bytes.toByteArray());
     return this;
   }
 

@@ -56,15 +56,15 @@ local function is_other_cluster(control, cluster_id)
   return cluster_id ~= control.cluster_id and cluster_id ~= ZERO and control.cluster_id ~= ZERO
 end
 
--- The optional argument 'envelope' also fetches that field.
+-- The optional argument names one more field to fetch, as `extra`.
 local function get_entry(control, key, ...)
   local fields = redis.call('HMGET', key, 'incarnation', 'revision', 'version', 'residuals',
-    'table_backed', 'write_order', 'writer_version', 'derivations', ...)
+    'table_backed', 'write_order', 'writer_version', 'derivations', 'exclusive_count', ...)
   if fields[1] == control.incarnation then
     return {
       revision = fields[2], version = tonumber(fields[3]), residuals = fields[4],
       table_backed = fields[5], order = fields[6] or NO_ORDER, writer_version = fields[7] or 0,
-      derivations = fields[8] or ZERO, envelope = fields[9],
+      derivations = fields[8] or ZERO, exclusive_count = fields[9] or 0, extra = fields[10],
     }
   elseif fields[1] then
     redis.call('DEL', key)
@@ -73,6 +73,11 @@ end
 
 local function get_envelope(key)
   return redis.call('HGET', key, 'envelope')
+end
+
+local function get_ttl_millis(key)
+  local ttl_millis = redis.call('PTTL', key)
+  return ttl_millis == -1 and 0 or math.max(1, ttl_millis)
 end
 
 local function replace_envelope(key, version, residuals, envelope)
@@ -149,12 +154,15 @@ local function describe_key(control, key, slot, entry)
 end
 
 -- The current counter serves as the token, because each revocation raises the counter first.
-local function read_entry(control, key, slot)
+local function read_entry(control, key, slot, merge_below_version)
   local entry = get_entry(control, key, 'envelope')
   local reply = {control.incarnation, control.counter, describe_key(control, key, slot, entry)}
   if entry then
-    reply[5], reply[6], reply[7], reply[8], reply[9], reply[10] = entry.version, entry.revision,
-      entry.table_backed, entry.envelope, 0, entry.derivations
+    reply[5], reply[6], reply[7], reply[8], reply[9], reply[10], reply[11] = entry.version, entry.revision,
+      entry.table_backed, entry.extra, entry.writer_version, entry.exclusive_count, entry.derivations
+    if merge_below_version ~= '0' then
+      reply[12], reply[13] = redis.call('HGET', key, 'merged_writes') or '', get_ttl_millis(key)
+    end
   end
   return reply
 end
@@ -206,7 +214,7 @@ local function reserve_order(control, key, slot, order, min_sequence, writer_ver
   if granted then
     store_reservation(slot, reservation, sequence, writer_version, math.max(reservation.priority, priority))
   end
-  local entry = get_entry(control, key)
+  local entry = get_entry(control, key, 'merged_writes')
   local reply = {granted and 1 or 0, control.highest_start_number, sequence,
     describe_key(control, key, slot, entry)}
   if entry then
@@ -214,6 +222,7 @@ local function reserve_order(control, key, slot, order, min_sequence, writer_ver
       and (entry.version < tonumber(merge_below_version) or entry.residuals ~= '')
     reply[6], reply[7], reply[8], reply[9], reply[10] = entry.version, entry.revision,
       entry.table_backed, must_merge and get_envelope(key) or '', entry.writer_version
+    reply[11], reply[12], reply[13] = entry.exclusive_count, entry.extra or '', must_merge and get_ttl_millis(key) or 0
   end
   return reply
 end
@@ -230,7 +239,7 @@ local function record_write(control, key, slot, previous_entry, order)
 end
 
 -- A delete has no ttl_millis and no envelope.
-local function write_entry(control, key, slot, revision, order, writer_version, ttl_millis, ...)
+local function write_entry(control, key, slot, revision, order, writer_version, merged_writes, ttl_millis, ...)
   writer_version = tonumber(writer_version)
   local entry = get_entry(control, key)
   local stored = entry and entry.table_backed == '0' and entry
@@ -239,8 +248,8 @@ local function write_entry(control, key, slot, revision, order, writer_version, 
   end
   local reservation, sequence = get_reservation(control, slot), get_sequence(order)
   local is_current_writer = reservation.writer_version == writer_version
-  if raise_start_number(control, order) ~= control.highest_start_number
-      or sequence <= (is_current_writer and reservation.takeover or reservation.sequence) then
+  local exclusive_count = sequence - (is_current_writer and reservation.takeover or reservation.sequence)
+  if raise_start_number(control, order) ~= control.highest_start_number or exclusive_count <= 0 then
     return {0}
   end
   -- One applied set completes all that overlap it, but each delete needs its own turn.
@@ -255,6 +264,7 @@ local function write_entry(control, key, slot, revision, order, writer_version, 
     end
   elseif stored or is_higher(order, get_key_order(control, key, slot)) then
     store_entry(control, key, revision, 0, order, writer_version, ttl_millis, ...)
+    redis.call('HSET', key, 'merged_writes', merged_writes, 'exclusive_count', string.format('%d', exclusive_count))
   else
     return {0}
   end
@@ -316,9 +326,7 @@ local function fetch_entry(control, key, slot, start_number)
   local entry = get_entry(control, key, 'envelope')
   local reply = {get_key_order(control, key, slot, entry)}
   if entry and entry.table_backed == '0' then
-    local ttl_millis = redis.call('PTTL', key)
-    reply[2], reply[3], reply[4], reply[5] = entry.revision, entry.writer_version,
-      ttl_millis == -1 and 0 or math.max(1, ttl_millis), entry.envelope
+    reply[2], reply[3], reply[4], reply[5] = entry.revision, entry.writer_version, get_ttl_millis(key), entry.extra
   end
   return reply
 end

@@ -116,16 +116,28 @@ public final class Cache<T> {
         attempt,
         format,
         key,
-        replies -> ReadRules.findCurrentReply(replies) != null,
-        replies -> CompletableFuture.completedFuture(createDecoding(attempt, key, replies)),
+        replies -> ReadRules.findReadResult(replies, /* earlier= */ null) != null,
+        replies -> handleReplies(attempt, key, replies),
         CompletableFuture::failedFuture);
   }
 
-  private Supplier<ReadResult<T>> createDecoding(Attempt attempt, String key, Replies replies) {
+  private CompletableFuture<Supplier<ReadResult<T>>> handleReplies(
+      Attempt attempt, String key, Replies replies) {
     EntryReply current = ReadRules.findCurrentReply(replies);
-    return current != null && Replies.hasEnvelope(current) && !current.getTableBacked()
-        ? decoder.deferDecoding(attempt, replies.getGroup(), key, current)
-        : ReadResult.Miss::new;
+    if (current == null || !ReadRules.isEntry(current)) {
+      return CompletableFuture.completedFuture(ReadResult.Miss::new);
+    }
+    ReplicaGroup group = replies.getGroup();
+    return ReadRules.isChosen(replies, current)
+        ? CompletableFuture.completedFuture(decoder.deferDecoding(attempt, group, key, current))
+        : quorum
+            .createSettlement(attempt, format, key, current)
+            .readChosenEntry()
+            .thenApply(
+                chosen ->
+                    chosen
+                        .map(entry -> decoder.deferDecoding(attempt, group, key, entry))
+                        .orElse(ReadResult.Miss::new));
   }
 
   private CompletableFuture<WriteResult> writeEntry(String key, T value, long ttlMillis) {

@@ -16,6 +16,7 @@ import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
@@ -23,6 +24,7 @@ import io.phasegate.protocol.FormatState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -110,6 +112,7 @@ public final class CacheQuorum {
     return runWrite(
         attempt,
         progress,
+        format,
         key,
         createCommand(EntryCommand.Kind.RESERVE, attempt, format, key),
         previous -> createCommand(EntryCommand.Kind.DELETE, attempt, format, key),
@@ -145,6 +148,7 @@ public final class CacheQuorum {
     return runWrite(
         attempt,
         progress,
+        format,
         key,
         reservation,
         previous ->
@@ -152,8 +156,50 @@ public final class CacheQuorum {
                 .setWriterVersion(format.getNewestVersion())
                 .setTtlMillis(ttlMillis)
                 .setRevision(lastRevision.incrementAndGet())
-                .setEnvelope(previous == null ? unmerged : value.encodeRecord(state, previous)),
+                .setEnvelope(
+                    previous == null
+                        ? unmerged
+                        : value.encodeRecord(state, Replies.parseEnvelope(previous))),
         state.getWriteVersion());
+  }
+
+  EntrySettlement createSettlement(
+      Attempt attempt, Format<?> format, String key, @Nullable EntryReply firstCurrent) {
+    return new EntrySettlement(
+        environment,
+        getGroup(attempt.state().getCacheReplicaMap(), key),
+        createCommand(EntryCommand.Kind.READ, attempt, format, key),
+        entry -> createCopy(attempt, format, key, entry),
+        priority -> rewriteEntry(attempt, format, key, priority),
+        firstCurrent);
+  }
+
+  private static EntryCommand.Builder createCopy(
+      Attempt attempt, Format<?> format, String key, EntryReply entry) {
+    return createCommand(EntryCommand.Kind.SET, attempt, format, key)
+        .setTtlMillis(entry.getTtlMillis())
+        .setEnvelope(
+            format.convert(Replies.parseEnvelope(entry), attempt.getFormatState(format.getName())));
+  }
+
+  private CompletableFuture<WriteResult> rewriteEntry(
+      Attempt attempt, Format<?> format, String key, int priority) {
+    WriteProgress progress = new WriteProgress();
+    progress.priority = priority;
+    int writerVersion = (int) environment.nextRandomLong() | Integer.MIN_VALUE;
+    return runWrite(
+        attempt,
+        progress,
+        format,
+        key,
+        createCommand(EntryCommand.Kind.RESERVE, attempt, format, key)
+            .setWriterVersion(writerVersion)
+            .setMergeBelowVersion(Integer.MAX_VALUE),
+        previous ->
+            createCopy(attempt, format, key, Objects.requireNonNull(previous))
+                .setWriterVersion(writerVersion)
+                .setRevision(lastRevision.incrementAndGet()),
+        /* version= */ 0);
   }
 
   static EntryCommand.Builder createCommand(
@@ -175,12 +221,20 @@ public final class CacheQuorum {
   private CompletableFuture<WriteResult> runWrite(
       Attempt attempt,
       WriteProgress progress,
+      Format<?> format,
       String key,
       EntryCommand.Builder reservation,
-      Function<@Nullable Envelope, EntryCommand.Builder> writeFactory,
+      Function<@Nullable EntryReply, EntryCommand.Builder> writeFactory,
       int version) {
     ReplicaGroup group = getGroup(attempt.state().getCacheReplicaMap(), key);
-    return new QuorumWrite(environment, group, progress, reservation, writeFactory)
+    return new QuorumWrite(
+            environment,
+            group,
+            progress,
+            reservation,
+            writeFactory,
+            () -> createSettlement(attempt, format, key, /* firstCurrent= */ null),
+            attempt.getFormatState(format.getName()).getLiveVersions(0))
         .start()
         .thenApply(
             revision ->

@@ -1,6 +1,7 @@
 package io.phasegate.client.cache;
 
 import io.phasegate.protocol.EntryReply;
+import io.phasegate.protocol.WriteOrder;
 import java.util.Collections;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
@@ -53,20 +54,62 @@ final class ReadRules {
   }
 
   /**
+   * Returns whether {@code entry} is <em>chosen</em>: every later write merges it, or a write that
+   * replaced it. A majority then holds it, or a later write of its writer version with no other
+   * version's reservation in between. An entry that is not chosen can still be refused and sent
+   * again.
+   */
+  static boolean isChosen(Replies replies, EntryReply entry) {
+    return replies.hasMajority(
+        other -> other.getRevision() == entry.getRevision() || isReplacedDirectly(entry, other));
+  }
+
+  private static boolean isReplacedDirectly(EntryReply entry, EntryReply other) {
+    WriteOrder order = entry.getOrder();
+    WriteOrder otherOrder = other.getOrder();
+    return isEntry(other)
+        && other.getWriterVersion() == entry.getWriterVersion()
+        && otherOrder.getGeneration() == order.getGeneration()
+        && otherOrder.getStartNumber() == order.getStartNumber()
+        && mayReplace(other, entry)
+        && otherOrder.getSequence() - order.getSequence() < other.getExclusiveSequenceCount();
+  }
+
+  /** Returns whether {@code reply} names a cache-only entry. */
+  static boolean isEntry(EntryReply reply) {
+    return reply.getRevision() != 0 && !reply.getTableBacked();
+  }
+
+  /**
+   * Returns the reply that a read returns: the current miss, or a chosen entry that is current or
+   * not older than {@code earlier}, which was current earlier in that read.
+   */
+  static @Nullable EntryReply findReadResult(Replies replies, @Nullable EntryReply earlier) {
+    EntryReply current = findCurrentReply(replies);
+    if (current != null && (!isEntry(current) || isChosen(replies, current))) {
+      return current;
+    }
+    return earlier == null
+        ? null
+        : replies.findHighest(
+            reply -> isEntry(reply) && !mayReplace(earlier, reply) && isChosen(replies, reply),
+            Replies::compareOrders);
+  }
+
+  /**
    * Returns whether only a bound that several keys share keeps a stored entry from being current.
    * No replica need have lost anything for that, so a miss would lose an acknowledged write.
    */
   static boolean isEntryHiddenByBound(Replies replies) {
     return findCurrentReply(replies) == null
-        && replies.countReplies(reply -> reply.getRevision() != 0 && !reply.getTableBacked()) > 0
+        && replies.countReplies(ReadRules::isEntry) > 0
         && replies.countReplies(
                 reply -> reply.getRevision() == 0 && reply.getOrder().getSequence() != 0)
             > 0;
   }
 
   private static boolean isCurrent(Replies replies, EntryReply candidate) {
-    boolean isWrite =
-        candidate.getDeleted() || (candidate.getRevision() != 0 && !candidate.getTableBacked());
+    boolean isWrite = candidate.getDeleted() || isEntry(candidate);
     // An entry that release 0.1.0 wrote to an external server has no order.
     return isWrite
         && candidate.getOrder().getSequence() != 0

@@ -54,26 +54,35 @@ final class ReservationRules {
   }
 
   /**
-   * Returns a concurrent write that replaced the same fields, if each replica of a majority holds
-   * one. The caller's set takes effect just before them, and so need not be stored.
+   * Returns a delete, or a chosen entry, that includes a concurrent write of the caller's fields.
+   * The caller's set takes effect just before that write, and so need not be stored.
    */
   static @Nullable EntryReply findSuccessor(
       Replies replies, int writerVersion, WriteOrder minOrder) {
     Predicate<EntryReply> isSuccessor = reply -> isSuccessor(reply, writerVersion, minOrder);
-    return replies.hasMajority(isSuccessor)
-        ? replies.findHighest(isSuccessor, Replies::compareOrders)
-        : null;
+    boolean isDeleted = replies.hasMajority(isSuccessor.and(EntryReply::getDeleted));
+    return replies.findHighest(
+        isSuccessor.and(
+            reply -> reply.getDeleted() ? isDeleted : ReadRules.isChosen(replies, reply)),
+        Replies::compareOrders);
   }
 
   /** Returns whether another reply could make {@link #findSuccessor} find one. */
   static boolean isReplacementDisputed(Replies replies, int writerVersion, WriteOrder minOrder) {
-    Predicate<EntryReply> isSuccessor = reply -> isSuccessor(reply, writerVersion, minOrder);
-    return !replies.hasMajority(isSuccessor) && !replies.hasMajority(isSuccessor.negate());
+    return replies.countReplies(reply -> isSuccessor(reply, writerVersion, minOrder)) > 0
+        && findSuccessor(replies, writerVersion, minOrder) == null;
   }
 
-  private static boolean isSuccessor(EntryReply reply, int writerVersion, WriteOrder minOrder) {
-    return writerVersion != 0
-        && (reply.getDeleted() || reply.getWriterVersion() == writerVersion)
-        && WriteOrders.compareOrders(reply.getOrder(), minOrder) >= 0;
+  /**
+   * Returns whether {@code reply} is or has merged a delete, or a write of {@code writerVersion},
+   * from {@code minOrder} on.
+   */
+  static boolean isSuccessor(EntryReply reply, int writerVersion, WriteOrder minOrder) {
+    return writerVersion > 0
+        && MergeHistory.listWrites(reply).stream()
+            .anyMatch(
+                write ->
+                    (write.getWriterVersion() == 0 || write.getWriterVersion() == writerVersion)
+                        && WriteOrders.compareOrders(write.getOrder(), minOrder) >= 0);
   }
 }

@@ -1,6 +1,7 @@
 package io.phasegate.client.cache;
 
-import io.phasegate.protocol.Envelope;
+import com.google.protobuf.ByteString;
+import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.WriteOrder;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +17,19 @@ final class WriteProgress {
    * @param previous the entry that it merged
    * @param mergeBelowVersion that of its reservation
    */
-  record SentWrite(WriteOrder order, @Nullable Envelope previous, int mergeBelowVersion) {}
+  record SentWrite(
+      WriteOrder order,
+      @Nullable EntryReply previous,
+      ByteString mergedWrites,
+      int mergeBelowVersion) {}
 
   /** Above the order of every write that a replica had stored when this one began. */
   @Nullable WriteOrder minOrder;
 
+  /** Rises with each refusal, so that it overtakes an abandoned reservation. */
+  int priority = 1;
+
   boolean writeSent;
+
   @Nullable SentWrite undecidedWrite;
 }

@@ -86,7 +86,13 @@ final class EntryOperations {
   private record Target(Segment segment, EntryKey key, @Nullable StoredEntry entry, long nowNanos) {
     StoredEntry storeEntry(EntryCommand command, boolean tableBacked) {
       return segment.storeEntry(
-          key, entry, new EntryContent(command.getRevision(), command.getEnvelope(), tableBacked));
+          key,
+          entry,
+          new EntryContent(
+              command.getRevision(),
+              command.getEnvelope(),
+              tableBacked,
+              command.getMergedWrites()));
     }
   }
 
@@ -99,6 +105,11 @@ final class EntryOperations {
           .build();
     }
     entry.setFlag(Flag.REFERENCED, true);
+    if (command.getMergeBelowVersion() != 0) {
+      reply
+          .setMergedWrites(entry.copyMergedWrites())
+          .setTtlMillis(entry.getTtlMillis(target.nowNanos));
+    }
     return reply
         .setDerivations(entry.getField(Field.DERIVATIONS))
         .setEnvelope(entry.copyEnvelopeBytes())
@@ -114,7 +125,9 @@ final class EntryOperations {
     } else if (isReadable(command, entry)) {
       reply
           .setRevision(entry.getField(Field.REVISION))
-          .setTableBacked(entry.hasFlag(Flag.TABLE_BACKED));
+          .setTableBacked(entry.hasFlag(Flag.TABLE_BACKED))
+          .setWriterVersion((int) entry.getField(Field.WRITER_VERSION))
+          .setExclusiveSequenceCount(entry.getField(Field.EXCLUSIVE_SEQUENCE_COUNT));
     }
     return reply;
   }
@@ -173,9 +186,11 @@ final class EntryOperations {
                     keyHash, sequence, command.getWriterVersion(), command.getPriority()));
     StoredEntry entry = target.entry;
     if (entry != null && isReadable(command, entry)) {
-      reply.setWriterVersion((int) entry.getField(Field.WRITER_VERSION));
+      reply.setMergedWrites(entry.copyMergedWrites());
       if (isMergeRequired(command, entry)) {
-        reply.setEnvelope(entry.copyEnvelopeBytes());
+        reply
+            .setEnvelope(entry.copyEnvelopeBytes())
+            .setTtlMillis(entry.getTtlMillis(target.nowNanos));
       }
     }
     return reply.build();
@@ -218,6 +233,9 @@ final class EntryOperations {
       StoredEntry entry = target.storeEntry(command, /* tableBacked= */ false);
       entry.setOrder(order);
       entry.setField(Field.WRITER_VERSION, command.getWriterVersion());
+      entry.setField(
+          Field.EXCLUSIVE_SEQUENCE_COUNT,
+          order.getSequence() - target.segment.reservations.getTakeoverSequence(target.key.hash()));
       entry.setExpiry(
           computeExpiry(target.nowNanos, TimeUnit.MILLISECONDS.toNanos(command.getTtlMillis())));
       entry.setFlag(Flag.REFERENCED, stored != null);

@@ -28,6 +28,12 @@ final class Reservations {
     return slots[index + SEQUENCE_OFFSET];
   }
 
+  /** Returns the highest sequence that another than the current writer version has reserved. */
+  long getTakeoverSequence(long keyHash) {
+    int index = allocateSlot(keyHash);
+    return slots[index + TAKEOVER_OFFSET];
+  }
+
   /**
    * Reserves {@code sequence}, unless another writer version with that priority is about to write.
    */

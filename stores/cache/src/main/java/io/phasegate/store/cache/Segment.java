@@ -112,7 +112,7 @@ final class Segment {
 
   /** Stores {@code content}, and keeps the other fields of {@code existing} unless that is null. */
   StoredEntry storeEntry(EntryKey key, @Nullable StoredEntry existing, EntryContent content) {
-    int size = StoredEntry.computeSize(key.key(), content.envelope());
+    int size = StoredEntry.computeSize(key.key(), content);
     boolean changesCounts = existing == null || !existing.isCountedLike(content);
     StoredEntry entry;
     if (existing == null) {
@@ -162,7 +162,10 @@ final class Segment {
         key,
         entry,
         new EntryContent(
-            entry.getField(Field.REVISION), envelope, entry.hasFlag(Flag.TABLE_BACKED)));
+            entry.getField(Field.REVISION),
+            envelope,
+            entry.hasFlag(Flag.TABLE_BACKED),
+            entry.copyMergedWrites()));
   }
 
   /** Removes the entry of {@code key}, and revokes the tokens below {@code counter}. */

@@ -10,11 +10,12 @@ import io.phasegate.protocol.WriteOrder;
 import io.phasegate.store.driver.Messages;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A view of one entry in a chunk: a header, the key and the serialized envelope. It is valid under
- * the segment's lock until the segment next stores an entry.
+ * A view of one entry in a chunk: a header, the key, the serialized envelope and its merged writes.
+ * It is valid under the segment's lock until the segment next stores an entry.
  */
 @SuppressWarnings("EnumOrdinal") // The layout never leaves the process.
 final class StoredEntry {
@@ -27,6 +28,7 @@ final class StoredEntry {
     ORDER_SEQUENCE,
     WRITER_VERSION,
     DERIVATIONS,
+    EXCLUSIVE_SEQUENCE_COUNT,
     MIN_TOKEN_COUNTER,
     /** Nanoseconds since the start of the replica. */
     EXPIRY_NANOS
@@ -44,7 +46,8 @@ final class StoredEntry {
   private static final int VERSION_OFFSET = CAPACITY_OFFSET + Integer.BYTES;
   private static final int FORMAT_ID_OFFSET = VERSION_OFFSET + Integer.BYTES;
   private static final int ENVELOPE_LENGTH_OFFSET = FORMAT_ID_OFFSET + Integer.BYTES;
-  private static final int KEY_LENGTH_OFFSET = ENVELOPE_LENGTH_OFFSET + Integer.BYTES;
+  private static final int MERGED_WRITES_LENGTH_OFFSET = ENVELOPE_LENGTH_OFFSET + Integer.BYTES;
+  private static final int KEY_LENGTH_OFFSET = MERGED_WRITES_LENGTH_OFFSET + Integer.BYTES;
   private static final int FLAGS_OFFSET = KEY_LENGTH_OFFSET + Short.BYTES;
   private static final int HEADER_BYTES = FLAGS_OFFSET + Flag.values().length;
   private static final byte[] EMPTY_HEADER = new byte[HEADER_BYTES];
@@ -67,8 +70,11 @@ final class StoredEntry {
     return chunk.findLiveEntry(offset + getCapacity());
   }
 
-  static int computeSize(ByteString key, Envelope envelope) {
-    return HEADER_BYTES + key.size() + envelope.getSerializedSize();
+  static int computeSize(ByteString key, EntryContent content) {
+    return HEADER_BYTES
+        + key.size()
+        + content.envelope().getSerializedSize()
+        + content.mergedWrites().size();
   }
 
   /** Returns the bytes that the entry occupies, which a smaller envelope does not reduce. */
@@ -83,7 +89,7 @@ final class StoredEntry {
   }
 
   int getSize() {
-    return getEnvelopeOffset() - offset + buffer.getInt(offset + ENVELOPE_LENGTH_OFFSET);
+    return getMergedWritesOffset() - offset + buffer.getInt(offset + MERGED_WRITES_LENGTH_OFFSET);
   }
 
   long getField(Field field) {
@@ -101,6 +107,14 @@ final class StoredEntry {
   void setExpiry(long expiryNanos) {
     setField(Field.EXPIRY_NANOS, expiryNanos);
     chunk.expiryCheckNanos = Math.min(chunk.expiryCheckNanos, expiryNanos);
+  }
+
+  /** Returns the remaining time of an unexpired entry, or 0 for no expiry. */
+  long getTtlMillis(long nowNanos) {
+    long expiryNanos = getField(Field.EXPIRY_NANOS);
+    return expiryNanos == Long.MAX_VALUE
+        ? 0
+        : Math.max(1, TimeUnit.NANOSECONDS.toMillis(expiryNanos - nowNanos));
   }
 
   WriteOrder getOrder() {
@@ -148,6 +162,11 @@ final class StoredEntry {
     return copyBytes(getEnvelopeOffset(), buffer.getInt(offset + ENVELOPE_LENGTH_OFFSET));
   }
 
+  ByteString copyMergedWrites() {
+    int length = buffer.getInt(offset + MERGED_WRITES_LENGTH_OFFSET);
+    return length == 0 ? ByteString.EMPTY : copyBytes(getMergedWritesOffset(), length);
+  }
+
   Envelope getEnvelope() {
     return Messages.parseMessage(Envelope.parser(), copyEnvelopeBytes());
   }
@@ -161,7 +180,9 @@ final class StoredEntry {
     buffer
         .putInt(offset + VERSION_OFFSET, envelope.getVersion())
         .putInt(offset + ENVELOPE_LENGTH_OFFSET, envelope.getSerializedSize())
-        .put(getEnvelopeOffset(), envelope.toByteArray());
+        .put(getEnvelopeOffset(), envelope.toByteArray())
+        .putInt(offset + MERGED_WRITES_LENGTH_OFFSET, content.mergedWrites().size())
+        .put(getMergedWritesOffset(), content.mergedWrites().toByteArray());
   }
 
   /** Returns whether storing {@code content} would leave the counts by version unchanged. */
@@ -203,5 +224,9 @@ final class StoredEntry {
 
   private int getEnvelopeOffset() {
     return offset + HEADER_BYTES + buffer.getShort(offset + KEY_LENGTH_OFFSET);
+  }
+
+  private int getMergedWritesOffset() {
+    return getEnvelopeOffset() + buffer.getInt(offset + ENVELOPE_LENGTH_OFFSET);
   }
 }

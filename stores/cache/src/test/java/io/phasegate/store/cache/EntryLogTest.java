@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class EntryLogTest {
-  private static final int ENTRY_BYTES = 80;
+  private static final int ENTRY_BYTES = 128;
   private static final int ENTRIES_PER_STEP = 50;
 
   @Test
