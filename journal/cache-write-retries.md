@@ -51,3 +51,18 @@ other writer version that it has merged, from which a refused writer learns that
 
 The earlier rule, that a set is done if each replica of a majority holds some later set, could also lose a field: an unfinished write of another build could lie between the two. It now needs a chosen entry.
 A restarted replica's copies have no history, so a writer takes it from any replica with that revision.
+
+More seeds of that test found two further faults. Two sets of one version could merge different unfinished writes of another, so a writer now merges
+only a chosen entry of another version. And a writer that found its own unfinished write sent it again, above a set that had begun since.
+
+## Cost
+
+Simulated, on one key with two builds, and 30% of the messages delayed by up to 30 ms. Latency of all operations, in ms, over 8 to 16 seeds:
+
+| | Median | p99 | p99 when each client has lost a link |
+|---|---|---|---|
+| Before | 2 to 4 | 62 to 167 | 189 to 547 |
+| Chosen entries | 6 to 18 | 71 to 169 | 351 to 14,274, with 2 timeouts |
+| And one rewrite at a time for each session and key | Not measured | Not measured | 354 to 4,911 |
+
+A rewrite with the highest priority was a wrong guess: once abandoned, its reservation blocked every writer.

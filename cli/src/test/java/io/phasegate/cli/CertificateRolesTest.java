@@ -38,7 +38,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends privileged requests to a TLS cluster with the certificate of each role. */
 class CertificateRolesTest {
@@ -58,17 +57,21 @@ class CertificateRolesTest {
     cluster = new TestCluster(directory, 1, "tlsDirectory: tls").startAllNodes();
   }
 
+  /**
+   * The leader recovers from a fence that it never committed by raising every fence a little above
+   * it.
+   */
   @ParameterizedTest
-  @ValueSource(strings = {"table-1", "queue-1", "cache-1"})
-  void onlyCoordinatorRaisesFence(String nodeId) {
+  @CsvSource({"table-1, 1000000000", "queue-1, 2000000000", "cache-1, 3000000000"})
+  void onlyCoordinatorRaisesFence(String nodeId, long epoch) {
     RaiseFenceRequest request =
-        RaiseFenceRequest.newBuilder().setState(FleetState.newBuilder().setEpoch(1000)).build();
+        RaiseFenceRequest.newBuilder().setState(FleetState.newBuilder().setEpoch(epoch)).build();
 
     assertOtherRolesDenied(Role.COORDINATOR, nodeId, StoreMethods.RAISE_FENCE, request);
-    assertThat(getFenceEpoch(nodeId)).isLessThan(1000);
+    assertThat(getFenceEpoch(nodeId)).isLessThan(epoch);
 
     callNode(Role.COORDINATOR, nodeId, StoreMethods.RAISE_FENCE, request);
-    assertThat(getFenceEpoch(nodeId)).isEqualTo(1000);
+    assertThat(getFenceEpoch(nodeId)).isGreaterThanOrEqualTo(epoch);
   }
 
   @ParameterizedTest

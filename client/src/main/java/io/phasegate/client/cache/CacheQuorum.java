@@ -24,8 +24,10 @@ import io.phasegate.protocol.FormatState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -45,6 +47,7 @@ public final class CacheQuorum {
   private final CacheStore store;
   private final List<ReplicaGroup> groups;
   private final AtomicLong lastRevision;
+  private final Map<List<String>, CompletableFuture<Void>> rewrites = new ConcurrentHashMap<>();
 
   public CacheQuorum(Environment environment, CacheStore store) {
     this.environment = environment;
@@ -170,7 +173,7 @@ public final class CacheQuorum {
         getGroup(attempt.state().getCacheReplicaMap(), key),
         createCommand(EntryCommand.Kind.READ, attempt, format, key),
         entry -> createCopy(attempt, format, key, entry),
-        priority -> rewriteEntry(attempt, format, key, priority),
+        priority -> shareRewrite(attempt, format, key, priority),
         firstCurrent);
   }
 
@@ -180,6 +183,27 @@ public final class CacheQuorum {
         .setTtlMillis(entry.getTtlMillis())
         .setEnvelope(
             format.convert(Replies.parseEnvelope(entry), attempt.getFormatState(format.getName())));
+  }
+
+  /**
+   * Rewrites preempt each other, so a session runs one for each key. The caller reads again,
+   * whatever its outcome.
+   */
+  private CompletableFuture<?> shareRewrite(
+      Attempt attempt, Format<?> format, String key, int priority) {
+    List<String> entryId = List.of(format.getName(), key);
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    CompletableFuture<Void> running = rewrites.putIfAbsent(entryId, finished);
+    if (running != null) {
+      return running;
+    }
+    return CompletableFuture.allOf()
+        .thenCompose(unused -> rewriteEntry(attempt, format, key, priority))
+        .whenComplete(
+            (result, error) -> {
+              rewrites.remove(entryId);
+              finished.complete(null);
+            });
   }
 
   private CompletableFuture<WriteResult> rewriteEntry(
