@@ -1,5 +1,5 @@
-# What a revert window costs. The baseline is the old build, and PENDING is the new build in its
-# window, where every write and read of a listing runs a lossy converter. Rollouts are not measured.
+# What a revert window costs. The baseline is the old build, and the phase ROLLOUT is the new build in
+# its window, where every write and read of a listing runs a lossy converter. Deployments are not measured.
 extends: [common/light-fleet.yaml]
 
 variables:
