@@ -55,6 +55,35 @@ public abstract class CacheConformance extends FencedStoreConformance {
   }
 
   @Test
+  void keepsMergedWritesAndExclusiveSequencesThroughConversion() {
+    raiseFence(2, 1, 1, 2);
+    ByteString mergedWrites = ByteString.copyFromUtf8("history");
+    long foreignSequence = reserveOrder(-5, 1).getReservedOrder().getSequence();
+    WriteOrder order = reserveOrder(1, 2).getReservedOrder();
+    applyWrite(
+        createEntryCommand(Kind.SET, 7)
+            .setOrder(order)
+            .setMergedWrites(mergedWrites)
+            .setTtlMillis(1_000_000));
+    awaitResult(
+        sendCommand(
+            createEntryCommand(Kind.CONVERT, 7)
+                .setExpectedVersion(1)
+                .setEnvelope(createEnvelope(1, "converted"))));
+
+    for (Kind kind : List.of(Kind.READ, Kind.RESERVE)) {
+      EntryReply reply =
+          awaitResult(sendCommand(createCommand(kind).setMergeBelowVersion(Integer.MAX_VALUE)));
+      assertThat(reply.getEnvelope()).isEqualTo(createEnvelope(1, "converted").toByteString());
+      assertThat(reply.getMergedWrites()).isEqualTo(mergedWrites);
+      assertThat(reply.getWriterVersion()).isEqualTo(1);
+      assertThat(reply.getExclusiveSequenceCount())
+          .isEqualTo(order.getSequence() - foreignSequence);
+      assertThat(reply.getTtlMillis()).isBetween(1L, 1_000_000L);
+    }
+  }
+
+  @Test
   void returnsFilledEntryOnlyToReaderOfItsVersion() {
     raiseFence(2, 1, 1, 2);
     fillEntry(requestToken(), 7);
