@@ -8,14 +8,12 @@ import io.phasegate.protocol.ChangeStatus;
 import io.phasegate.protocol.FleetStatus;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.QueueStatus;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class StatusTextTest {
   @Test
-  @Tag("R7")
   void namesQueueThatNoRunningBuildCanDecode() {
     FleetStatus status =
         FleetStatus.newBuilder()

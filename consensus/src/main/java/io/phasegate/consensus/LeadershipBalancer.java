@@ -15,8 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides which replica should lead each group that this node leads. That is the preferred leader,
  * except while bulk commands saturate a machine: a leader spends more CPU on them than a follower
- * does, so the slowest leader would end every backfill (journal/leadership-balancing.md).
- * Thread-safe.
+ * does, so the slowest leader would end every backfill. Thread-safe.
  */
 final class LeadershipBalancer {
   static final Duration SAMPLING_INTERVAL = Duration.ofSeconds(2);

@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,7 +56,6 @@ final class RestartTest {
   }
 
   @Test
-  @Tag("B6")
   void recoversUnaidedFromPowerFailureWithLogsOfThreeLengths() {
     SimulatedCluster cluster = new SimulatedCluster(3, RaftOptions.DEFAULT);
     cluster.commitValues(7);
@@ -76,7 +74,6 @@ final class RestartTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @Tag("B7")
   void waitsForOnlyHolderOfAcknowledgedWrites(boolean emptyDisk) {
     SimulatedCluster cluster = startWithoutOnlyHolder(RaftOptions.DEFAULT, emptyDisk);
 
@@ -87,7 +84,6 @@ final class RestartTest {
   }
 
   @Test
-  @Tag("B7")
   void losesAcknowledgedWritesWithoutRestartRule() {
     SimulatedCluster cluster = startWithoutOnlyHolder(WITHOUT_RESTART_RULE, false);
 
@@ -95,7 +91,6 @@ final class RestartTest {
   }
 
   @Test
-  @Tag("B8")
   void keepsWriteWhenTwoOfItsThreeHoldersAreRestoredFromOldImages() {
     SimulatedCluster cluster = new SimulatedCluster(5, RaftOptions.DEFAULT);
     SimulatedDisk imageOfA = cluster.disks.get(A).createImage();
@@ -115,7 +110,6 @@ final class RestartTest {
   }
 
   @Test
-  @Tag("B14")
   void replicaThatForgotItsVoteDoesNotAcknowledgeDeposedLeader() {
     SimulatedCluster cluster = new SimulatedCluster(3, RaftOptions.DEFAULT);
 
@@ -126,7 +120,6 @@ final class RestartTest {
   }
 
   @Test
-  @Tag("B14")
   void deposedLeaderCommitsWithoutRestartRule() {
     assertThat(appendOnDeposedLeader(new SimulatedCluster(3, WITHOUT_RESTART_RULE))).isCompleted();
   }

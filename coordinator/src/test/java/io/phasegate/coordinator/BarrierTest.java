@@ -21,7 +21,6 @@ import io.phasegate.protocol.ServiceBuild;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -76,7 +75,6 @@ class BarrierTest extends FleetFixture {
 
   @ParameterizedTest
   @EnumSource
-  @Tag("R16")
   void newLeaderResumesStageDespiteLostMessages(Stage stage) {
     SimulatedApplication application = startApplications(20, NEW_BUILD).get(0);
     table.recordCounts.put(1, 5L);
@@ -111,7 +109,6 @@ class BarrierTest extends FleetFixture {
   }
 
   @Test
-  @Tag("B13")
   void hungOperationDelaysStepAndRollbackOnlyUntilTimeout() {
     startApplications(3, NEW_BUILD).get(0).hasHungOperation = true;
     executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH, Hold.BEFORE_CONTRACT));
@@ -124,7 +121,6 @@ class BarrierTest extends FleetFixture {
   }
 
   @Test
-  @Tag("B13")
   void hungOperationDelaysFenceOfSwitchButNotItsCommit() {
     startApplications(3, NEW_BUILD).get(0).hasHungOperation = true;
     executeCommand(createStart(FORMAT, 2, Hold.BEFORE_CONTRACT));
@@ -178,7 +174,6 @@ class BarrierTest extends FleetFixture {
   }
 
   @Test
-  @Tag("C2")
   void publishesReplicaMapOnlyAfterMajorityIsSealed() {
     SimulatedApplication application = startApplications(1, NEW_BUILD).get(0);
     simulation.getNetwork().partitionHosts(List.of(STORE_NODE.id()), COORDINATOR_HOSTS);

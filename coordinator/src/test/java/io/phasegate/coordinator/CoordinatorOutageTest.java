@@ -8,7 +8,6 @@ import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.ServiceBuild;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class CoordinatorOutageTest extends FleetFixture {
@@ -21,7 +20,6 @@ class CoordinatorOutageTest extends FleetFixture {
   }
 
   @Test
-  @Tag("B3")
   void shardRefusesOldBuildAfterExpandCommits() {
     newApplication.hasHungOperation = true;
     executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
@@ -36,7 +34,6 @@ class CoordinatorOutageTest extends FleetFixture {
   }
 
   @Test
-  @Tag("B3")
   void shardRefusesOldBuildWhileSwitchIsProposedOverUnfencedExpand() {
     dropPushesAfterFirstRound(newApplication.process);
     executeCommand(createStart(FORMAT, 2));

@@ -22,7 +22,6 @@ import io.phasegate.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -111,7 +110,6 @@ class VerdictTest extends FleetFixture {
   }
 
   @Test
-  @Tag("B11")
   void pausedNodeIsExcludedAlthoughItsClientsCannotReachIt() {
     nodeProcesses.get(STORE_NODE.id()).pause();
     applications.forEach(SimulatedApplication::connectToStore);
@@ -134,7 +132,6 @@ class VerdictTest extends FleetFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
-  @Tag("B9")
   void rejectingFirewallBlocksAdvance(int hostCount) {
     IntStream.range(0, hostCount).forEach(index -> rejectCoordinatorTraffic("web-" + index));
     assertStartBlocked("web-0", "UNREACHABLE");
@@ -143,7 +140,6 @@ class VerdictTest extends FleetFixture {
   }
 
   @Test
-  @Tag("B10")
   void linkThatFailsWhileProposalWaitsBlocksAdvance() {
     applications.get(1).connectToStore();
     simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
@@ -176,7 +172,6 @@ class VerdictTest extends FleetFixture {
   }
 
   @Test
-  @Tag("B12")
   void membersRestartedOnSamePortsDoNotDelayChange() {
     applications.subList(0, 4).forEach(application -> application.process.kill());
     startApplications(4, NEW_BUILD);

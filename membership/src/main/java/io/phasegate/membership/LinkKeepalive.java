@@ -8,8 +8,7 @@ import java.util.Collection;
 
 /**
  * Calls some nodes periodically. An overlay network may drop an idle link and take seconds to set
- * it up again, which would fail the peer check of a confirm round (journal/scaling.md).
- * Thread-safe.
+ * it up again, which would fail the peer check of a confirm round. Thread-safe.
  */
 public final class LinkKeepalive implements AutoCloseable {
   /** The longest time for which a link is idle. */

@@ -49,7 +49,7 @@ public final class Node implements AutoCloseable {
       Environment environment,
       Consumer<NettyTransport> transportCustomizer) {
     Role role = node.kind() == NodeKind.COORDINATOR ? Role.COORDINATOR : Role.NODE;
-    // Fewer threads handle the same messages in larger batches (journal/thread-wakeups.md).
+    // Fewer threads handle the same messages in larger batches.
     int maxIoThreadCount =
         switch (node.kind()) {
           case TABLE, QUEUE -> 1;

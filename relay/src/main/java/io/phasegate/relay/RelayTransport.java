@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  * the cluster has any. Every other address, such as a coordinator's, is called directly.
  *
  * <p>The backfill's batches also go directly. A worker uses only as many links as it has leases,
- * and its bytes would saturate the relays (journal/relay-tier.md).
+ * and its bytes would saturate the relays.
  */
 public final class RelayTransport extends ForwardingTransport implements RoutedLinks {
   private static final Duration ONE_WAY_TIMEOUT = Duration.ofSeconds(1);

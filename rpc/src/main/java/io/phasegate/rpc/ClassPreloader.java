@@ -7,7 +7,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Initializes the classes that a process would otherwise first use during a change. The JIT
  * compiler assumes that an unused subclass does not exist, so its first use would discard the
- * compiled request path at the instant of the switch (journal/switch-latency.md).
+ * compiled request path at the instant of the switch.
  */
 final class ClassPreloader {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClassPreloader.class);

@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * idempotent or deduplicated. Thread-safe.
  *
  * <p>A slow response alone never repeats a request, because each copy would make a busy leader
- * slower (journal/leader-client.md). An overdue call probes the replicas instead. It is repeated
- * after a retryable failure, if another replica leads, or if the leader is idle and so has not
- * received it. Earlier attempts stay open, and the first response completes the call.
+ * slower. An overdue call probes the replicas instead. It is repeated after a retryable failure, if
+ * another replica leads, or if the leader is idle and so has not received it. Earlier attempts stay
+ * open, and the first response completes the call.
  */
 public final class LeaderClient {
   private static final long MAX_BACKOFF_MILLIS = 50;

@@ -5,7 +5,7 @@ import java.sql.SQLException;
 
 /**
  * The minimum epoch of one store inside the server. Each transaction holds a shared advisory lock
- * on its epoch, and then compares the epoch with a sequence. See journal/postgres-fence.md.
+ * on its epoch, and then compares the epoch with a sequence.
  */
 record EpochFence(StoreKind kind) {
   /** Returns the first statement of a transaction that was checked against {@code fenceEpoch}. */

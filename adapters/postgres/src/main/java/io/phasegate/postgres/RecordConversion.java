@@ -7,7 +7,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 
-/** Writes one converted batch. journal/postgres-conversion.md has the measurements. */
+/** Writes one converted batch. */
 final class RecordConversion {
   /**
    * Below deadlock_timeout, so a batch releases its row locks before an application's commit fails.

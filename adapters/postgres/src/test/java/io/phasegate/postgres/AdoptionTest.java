@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,7 +80,6 @@ class AdoptionTest extends TableFixture {
   }
 
   @ParameterizedTest
-  @Tag("G4")
   @ValueSource(
       strings = {
         "INSERT INTO carts VALUES ('c', 1, '1')",

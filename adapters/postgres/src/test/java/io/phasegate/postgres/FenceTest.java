@@ -20,7 +20,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,7 +36,6 @@ class FenceTest extends TableFixture {
   }
 
   @ParameterizedTest
-  @Tag("G1")
   @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"})
   void refusesWriteOfTransactionWhoseSnapshotPrecedesFence(String isolationLevel)
       throws SQLException {
@@ -50,7 +48,6 @@ class FenceTest extends TableFixture {
   }
 
   @Test
-  @Tag("G2")
   void waitsForUncommittedWriteBeforeReportingFence() throws Exception {
     try (Connection writer = beginTransaction("READ COMMITTED", USE_FIRST_EPOCH + INSERTION)) {
       CompletableFuture<Empty> fence =
@@ -75,8 +72,6 @@ class FenceTest extends TableFixture {
   }
 
   @Test
-  @Tag("G2")
-  @Tag("G3")
   void terminatesPausedWriterAndIgnoresPausedReaderWithoutBlockingOthers() throws Exception {
     try (Connection writer = beginTransaction("READ COMMITTED", USE_FIRST_EPOCH + INSERTION);
         Connection reader = beginTransaction("REPEATABLE READ", SELECTION);
@@ -103,7 +98,6 @@ class FenceTest extends TableFixture {
   }
 
   @Test
-  @Tag("G3")
   void terminatesOwnTransactionThatStallsWithRowLock() throws SQLException {
     try (Connection stalled =
         beginTransaction(
@@ -117,7 +111,6 @@ class FenceTest extends TableFixture {
   }
 
   @Test
-  @Tag("G6")
   void raisesFenceWhileOldEpochLockIsNeverFree() throws Exception {
     int writerCount = 16;
     ExecutorService threads = Executors.newFixedThreadPool(writerCount);
@@ -154,7 +147,6 @@ class FenceTest extends TableFixture {
   }
 
   @Test
-  @Tag("G7")
   void refusesStaleDeleteAndReadInServerAfterKill() throws Exception {
     awaitResult(sendWrite(1, createPut("a", OLD_RECORD)));
     raiseFence(2, 1, 1, 2);

@@ -21,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,7 +49,6 @@ class PostgresQueueTest extends QueueConformance {
   }
 
   @Test
-  @Tag("G5")
   void deliversMessageThatCommitsAfterLaterOneWasSettled() throws Exception {
     enqueuePayloads("1");
     TestDatabase database = POSTGRES.database;

@@ -5,7 +5,7 @@ import io.phasegate.core.store.CacheStore;
 /**
  * Limits a group's unanswered batches. Further commands wait in the client, because on the replicas
  * they would time out and be resent. The limit halves when the replicas refuse a batch, and grows
- * by one per round trip (journal/backpressure.md). Not thread-safe.
+ * by one per round trip. Not thread-safe.
  */
 final class BatchWindow {
   private static final double MAX_BATCH_COUNT = 64;

@@ -125,8 +125,7 @@ public final class RowCommitter {
   /**
    * Completes after a random backoff. A key admits one winner per exchange, so the backoff is
    * measured in exchanges. After one immediate retry it shrinks, so that the writer that has waited
-   * longest is the most likely to win. Later it grows, which bounds the load of very many writers
-   * (journal/client-hot-keys.md).
+   * longest is the most likely to win. Later it grows, which bounds the load of very many writers.
    */
   public CompletableFuture<Void> startConflictBackoff(long exchangeNanos, int conflictCount) {
     int exchangeCount =

@@ -17,14 +17,12 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class ConverterPoolTest {
   record Named(String name) {}
 
   @Test
-  @Tag("R14")
   void failsOnlyTheRecordWhoseConverterHangs() throws Exception {
     Semaphore release = new Semaphore(0);
     BatchConversion batch = createBatch(release::acquireUninterruptibly);

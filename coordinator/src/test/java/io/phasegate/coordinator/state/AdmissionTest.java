@@ -19,7 +19,6 @@ import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.RetireService;
 import io.phasegate.protocol.ServiceBuild;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -39,7 +38,6 @@ class AdmissionTest extends StateFixture {
   }
 
   @Test
-  @Tag("R2")
   void refusesChangedLayoutAndNamesTheField() {
     deregisterSession(registerSession(OLD_BUILD));
     assertThatThrownBy(() -> registerSession(addFieldToNewestVersion(OLD_BUILD)))
@@ -166,7 +164,6 @@ class AdmissionTest extends StateFixture {
   }
 
   @Test
-  @Tag("R17")
   void stateStaysBoundedAfterManyDeadSessions() {
     assertThat(runDeadSessions(100_000, 30_000)).isEqualTo(runDeadSessions(200_000, 40_000));
   }

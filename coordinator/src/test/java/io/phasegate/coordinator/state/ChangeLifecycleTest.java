@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,7 +33,6 @@ class ChangeLifecycleTest extends StateFixture {
   }
 
   @Test
-  @Tag("R10")
   void switchesWritersAfterLastServiceIsDeployed() {
     List<String> services = List.of("checkout", "search", "mailer");
     List<Long> oldSessions =
@@ -50,7 +48,6 @@ class ChangeLifecycleTest extends StateFixture {
   }
 
   @Test
-  @Tag("R12")
   void oneOldProcessHoldsChainButNoOtherFormat() {
     long oldSession = registerSession(createBuild("web", "cart", 1));
     registerSession(createBuild("search", "listing", 1, 2));
@@ -138,7 +135,6 @@ class ChangeLifecycleTest extends StateFixture {
   }
 
   @Test
-  @Tag("B2")
   void countUnderFenceBeforeSwitchIsNotProof() {
     executeCommand(createStart("cart", 2));
     runStep();

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 
 /**
  * Encodes and decodes plain records with {@link DirectJson}, and leaves every other input and every
- * failure to {@code fallback}, so the results are Jackson's (journal/direct-json.md).
+ * failure to {@code fallback}, so the results are Jackson's.
  */
 record DirectJsonCodec(DirectJson type, Codec<Object> fallback) implements Codec<Object> {
   private static final Map<Type, DirectJson> SCALARS =

@@ -11,7 +11,6 @@ import io.phasegate.protocol.ResidualData;
 import io.phasegate.protocol.VersionLayout;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,7 +42,6 @@ class FormatTest {
   }
 
   @Test
-  @Tag("R2")
   void namesFieldAddedWithoutANewVersion() {
     assertThat(
             Layouts.findDifference(

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class LossyChangeTest {
@@ -53,7 +52,6 @@ class LossyChangeTest {
   record Quantity(String name, long price, int quantity) {}
 
   @Test
-  @Tag("R8")
   void showsEachBuildItsOwnEnumConstant() {
     Envelope stored = ORDERS.newBuild().encode(ORDER, States.ONLY_V1, null);
     assertThat(ORDERS.oldBuild().decode(stored).status()).isEqualTo(Orders.StatusV1.CANCELLED);
@@ -61,7 +59,6 @@ class LossyChangeTest {
   }
 
   @Test
-  @Tag("L1")
   void keepsShippingWhenOldCodeEditsBilling() {
     Address shipping = new Address("Dock 2", "Oslo");
     Address edited = new Address("Ring 3", "Bergen");
@@ -72,7 +69,6 @@ class LossyChangeTest {
   }
 
   @Test
-  @Tag("L2")
   void keepsAssignedUuidWhenOldCodeEdits() {
     Upgrade<Named, Identified> upgrade =
         Upgrade.of(
@@ -98,7 +94,6 @@ class LossyChangeTest {
   }
 
   @Test
-  @Tag("L3")
   void joinsNamePartsToTheNameThatOldCodeWrote() {
     Orders.V2 read = ORDERS.readAfterEdit(ORDER, createOldOrder("Mary Ann Jones", List.of()));
     assertThat(read.first() + " " + read.last()).isEqualTo("Mary Ann Jones");
@@ -106,7 +101,6 @@ class LossyChangeTest {
   }
 
   @Test
-  @Tag("L4")
   void keepsElementFieldsWhenOldCodeAppendsAndReorders() {
     List<ItemV1> edited =
         List.of(new ItemV1("bread", 3), new ItemV1("apple", 1), new ItemV1("cheese", 1));
@@ -118,7 +112,6 @@ class LossyChangeTest {
   }
 
   @Test
-  @Tag("L5")
   void showsVersion2TheFieldThatVersion3WroteInVersion1() {
     record Email(String email) {}
     record Profile(String email, String phone, String locale) {}
@@ -142,7 +135,6 @@ class LossyChangeTest {
   }
 
   @Test
-  @Tag("L6")
   void keepsDroppedFieldThroughPutAndRollback() {
     Envelope stored =
         ORDERS.oldBuild().encode(createOldOrder("A B", List.of()), States.ONLY_V1, null);
@@ -156,7 +148,6 @@ class LossyChangeTest {
   }
 
   @Test
-  @Tag("L7")
   void keepsCentsWhenDownIsCorrectedBetweenAttempts() {
     Function<Dollars, Cents> up =
         old ->
@@ -201,7 +192,6 @@ class LossyChangeTest {
   }
 
   @Test
-  @Tag("L8")
   void keepsNoCopyOfAFieldThatOldCodeErases() {
     Envelope order = ORDERS.writeThenEdit(ORDER, createOldOrder("Mary Ann Smith", List.of()));
     assertThat(new String(order.toByteArray(), StandardCharsets.ISO_8859_1))

@@ -9,7 +9,7 @@ import java.util.concurrent.locks.LockSupport;
  * Limits how often a busy event loop is woken, as interrupt coalescing does for a network card. A
  * loop that runs out of work twice within the interval sleeps for the rest of it outside the
  * selector, where neither a packet nor a task wakes it, and then handles all of them as one batch.
- * An idle loop responds at once, and a saturated one never sleeps (journal/thread-wakeups.md).
+ * An idle loop responds at once, and a saturated one never sleeps.
  */
 final class CoalescingSelectStrategy implements SelectStrategy {
   private static final long MIN_INTERVAL_NANOS = 150_000;

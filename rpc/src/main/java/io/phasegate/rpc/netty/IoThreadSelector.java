@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns connections to I/O threads. The replicas of a cache group share one, so that a batch and
- * its responses pass between no threads (journal/cache-peak.md). Other connections take the
- * remaining threads in turn, or all if none remains. Thread-safe.
+ * its responses pass between no threads. Other connections take the remaining threads in turn, or
+ * all if none remains. Thread-safe.
  */
 final class IoThreadSelector {
   private final int threadCount;

@@ -1,9 +1,9 @@
 package io.phasegate.rpc.netty;
 
 /**
- * Paces a connection whose requests are mostly refused as stale (journal/backpressure.md). A token
- * bucket lets a healthy client's burst of refusals pass. Accepted requests also add tokens, which
- * spares a relay's connection that one stale process shares with others. Not thread-safe.
+ * Paces a connection whose requests are mostly refused as stale. A token bucket lets a healthy
+ * client's burst of refusals pass. Accepted requests also add tokens, which spares a relay's
+ * connection that one stale process shares with others. Not thread-safe.
  */
 final class StaleRequestPacer {
   private static final double MAX_TOKEN_COUNT = 256;

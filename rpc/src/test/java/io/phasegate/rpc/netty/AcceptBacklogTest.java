@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -46,7 +45,6 @@ class AcceptBacklogTest extends TransportFixture {
   }
 
   @Test
-  @Tag("B11")
   void probePortOfPausedNodeAcceptsWhileServiceBacklogIsFull() throws IOException {
     Address serviceAddress = node.listen(ANY_PORT, handlers).getAddress();
     Address probeAddress = node.listenForProbes(ANY_PORT, 7).getAddress();

@@ -36,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,7 +47,6 @@ class TableBackfillTest {
   private final BackfillFixture backfill = new BackfillFixture(simulation, table);
 
   @Test
-  @Tag("R11")
   void finishesUnderWritesWithoutUndoingAnUpdateOrADelete() {
     List<String> keys = loadRows(200);
     backfill.startWorker(Carts.NEW_BUILD);
@@ -76,7 +74,6 @@ class TableBackfillTest {
   }
 
   @Test
-  @Tag("R11")
   void keepsUpdateAndDeleteThatCommitBetweenScanAndConversion() {
     List<String> keys = loadRows(200);
     Envelope updated =
@@ -109,7 +106,6 @@ class TableBackfillTest {
   }
 
   @Test
-  @Tag("R14")
   void quarantinesBadRowsUntilEachIsRepairedDiscardedOrRewritten() {
     List<String> keys = loadRows(500);
     commitWrite(1, TableFixtures.createPut("corrupt", StoreFixtures.createEnvelope(1, "{")));
@@ -184,7 +180,6 @@ class TableBackfillTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @Tag("B1")
   void storesNoBatchThatWasConvertedBeforeARollback(boolean evicted) {
     List<String> keys = loadRows(50);
     AtomicReference<SimulatedProcess> worker = new AtomicReference<>();

@@ -32,12 +32,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class CacheClientTest extends AccountFixture {
   @Test
-  @Tag("R1")
   void returnsNewValueWhenOtherBuildUpdatesCachedRow() {
     Application<AccountV1> oldBuild = startCachingApplication("old", OLD_BUILD);
     Application<AccountV2> newBuild = startCachingApplication("new", DUAL_BUILD);
@@ -59,7 +57,6 @@ class CacheClientTest extends AccountFixture {
   }
 
   @Test
-  @Tag("R3")
   void keepsCacheOnlyEntryThroughWholeRollout() {
     Application<AccountV1> oldBuild = startApplication("old", OLD_BUILD);
     Cache<AccountV1> oldCache = oldBuild.client.getCache(OLD_BUILD);
@@ -77,8 +74,6 @@ class CacheClientTest extends AccountFixture {
   }
 
   @Test
-  @Tag("R5")
-  @Tag("B5")
   void servesNoOldEntryFromReplicaPausedThroughUpgrade() {
     startApplication("old", OLD_BUILD).stop();
     Application<AccountV2> application = startApplication("dual", DUAL_BUILD);
@@ -177,7 +172,6 @@ class CacheClientTest extends AccountFixture {
   }
 
   @Test
-  @Tag("C2")
   void invalidatesReplacementReplicaForWriterWithOldMap() {
     Application<AccountV1> writer = startCachingApplication("writer", OLD_BUILD);
     ReadThroughCache<AccountV1> cache =

@@ -12,7 +12,6 @@ import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.RaiseFenceRequest;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class ClientOutageTest extends AccountFixture {
@@ -56,7 +55,6 @@ class ClientOutageTest extends AccountFixture {
   }
 
   @Test
-  @Tag("B4")
   void processStartedFromUnfencedShardSeesNoErrorFromFencedShard() {
     cluster.startChange(FORMAT, 2, Hold.BEFORE_SWITCH);
     cluster.runUntilPhase(FORMAT, Phase.EXPANDED);

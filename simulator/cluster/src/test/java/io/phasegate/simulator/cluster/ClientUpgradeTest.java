@@ -26,14 +26,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class ClientUpgradeTest extends AccountFixture {
   private final Application<AccountV2> canary = startApplication("canary", DUAL_BUILD);
 
   @Test
-  @Tag("R4")
   void oldProcessReadsEverythingThatCanaryWrites() {
     Application<AccountV1> old = startApplication("old", OLD_BUILD);
     cluster.startChange(FORMAT, 2);
@@ -50,7 +48,6 @@ class ClientUpgradeTest extends AccountFixture {
   }
 
   @Test
-  @Tag("R13")
   void storesEveryWriteThatIsInFlightAcrossEachStep() {
     Map<String, Long> acknowledgedCounts = new TreeMap<>();
     List<WriteResult> results = new ArrayList<>();
@@ -87,7 +84,6 @@ class ClientUpgradeTest extends AccountFixture {
   }
 
   @Test
-  @Tag("L6")
   void oldBuildSeesDroppedFieldAfterPutAndRollback() {
     Application<AccountV1> old = startApplication("old", OLD_BUILD);
     old.put("key", new AccountV1(1, "555-0100")).getOrThrow();
@@ -121,7 +117,6 @@ class ClientUpgradeTest extends AccountFixture {
   }
 
   @Test
-  @Tag("R15")
   void restartedNodesRefuseWriteThatWasEncodedBeforeContract() {
     CompletableFuture<Void> sendPermit = new CompletableFuture<>();
     Application<AccountV1> old = startApplicationWithDelayedCommits(OLD_BUILD, sendPermit);
@@ -140,7 +135,6 @@ class ClientUpgradeTest extends AccountFixture {
   }
 
   @Test
-  @Tag("B13")
   void hungOperationBlocksNeitherStepNorRollback() {
     CompletableFuture<Void> sendPermit = new CompletableFuture<>();
     Application<AccountV2> hung = startApplicationWithDelayedCommits(DUAL_BUILD, sendPermit);

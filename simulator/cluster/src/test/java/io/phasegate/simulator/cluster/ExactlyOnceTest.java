@@ -28,7 +28,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,7 +36,6 @@ class ExactlyOnceTest extends QueueFixture {
   private final Worker<Payment> worker = new Worker<>(DUAL_BUILD);
 
   @Test
-  @Tag("R6")
   void keepsIdAndAppliesOnceAcrossBuildsAndRollback() {
     Worker<PaymentV1> oldWorker = new Worker<>(OLD_BUILD);
     MessageBatch<Payment> batch = worker.payments.createBatch(List.of(PAYMENT), Duration.ZERO);
@@ -64,7 +62,6 @@ class ExactlyOnceTest extends QueueFixture {
   }
 
   @Test
-  @Tag("R7")
   void keepsMessageWhileOnlyAnEvictedOldConsumerRuns() {
     Worker<PaymentV1> oldWorker = new Worker<>(OLD_BUILD);
     oldWorker.payments.consumeAsync(OPTIONS, QueueFixture::acknowledgeMessage);
@@ -94,7 +91,6 @@ class ExactlyOnceTest extends QueueFixture {
   }
 
   @Test
-  @Tag("C3")
   void invalidatesEntryOfWriterKilledAfterCommit() {
     Supplier<Optional<Amount>> cachedBalance = killWriterBeforeInvalidation(() -> {});
 
@@ -148,7 +144,6 @@ class ExactlyOnceTest extends QueueFixture {
   }
 
   @Test
-  @Tag("C5")
   void creditsTheDebitedAmountAfterCrashAndPriceChange() {
     ConsumerOptions options = OPTIONS.withSteps("debit", "credit");
     worker.enqueuePayments(List.of(PAYMENT));
@@ -178,7 +173,6 @@ class ExactlyOnceTest extends QueueFixture {
   }
 
   @Test
-  @Tag("C6")
   void enqueuesOneFollowUpForMessageRedeliveredDaysLater() {
     worker.enqueuePayments(List.of(PAYMENT));
     worker.handleNextMessage(
@@ -196,7 +190,6 @@ class ExactlyOnceTest extends QueueFixture {
   }
 
   @Test
-  @Tag("C7")
   void keepsOnlyTheMarkerOfDeadLetterAndAppliesItsReplayOnce() {
     ConsumerOptions options = OPTIONS.withSteps("debit").withMaxAttempts(1).withConcurrency(200);
     worker.enqueuePayments(Collections.nCopies(10_000, PAYMENT));
@@ -227,7 +220,6 @@ class ExactlyOnceTest extends QueueFixture {
   }
 
   @Test
-  @Tag("C8")
   void convertsAbandonedFollowUpBeforeContractAndThenDeliversIt() {
     Worker<PaymentV1> oldWorker = new Worker<>(OLD_BUILD);
     Envelope oldEnvelope =

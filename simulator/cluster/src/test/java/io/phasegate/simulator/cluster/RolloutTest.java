@@ -18,14 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RolloutTest extends AccountFixture {
   private static final int ROW_COUNT = 2_000;
 
   @Test
-  @Tag("R3")
   void cacheOnlyEntryMovesBetweenBuildsWithoutMiss() {
     Application<AccountV1> old = startApplication("old", OLD_BUILD);
     Cache<AccountV1> oldCache = old.client.getCache(OLD_BUILD);
@@ -55,7 +53,6 @@ class RolloutTest extends AccountFixture {
   }
 
   @Test
-  @Tag("R9")
   void oldBuildReadsEveryWriteAfterRollbackDuringBackfill() {
     Application<AccountV1> loader = startApplication("loader", OLD_BUILD);
     IntStream.range(0, ROW_COUNT)
@@ -87,7 +84,6 @@ class RolloutTest extends AccountFixture {
   }
 
   @Test
-  @Tag("R10")
   void writersSwitchAfterLastServiceHasDeployed() {
     Map<String, SimulatedApplication> oldServices = new LinkedHashMap<>();
     for (String service : List.of("web", "worker", "search")) {

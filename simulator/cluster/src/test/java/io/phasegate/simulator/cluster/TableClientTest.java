@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class TableClientTest extends AccountFixture {
@@ -157,7 +156,6 @@ class TableClientTest extends AccountFixture {
   }
 
   @Test
-  @Tag("C9")
   void invalidatesEntryWhoseBindingOnlyAnotherBuildDeclares() {
     ReadThroughCache<AccountV2> cache = startCachingApplication();
     application.put("key", ACCOUNT).getOrThrow();

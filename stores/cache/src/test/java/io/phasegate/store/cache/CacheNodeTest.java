@@ -37,7 +37,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Three replicas with no coordinator running. */
@@ -89,7 +88,6 @@ class CacheNodeTest extends CacheConformance {
   }
 
   @Test
-  @Tag("B15")
   void answersNothingAfterRestartUntilEveryPeerReportsItsFence() {
     raiseFence(1, 1, 1);
     for (int shard : List.of(0, 1)) {
@@ -121,7 +119,6 @@ class CacheNodeTest extends CacheConformance {
   }
 
   @Test
-  @Tag("C2")
   void refusesInvalidationUnderSealedReplicaMap() {
     FleetState sealed =
         createState(2, 1, 1).toBuilder()

@@ -21,7 +21,6 @@ import io.phasegate.protocol.WriteOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The contract of {@link CacheStore}, checked on the replica of shard 0. */
@@ -164,7 +163,6 @@ public abstract class CacheConformance extends FencedStoreConformance {
   }
 
   @Test
-  @Tag("C1")
   void refusesTokenFromBeforeRestart() {
     raiseFence(2, 1, 1);
     FillToken token = requestToken();
@@ -198,7 +196,6 @@ public abstract class CacheConformance extends FencedStoreConformance {
   }
 
   @Test
-  @Tag("C4")
   void ignoresDelayedWriteAfterDeleteOrLaterWrite() {
     raiseFence(2, 1, 1);
     EntryCommand.Builder delayed = createSet(9);

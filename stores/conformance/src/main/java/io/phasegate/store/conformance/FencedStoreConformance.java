@@ -27,7 +27,6 @@ import io.phasegate.protocol.VersionLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The contract of {@link FencedStore}. Payloads are JSON scalars, so a jsonb column keeps them. */
@@ -117,7 +116,6 @@ public abstract class FencedStoreConformance extends FencedStoreFixture {
   }
 
   @Test
-  @Tag("B1")
   void refusesConversionSentAfterRollbackContract() {
     raiseFence(1, 1, 1);
     writeOldRecords(1);
@@ -173,7 +171,6 @@ public abstract class FencedStoreConformance extends FencedStoreFixture {
   }
 
   @Test
-  @Tag("R14")
   void replacesAndDiscardsRecordOnlyAtExpectedRevision() {
     raiseFence(1, 1, 1);
     awaitResult(writeRecord(1, "a", OLD_RECORD));
@@ -214,7 +211,6 @@ public abstract class FencedStoreConformance extends FencedStoreFixture {
   }
 
   @Test
-  @Tag("B3")
   void admitsOnlyProcessesThatHandleConfirmedProposal() {
     raiseFence(1, 1, 1);
     if (!isDurable()) {

@@ -45,7 +45,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The contract of {@link QueueStore}. */
@@ -253,7 +252,6 @@ public abstract class QueueConformance extends FencedStoreConformance {
   }
 
   @Test
-  @Tag("R7")
   void keepsUnreadableMessageWithoutUsingAttemptOrBlockingOthers() {
     raiseFence(1, 1, 1, 2);
     awaitResult(writeRecord(2, "", createEnvelope(2, "1")));
@@ -314,7 +312,6 @@ public abstract class QueueConformance extends FencedStoreConformance {
   }
 
   @Test
-  @Tag("C7")
   void listsSettledMessagesBehindDeadLetterAndNoOthers() {
     enqueuePayloads("1", "2", "3", "4", "5");
     List<ReceivedMessage> received = receiveMessages(createReceive(1).setMaxCount(4));

@@ -36,7 +36,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The contract of {@link TableStore}: rows, and the inbox, outbox and pending invalidations. */
@@ -116,7 +115,6 @@ public abstract class TableConformance extends TableRowConformance {
   }
 
   @Test
-  @Tag("C7")
   void removesSettledMarkersAndKeepsThatOfDeadLetter() {
     raiseFence(1, 1, 1);
     for (long sequence = 1; sequence < 600; sequence++) {
@@ -180,7 +178,6 @@ public abstract class TableConformance extends TableRowConformance {
   }
 
   @Test
-  @Tag("C8")
   void countsAndConvertsStoredResultsAndOutboxMessages() {
     raiseFence(1, 1, 1);
     commit(createStep(5).clearWrites().addOutboxMessages(createMessage(FORMAT)));
@@ -233,7 +230,6 @@ public abstract class TableConformance extends TableRowConformance {
   }
 
   @Test
-  @Tag("C3")
   void listsInvalidationUntilCompleted() {
     raiseFence(1, 1, 1);
     long firstId = commit(createStep(1).addInvalidations(CACHE_KEY)).getRevision();

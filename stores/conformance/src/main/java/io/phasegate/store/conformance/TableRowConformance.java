@@ -28,7 +28,6 @@ import io.phasegate.protocol.RowWrite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The part of {@link TableConformance} that covers rows. */
@@ -111,7 +110,6 @@ public abstract class TableRowConformance extends FencedStoreConformance {
   }
 
   @Test
-  @Tag("G7")
   void refusesStaleReadAndDelete() {
     raiseFence(1, 1, 1);
     commit(1, createPut("a", FIRST_VALUE));
@@ -192,7 +190,6 @@ public abstract class TableRowConformance extends FencedStoreConformance {
   }
 
   @Test
-  @Tag("R11")
   void convertsWithoutOverwritingUpdatesOrRestoringDeletedRows() {
     raiseFence(1, 1, 1);
     loadRows(createKeys(300), createEnvelope(1, "1".repeat(200)));

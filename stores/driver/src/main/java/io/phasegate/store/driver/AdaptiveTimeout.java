@@ -10,7 +10,7 @@ import java.util.function.Function;
 /**
  * The timeout of the calls to one cache replica: a multiple of the latest call's duration. A fixed
  * timeout below a slow replica's latency would discard every response, and the retries would keep
- * the replica slow (journal/leader-client.md). Thread-safe.
+ * the replica slow. Thread-safe.
  */
 final class AdaptiveTimeout {
   private static final long MIN_NANOS = Duration.ofSeconds(1).toNanos();

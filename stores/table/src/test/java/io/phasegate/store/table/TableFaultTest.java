@@ -40,7 +40,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,7 +49,6 @@ class TableFaultTest extends SimulatedTableFixture {
   private static final Envelope OLD_ROW = createEnvelope(1, "1".repeat(200));
 
   @Test
-  @Tag("R15")
   void refusesDelayedWriteAfterFailoverAndAfterFullRestart(@TempDir Path directory) {
     table = SimulatedTable.startOnRocksDb(directory);
     raiseFence(1, 1, 1);
@@ -172,7 +170,6 @@ class TableFaultTest extends SimulatedTableFixture {
   }
 
   @Test
-  @Tag("R13")
   void acknowledgesRetryOfCommittedWriteAfterFenceRose() {
     table = SimulatedTable.startInMemory(1);
     raiseFence(1, 1, 1);

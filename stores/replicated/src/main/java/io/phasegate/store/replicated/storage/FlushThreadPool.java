@@ -5,8 +5,7 @@ import org.rocksdb.Priority;
 
 /**
  * Sizes the flush thread pool that the databases of a process share. A single thread delays the
- * log's fsync least, but limits bulk writes, so a backlog adds threads (journal/flush-backlog.md).
- * Thread-safe.
+ * log's fsync least, but limits bulk writes, so a backlog adds threads. Thread-safe.
  */
 final class FlushThreadPool {
   private static final int MAX_THREAD_COUNT = 4;
