@@ -161,6 +161,10 @@ final class StatusText {
         recordCounts.entrySet().stream()
             .map(count -> "%,d in v%d".formatted(count.getValue(), count.getKey()))
             .collect(Collectors.joining(", ", "records: ", "")));
+    long stagedCount = status.getBackfill().getStagedRecordCount();
+    if (stagedCount > 0) {
+      lines.add("staged: %,d of v%d".formatted(stagedCount, recordCounts.firstKey()));
+    }
     Change change = status.getChange();
     if (change.getPhase() == Phase.MIGRATING || change.getPhase() == Phase.ROLLING_BACK) {
       Map<Integer, Long> remainingCounts =
@@ -169,7 +173,9 @@ final class StatusText {
               : recordCounts.tailMap(change.getTargetVersion());
       lines.add(
           formatBackfill(
-              status.getBackfill(), sumCounts(remainingCounts), sumCounts(recordCounts)));
+              status.getBackfill(),
+              sumCounts(remainingCounts) - (change.getPhase() == Phase.MIGRATING ? stagedCount : 0),
+              sumCounts(recordCounts)));
       if (!status.getBackfill().getThrottleReason().isEmpty()) {
         lines.add("throttled: " + status.getBackfill().getThrottleReason());
       }

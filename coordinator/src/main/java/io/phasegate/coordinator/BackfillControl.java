@@ -20,12 +20,14 @@ import io.phasegate.protocol.PauseChange;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.RecordPass;
 import io.phasegate.protocol.ResumeChange;
+import io.phasegate.protocol.StagingTarget;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.VersionCounts;
 import io.phasegate.protocol.VersionLayout;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -129,13 +131,16 @@ final class BackfillControl implements BackfillHost {
     ChangeRegistry changes = term.getState().getChanges();
     // The holds and limits of an earlier change do not delay the rollback of a later one.
     boolean rollingBack = changes.isRollingBack(format);
+    Optional<StagingTarget> earlyTarget =
+        term.getState().getPlanner().findEarlyStagingTarget(format);
     List<Change> chain =
         changes.listUnfinishedChanges(format).stream()
             .filter(
                 change ->
                     rollingBack
                         ? change.getPhase() == Phase.ROLLING_BACK
-                        : change.getPhase() == Phase.EXPANDED
+                        : earlyTarget.isPresent()
+                            || change.getPhase() == Phase.EXPANDED
                             || change.getPhase() == Phase.MIGRATING)
             .toList();
     return new BackfillPolicy(
@@ -149,7 +154,8 @@ final class BackfillControl implements BackfillHost {
             .filter(limit -> limit > 0)
             .min()
             .orElse(0),
-        chain.stream().anyMatch(Change::getUnthrottled));
+        chain.stream().anyMatch(Change::getUnthrottled),
+        earlyTarget);
   }
 
   private static String getStopReason(Change change) {

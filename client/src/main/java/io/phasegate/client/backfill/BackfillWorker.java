@@ -21,6 +21,7 @@ import io.phasegate.protocol.RepairReport;
 import io.phasegate.protocol.RepairTask;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.StoreKind;
+import io.phasegate.protocol.VersionLayout;
 import io.phasegate.rpc.LeaderClient;
 import java.time.Duration;
 import java.util.Collection;
@@ -71,6 +72,16 @@ public final class BackfillWorker implements AutoCloseable {
           .addFormatsBuilder()
           .setFormat(format.getName())
           .addAllVersions(format.getVersions())
+          .addAllConverters(
+              format.getCapability().getVersionsList().stream()
+                  .filter(VersionLayout::hasConverter)
+                  .map(
+                      layout ->
+                          VersionLayout.newBuilder()
+                              .setVersion(layout.getVersion())
+                              .setConverter(layout.getConverter())
+                              .build())
+                  .toList())
           .addPassNames(RecordPasses.createCheck(format.getCapability()).getName())
           .addAllPassNames(jobs.listJobs(format.getName()).stream().map(RowJob::name).toList());
     }
@@ -154,6 +165,9 @@ public final class BackfillWorker implements AutoCloseable {
     }
     Format<?> format = getFormat(lease.getFormat());
     ShardAccess shard = new ShardAccess(context.runner(), store, format, lease);
+    if (lease.hasStagingTarget()) {
+      return new StagingWork(shard, format, lease);
+    }
     return lease.hasPass() ? new ConversionCheck(shard, format, lease.getExpectedState()) : shard;
   }
 

@@ -33,7 +33,7 @@ record ConversionCheck(ShardAccess shard, Format<?> format, FormatState state)
 
   @Override
   public CompletableFuture<BatchResult> writeBatch(
-      ByteString scanToken, BatchConversion.Result batch) {
+      ScanResponse scan, BatchConversion.Result batch) {
     return CompletableFuture.completedFuture(
         BatchResult.ofCount(batch.records().size())
             .combineWith(BatchResult.ofFailures(batch.failures())));

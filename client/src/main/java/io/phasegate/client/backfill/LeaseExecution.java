@@ -117,12 +117,11 @@ final class LeaseExecution {
     if (!exhausted) {
       cursor = scan.getNextStart();
     }
-    ByteString scanToken = scan.getScanToken();
     CompletableFuture<BatchResult> result =
         context
             .converters()
             .convertBatch(shard.createConversion(scan))
-            .thenCompose(converted -> shard.writeBatch(scanToken, converted));
+            .thenCompose(converted -> shard.writeBatch(scan, converted));
     lastScanRecordCount = scan.getRecordsCount();
     lastScanNanos = context.getNowNanos();
     if (terms.getMaxRecordsPerSecond() > 0 && lastScanRecordCount > 0) {

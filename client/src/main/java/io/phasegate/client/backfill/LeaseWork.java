@@ -10,5 +10,5 @@ interface LeaseWork {
 
   BatchConversion createConversion(ScanResponse scan);
 
-  CompletableFuture<BatchResult> writeBatch(ByteString scanToken, BatchConversion.Result batch);
+  CompletableFuture<BatchResult> writeBatch(ScanResponse scan, BatchConversion.Result batch);
 }

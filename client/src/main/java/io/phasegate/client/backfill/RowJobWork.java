@@ -78,7 +78,7 @@ record RowJobWork(
 
   @Override
   public CompletableFuture<BatchResult> writeBatch(
-      ByteString scanToken, BatchConversion.Result batch) {
+      ScanResponse scan, BatchConversion.Result batch) {
     return Futures.collectResults(
             Stream.concat(
                     batch.records().stream().map(this::writeRow),
@@ -137,7 +137,7 @@ record RowJobWork(
                                         : List.of())
                                 .build())),
             context.executor())
-        .thenCompose(batch -> writeBatch(ByteString.EMPTY, batch));
+        .thenCompose(batch -> writeBatch(ScanResponse.getDefaultInstance(), batch));
   }
 
   /**

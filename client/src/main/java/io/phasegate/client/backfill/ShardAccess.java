@@ -14,6 +14,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.RangeLease;
+import io.phasegate.protocol.RecordSelection;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
@@ -61,6 +62,7 @@ final class ShardAccess implements LeaseWork {
                             : lease.getExpectedState().getWriteVersion())
                     .setMinResidualVersion(lease.getExpectedState().getLiveVersions(0))
                     .setMaxBytes(maxBytes)
+                    .setSelection(getSelection())
                     .addAllReadableVersions(listScannedVersions())
                     .build()));
   }
@@ -78,9 +80,21 @@ final class ShardAccess implements LeaseWork {
         .toList();
   }
 
-  /** Returns the conversion of the scanned records that are not quarantined. */
+  private RecordSelection getSelection() {
+    if (lease.hasPass()) {
+      return RecordSelection.ALL_RECORDS;
+    }
+    return lease.hasStagingTarget()
+        ? RecordSelection.UNSTAGED_RECORDS
+        : RecordSelection.UNFROZEN_RECORDS;
+  }
+
   @Override
   public BatchConversion createConversion(ScanResponse scan) {
+    return new BatchConversion(format, lease.getExpectedState(), listUnquarantinedRecords(scan));
+  }
+
+  List<ScannedRecord> listUnquarantinedRecords(ScanResponse scan) {
     List<ScannedRecord> records = scan.getRecordsList();
     if (!quarantinedRevisions.isEmpty()) {
       records =
@@ -91,14 +105,14 @@ final class ShardAccess implements LeaseWork {
                           quarantinedRevisions.get(record.getLocator()), record.getRevision()))
               .toList();
     }
-    return new BatchConversion(format, lease.getExpectedState(), records);
+    return records;
   }
 
   /** Stores the converted records of a batch. */
   @Override
   public CompletableFuture<BatchResult> writeBatch(
-      ByteString scanToken, BatchConversion.Result batch) {
-    return writeRecords(scanToken, batch.records())
+      ScanResponse scan, BatchConversion.Result batch) {
+    return writeRecords(scan.getScanToken(), batch.records())
         .thenApply(BatchResult.ofFailures(batch.failures())::combineWith);
   }
 
@@ -115,7 +129,8 @@ final class ShardAccess implements LeaseWork {
         > Limits.MAX_BATCH_BYTES / 2) {
       return writeHalves(scanToken, records);
     }
-    return sendRecords(scanToken, records)
+    return sendRequest(
+            ConvertRequest.newBuilder().setScanToken(scanToken).addAllRecords(records).build())
         .thenApply(response -> new BatchResult(response, List.of()))
         .exceptionallyCompose(
             error -> {
@@ -142,17 +157,15 @@ final class ShardAccess implements LeaseWork {
                     .thenApply(first::combineWith));
   }
 
-  private CompletableFuture<ConvertResponse> sendRecords(
-      ByteString scanToken, List<ConvertedRecord> records) {
+  /** Sends {@code request} with the header, shard and format of the lease. */
+  CompletableFuture<ConvertResponse> sendRequest(ConvertRequest request) {
     return runner.run(
         attempt ->
             store.convertRecords(
-                ConvertRequest.newBuilder()
+                request.toBuilder()
                     .setHeader(getCheckedHeader(attempt))
                     .setShard(lease.getShard())
                     .setFormat(format.getName())
-                    .setScanToken(scanToken)
-                    .addAllRecords(records)
                     .build()));
   }
 

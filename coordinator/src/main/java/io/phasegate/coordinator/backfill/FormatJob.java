@@ -10,6 +10,7 @@ import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.QuarantinedRecord;
 import io.phasegate.protocol.RecordPass;
 import io.phasegate.protocol.ShardCheckpoint;
+import io.phasegate.protocol.StagingCounts;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.VersionCounts;
 import java.time.Duration;
@@ -46,6 +47,7 @@ final class FormatJob {
   private final FormatState checkpointTarget;
 
   final Quarantine quarantine;
+  final FormatStaging staging;
   private final BackfillContext context;
   private final Consumer<ShardJob> rangeListener;
   private final Map<ShardId, ShardJob> shards = new LinkedHashMap<>();
@@ -71,14 +73,17 @@ final class FormatJob {
     this.target = target;
     this.rangeListener = rangeListener;
     this.pass = pass;
+    this.staging = new FormatStaging(target);
     this.key = pass == null ? format : RecordPasses.formatKey(pass);
     this.checkpointTarget = pass == null ? target : FormatState.getDefaultInstance();
     this.quarantine = new Quarantine(context, format, key, checkpointTarget);
     FormatBackfill stored = context.state().getBackfill(key, checkpointTarget);
-    this.convertedCount =
+    FormatJob continued =
         predecessor != null && predecessor.target.getWriteVersion() == target.getWriteVersion()
-            ? predecessor.convertedCount
-            : stored.getConvertedRecordCount();
+            ? predecessor
+            : null;
+    this.convertedCount =
+        continued == null ? stored.getConvertedRecordCount() : continued.convertedCount;
     context
         .stores()
         .forEach(
@@ -94,9 +99,14 @@ final class FormatJob {
                     stored.getCheckpointsOrDefault(
                         id.getName(), ShardCheckpoint.getDefaultInstance());
                 shards.put(id, new ShardJob(context, this, id, checkpoint));
+                if (continued != null) {
+                  getShard(id)
+                      .staging
+                      .setStagedCount(continued.getShard(id).staging.getStagedCount());
+                }
               }
             });
-    rateSamples.add(new RateSample(context.getNowNanos(), convertedCount));
+    rateSamples.add(new RateSample(context.getNowNanos(), getProcessedCount()));
   }
 
   /**
@@ -106,6 +116,7 @@ final class FormatJob {
    */
   void updateSettings(long newCompletedEpoch, BackfillPolicy newPolicy) {
     policy = newPolicy;
+    boolean stagingChanged = pass == null && staging.updateTarget(policy.earlyStagingTarget());
     if (pass == null
         && newCompletedEpoch > completedEpoch
         && (completedEpoch == 0
@@ -113,6 +124,8 @@ final class FormatJob {
             || Generations.getGeneration(newCompletedEpoch)
                 > Generations.getGeneration(completedEpoch))) {
       completedEpoch = newCompletedEpoch;
+      shards.values().forEach(ShardJob::restartWithoutDelay);
+    } else if (stagingChanged) {
       shards.values().forEach(ShardJob::restartWithoutDelay);
     }
   }
@@ -158,7 +171,10 @@ final class FormatJob {
     return !closed && getStopReason().isEmpty();
   }
 
-  /** Returns the number of records of other versions, plus the residuals of contracted versions. */
+  /**
+   * Returns the number of unfrozen records of other versions, plus the residuals of contracted
+   * versions.
+   */
   long countRemaining(VersionCounts counts) {
     Stream<Map.Entry<Integer, Long>> records =
         Stream.concat(
@@ -168,7 +184,18 @@ final class FormatJob {
     Stream<Map.Entry<Integer, Long>> residuals =
         counts.getResidualCountsMap().entrySet().stream()
             .filter(entry -> entry.getKey() < target.getLiveVersions(0));
-    return Stream.concat(records, residuals).mapToLong(Map.Entry::getValue).sum();
+    StagingCounts frozen = counts.getStaging();
+    return Stream.concat(records, residuals).mapToLong(Map.Entry::getValue).sum()
+        - (frozen.getTarget().getSourceVersion() == target.getWriteVersion()
+            ? 0
+            : frozen.getFrozenRecordCount());
+  }
+
+  /** Returns the failed records that a lease of {@code shard} must not convert again. */
+  List<QuarantinedRecord> listSkippedRecords(ShardId shard) {
+    return Stream.concat(
+            quarantine.getRecords(shard).stream(), staging.listEarlyFailures(shard).stream())
+        .toList();
   }
 
   void announceRanges(ShardJob shard) {
@@ -195,20 +222,34 @@ final class FormatJob {
 
   /** Replicates a worker's failed records, and halts the change if too many have failed. */
   void addQuarantinedRecords(ShardId shard, List<QuarantinedRecord> records) {
-    BackfillCheckpoint.Builder checkpoint = BackfillCheckpoint.newBuilder();
-    records.forEach(
-        record ->
-            checkpoint.addQuarantinedRecords(
-                record.toBuilder().setStore(shard.store()).setShard(shard.index())));
-    CompletableFuture<?> replicated = submitCheckpoint(checkpoint);
+    List<QuarantinedRecord> located =
+        records.stream()
+            .map(
+                record ->
+                    record.toBuilder().setStore(shard.store()).setShard(shard.index()).build())
+            .toList();
+    if (staging.isEarly() && getShard(shard).staging.isStagingPass()) {
+      if (staging.addEarlyFailures(located)) {
+        shards.values().forEach(ShardJob::restartWithoutDelay);
+      }
+      return;
+    }
+    CompletableFuture<?> replicated =
+        submitCheckpoint(BackfillCheckpoint.newBuilder().addAllQuarantinedRecords(located));
     if (pass == null) {
       replicated.thenRunAsync(
-          () -> quarantine.haltIfFailuresRise(convertedCount), context.executor());
+          () -> quarantine.haltIfFailuresRise(getProcessedCount()), context.executor());
     }
   }
 
+  /** Returns the number of records that were converted in place or staged. */
+  private long getProcessedCount() {
+    return convertedCount
+        + shards.values().stream().mapToLong(shard -> shard.staging.getStagedCount()).sum();
+  }
+
   void sampleRate() {
-    rateSamples.add(new RateSample(context.getNowNanos(), convertedCount));
+    rateSamples.add(new RateSample(context.getNowNanos(), getProcessedCount()));
     while (rateSamples.size() > 1
         && context.hasElapsed(rateSamples.element().timeNanos(), RATE_WINDOW)) {
       rateSamples.remove();
@@ -219,13 +260,19 @@ final class FormatJob {
     RateSample oldest = rateSamples.element();
     long rate =
         Math.round(
-            (convertedCount - oldest.convertedCount())
+            Math.max(0, getProcessedCount() - oldest.convertedCount())
                 * 1e9
                 / Math.max(1, context.getNowNanos() - oldest.timeNanos()));
     long remainingCount = shards.values().stream().mapToLong(ShardJob::getRemainingCount).sum();
     BackfillProgress.Builder progress =
         BackfillProgress.newBuilder()
-            .setConvertedRecordCount(convertedCount)
+            .setConvertedRecordCount(getProcessedCount())
+            .setStagedRecordCount(
+                shards.values().stream()
+                    .map(shard -> shard.getCounts().getStaging())
+                    .mapToLong(
+                        counts -> counts.getFrozenRecordCount() - counts.getUnstagedRecordCount())
+                    .sum())
             .setRemainingRecordCount(remainingCount)
             .setRecordsPerSecond(rate)
             .setQuarantinedRecordCount(quarantine.getRecords().size());

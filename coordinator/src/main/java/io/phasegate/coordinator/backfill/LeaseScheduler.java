@@ -251,10 +251,10 @@ final class LeaseScheduler {
             .setStart(lease.remainingRange.getStart())
             .setTerms(terms);
     Optional.ofNullable(shard.job.pass).ifPresent(granted::setPass);
+    shard.staging.findPassTarget().ifPresent(granted::setStagingTarget);
     shard
         .job
-        .quarantine
-        .getRecords(shard.id)
+        .listSkippedRecords(shard.id)
         .forEach(record -> granted.addQuarantinedRecords(record.toBuilder().clearReason()));
     waiter.response().complete(BackfillTask.newBuilder().setLease(granted).build());
   }

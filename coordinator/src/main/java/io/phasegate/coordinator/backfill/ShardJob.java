@@ -35,6 +35,7 @@ final class ShardJob {
 
   final FormatJob job;
   final ShardId id;
+  final ShardStaging staging;
   private final BackfillContext context;
   private final long startNanos;
 
@@ -60,6 +61,7 @@ final class ShardJob {
     this.startNanos = context.getNowNanos();
     this.job = job;
     this.id = id;
+    this.staging = new ShardStaging(context.getStore(id.store()), job, id.index());
     pendingRanges.addAll(checkpoint.getRangesList());
     passProgress = job.pass == null ? null : new PassProgress(context, job.pass, id, checkpoint);
     nextCountNanos = context.getNowNanos();
@@ -97,6 +99,10 @@ final class ShardJob {
   }
 
   ShardCheckpoint getCheckpoint() {
+    if (staging.isStagingPass()) {
+      // The shard knows the staged ranges, and a new leader would convert these in place.
+      return ShardCheckpoint.getDefaultInstance();
+    }
     ShardCheckpoint.Builder checkpoint = ShardCheckpoint.newBuilder().addAllRanges(pendingRanges);
     leases.forEach(lease -> checkpoint.addRanges(lease.remainingRange));
     if (passProgress != null) {
@@ -135,6 +141,7 @@ final class ShardJob {
     }
     unproductivePassCount = 0;
     nextPassNanos = context.getNowNanos();
+    staging.invalidateUpdate();
     startCount();
   }
 
@@ -156,7 +163,11 @@ final class ShardJob {
       unproductivePassCount = 0;
       failureCount = 0;
     }
-    job.recordProgress(this, recordCount);
+    if (staging.isStagingPass()) {
+      staging.setStagedCount(staging.getStagedCount() + recordCount);
+    } else {
+      job.recordProgress(this, recordCount);
+    }
   }
 
   void recordFailure() {
@@ -234,7 +245,11 @@ final class ShardJob {
               if (recountRequested) {
                 startCount();
               } else if (error == null && result.getFenceEpoch() >= job.getCompletedEpoch()) {
-                acceptCounts(result);
+                if (staging.isUpdateDue(result)) {
+                  updateStaging();
+                } else {
+                  acceptCounts(result);
+                }
               }
               if (error == null) {
                 context.host().handleCounts(job.format, id.store(), id.index(), result);
@@ -243,10 +258,27 @@ final class ShardJob {
             context.executor());
   }
 
+  /** Takes the turn of a count, so that no pass starts before the shard has frozen its records. */
+  private void updateStaging() {
+    counting = true;
+    staging
+        .sendUpdate(context.executor())
+        .whenCompleteAsync(
+            (unused, error) -> {
+              counting = false;
+              nextCountNanos = context.getNowNanos() + COUNT_RETRY_DELAY.toNanos();
+              if (error == null && !job.isClosed()) {
+                startCount();
+              }
+            },
+            context.executor());
+  }
+
   private void acceptCounts(VersionCounts result) {
     counts = result;
     countCurrent = true;
-    remainingCount = job.countRemaining(result);
+    remainingCount = job.countRemaining(result) + staging.countUnstagedRecords(result);
+    staging.setStagedCount(result.getStagedRecordCount());
     nextCountNanos = context.getNowNanos() + COUNT_INTERVAL.toNanos();
     if (remainingCount == 0) {
       if (!pendingRanges.isEmpty()) {
@@ -265,6 +297,7 @@ final class ShardJob {
   }
 
   private void startPass() {
+    staging.choosePass(counts);
     long rangeCount =
         Math.min(
             1 + remainingCount / MIN_RANGE_RECORDS,
@@ -290,6 +323,7 @@ final class ShardJob {
                 .setFormat(job.format)
                 .setRange(range)
                 .setMaxRangeCount(maxRangeCount)
+                .setSelection(staging.getSelection())
                 .build())
         .whenCompleteAsync(
             (response, error) -> {

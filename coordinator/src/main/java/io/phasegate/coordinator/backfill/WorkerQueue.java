@@ -1,6 +1,7 @@
 package io.phasegate.coordinator.backfill;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.StagingRules;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.membership.backfill.BackfillMethods;
 import io.phasegate.protocol.AcquireTaskRequest;
@@ -10,6 +11,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.RepairReport;
 import io.phasegate.protocol.RepairTask;
 import io.phasegate.protocol.StoreKind;
+import io.phasegate.protocol.WorkerFormat;
 import io.phasegate.rpc.Peer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -162,6 +164,19 @@ final class WorkerQueue {
                     format.getFormat().equals(job.format)
                         && (job.pass == null
                             || format.getPassNamesList().contains(job.pass.getName()))
-                        && format.getVersionsList().containsAll(job.target.getLiveVersionsList()));
+                        && format.getVersionsList().containsAll(job.target.getLiveVersionsList())
+                        && hasEarlyConverters(format, job));
+  }
+
+  /** Before the switch, builds without the staged version run too. */
+  private static boolean hasEarlyConverters(WorkerFormat format, FormatJob job) {
+    return job.staging
+        .findTarget()
+        .filter(
+            target ->
+                job.staging.isEarly()
+                    && StagingRules.findEquivalentTarget(target, format.getConvertersList())
+                        .isEmpty())
+        .isEmpty();
   }
 }

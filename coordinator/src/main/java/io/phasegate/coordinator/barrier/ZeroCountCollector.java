@@ -6,6 +6,7 @@ import io.phasegate.coordinator.state.VersionRegistry;
 import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.StagingCounts;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.VersionCounts;
 import java.time.Duration;
@@ -20,7 +21,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Combines the shards' counts of zero into the proof that no record of a version remains.
+ * Combines the shards' counts of zero into the proof that no record of a version remains, or none
+ * without a staged copy.
  *
  * <p>A majority of cache replicas is not enough: one of them may count zero because it lacks an
  * entry, which then survives the contract on one replica and is a miss. So the proof also waits for
@@ -32,7 +34,7 @@ public final class ZeroCountCollector {
 
   private record Shard(StoreKind store, int index) {}
 
-  private record Key(String format, int version) {}
+  private record Key(String format, int version, boolean excludesStaged) {}
 
   private static final class Tally {
     final ShardSet zeroShards;
@@ -40,6 +42,9 @@ public final class ZeroCountCollector {
     final ZeroCount.Builder count;
     long startNanos;
     boolean submitting;
+
+    /** False while the tally only repeats that of all records, which proves more. */
+    boolean needed;
 
     Tally(ShardSet zeroShards, ZeroCount count) {
       this.zeroShards = zeroShards;
@@ -75,15 +80,38 @@ public final class ZeroCountCollector {
               .setVersion(version)
               .setFenceEpoch(counts.getFenceEpoch())
               .build();
-      if (isDrained(counts, store, version, liveVersions) && versions.isNewProof(count)) {
-        Tally tally = tallies.computeIfAbsent(new Key(format, version), key -> startTally(count));
-        tally.count.setFenceEpoch(Math.min(tally.count.getFenceEpoch(), counts.getFenceEpoch()));
-        tally.zeroShards.addShard(store, shard);
-        tally.awaitedShards.remove(new Shard(store, shard));
-        if (tally.zeroShards.isQuorum()) {
-          term.requestEvaluation();
-        }
+      Shard reporter = new Shard(store, shard);
+      long recordCount = countBlockingRecords(counts, store, version, liveVersions);
+      if (recordCount == 0) {
+        recordZero(count, reporter, /* needed= */ true);
       }
+      StagingCounts staging = counts.getStaging();
+      if (recordCount == 0
+          || (staging.getTarget().getSourceVersion() == version
+              && staging.getUnstagedRecordCount() == 0
+              && staging.getFrozenRecordCount() == recordCount)) {
+        recordZero(
+            count.toBuilder().setExcludesStaged(true).build(),
+            reporter,
+            /* needed= */ recordCount > 0);
+      }
+    }
+  }
+
+  private void recordZero(ZeroCount count, Shard shard, boolean needed) {
+    if (!versions.isNewProof(count)) {
+      return;
+    }
+    Tally tally =
+        tallies.computeIfAbsent(
+            new Key(count.getFormat(), count.getVersion(), count.getExcludesStaged()),
+            key -> startTally(count));
+    tally.count.setFenceEpoch(Math.min(tally.count.getFenceEpoch(), count.getFenceEpoch()));
+    tally.zeroShards.addShard(shard.store(), shard.index());
+    tally.awaitedShards.remove(shard);
+    tally.needed |= needed;
+    if (tally.zeroShards.isQuorum()) {
+      term.requestEvaluation();
     }
   }
 
@@ -91,23 +119,26 @@ public final class ZeroCountCollector {
    * A message that was exempt can have a version that a change skipped. It counts towards the live
    * version below it, whose contract ends the need for its codec.
    */
-  private static boolean isDrained(
+  private static long countBlockingRecords(
       VersionCounts counts, StoreKind store, int version, List<Integer> liveVersions) {
     int nextVersion =
         store == StoreKind.CACHE
             ? version + 1
             : liveVersions.stream().filter(live -> live > version).findFirst().orElse(version + 1);
     return counts.getRecordCountsMap().entrySet().stream()
-        .noneMatch(
-            count ->
-                count.getKey() >= version && count.getKey() < nextVersion && count.getValue() > 0);
+        .filter(count -> count.getKey() >= version && count.getKey() < nextVersion)
+        .mapToLong(Map.Entry::getValue)
+        .sum();
   }
 
   /** Appends each complete proof to the log, where it is checked again. */
   public void submitProofs() {
     removeObsoleteTallies();
     for (Tally tally : tallies.values()) {
-      if (tally.zeroShards.isQuorum() && !tally.submitting && !isAwaitingShard(tally)) {
+      if (tally.needed
+          && tally.zeroShards.isQuorum()
+          && !tally.submitting
+          && !isAwaitingShard(tally)) {
         tally.submitting = true;
         term.appendCommand(LogCommand.newBuilder().setZeroCount(tally.count))
             .whenComplete((result, error) -> tally.submitting = false);

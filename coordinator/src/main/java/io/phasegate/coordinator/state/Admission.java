@@ -239,7 +239,8 @@ public final class Admission {
     String format = capability.getFormat();
     int version = capability.getVersions(0).getVersion();
     versions.addVersion(format, capability.getVersions(0), steps.getCommittedEpoch());
-    versions.switchVersion(format, version, version, steps.getCommittedEpoch());
+    versions.switchVersion(
+        format, steps.getFormatState(format), version, steps.getCommittedEpoch());
     auditLog.appendEntry(timeMillis, format, "registered at version=" + version);
   }
 

@@ -179,6 +179,11 @@ final class ChangeCommands {
           "cannot roll format=%s back to version=%d, which is not in liveVersions=%s; a contract cannot be undone"
               .formatted(format, toVersion, formatState.getLiveVersionsList()));
     }
+    if (!onlyCancels && formatState.getSealed() && toVersion == formatState.getLiveVersions(0)) {
+      throw createRefusal(
+          "cannot roll format=%s back to version=%d, whose contract has begun; a contract cannot be undone"
+              .formatted(format, toVersion));
+    }
     List<Change> selectedChanges =
         changes.listUnfinishedChanges(format).stream()
             .filter(change -> isAdvancing(change) && change.getTargetVersion() > toVersion)

@@ -68,7 +68,7 @@ public final class CoordinatorState {
     changes = new ChangeRegistry(snapshot.getChangesList(), steps, auditLog);
     recentRequestIds = new RecentIds(snapshot.getRecentRequestIdsList());
     contractDelays = new ContractDelays(snapshot);
-    planner = new StepPlanner(contractDelays, steps, members, changes, backfill);
+    planner = new StepPlanner(contractDelays, steps, members, versions, changes, backfill);
     admission = new Admission(steps, members, versions, changes, auditLog);
     transitions = new StepTransitions(steps, versions, changes, planner);
     changeCommands = new ChangeCommands(steps, members, changes, transitions);

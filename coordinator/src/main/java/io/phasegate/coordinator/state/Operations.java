@@ -15,7 +15,7 @@ public final class Operations {
   /** Returns whether {@code operation} needs confirmation and is blocked by verdicts. */
   public static boolean isForward(Operation operation) {
     return switch (operation.getKind()) {
-      case EXPAND, SWITCH, CONTRACT -> true;
+      case EXPAND, SWITCH, SEAL, CONTRACT -> true;
       default -> false;
     };
   }
@@ -38,7 +38,12 @@ public final class Operations {
       switch (operation.getKind()) {
         case EXPAND -> liveVersions.add(operation.getVersion());
         case SWITCH, ROLLBACK_SWITCH -> format.setWriteVersion(operation.getVersion());
-        case CONTRACT, ROLLBACK_CONTRACT -> liveVersions.remove(operation.getVersion());
+        case SEAL -> format.setSealed(true);
+        case CONTRACT -> {
+          liveVersions.remove(operation.getVersion());
+          format.clearSealed();
+        }
+        case ROLLBACK_CONTRACT -> liveVersions.remove(operation.getVersion());
         default ->
             throw new IllegalArgumentException("kind=" + operation.getKind() + " has no version");
       }

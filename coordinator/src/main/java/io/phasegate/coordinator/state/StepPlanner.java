@@ -2,10 +2,13 @@ package io.phasegate.coordinator.state;
 
 import io.phasegate.coordinator.backfill.BackfillState;
 import io.phasegate.coordinator.log.Operation;
+import io.phasegate.coordinator.log.VersionRecord;
+import io.phasegate.core.store.StagingRules;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.ServiceBuild;
+import io.phasegate.protocol.StagingTarget;
 import io.phasegate.protocol.VersionLayout;
 import java.util.Collection;
 import java.util.Comparator;
@@ -16,6 +19,7 @@ import java.util.Optional;
 public final class StepPlanner {
   private final Steps steps;
   private final MemberRegistry members;
+  private final VersionRegistry versions;
   private final ChangeRegistry changes;
   private final ContractDelays contractDelays;
   private final BackfillState backfill;
@@ -24,11 +28,13 @@ public final class StepPlanner {
       ContractDelays contractDelays,
       Steps steps,
       MemberRegistry members,
+      VersionRegistry versions,
       ChangeRegistry changes,
       BackfillState backfill) {
     this.backfill = backfill;
     this.steps = steps;
     this.members = members;
+    this.versions = versions;
     this.changes = changes;
     this.contractDelays = contractDelays;
   }
@@ -78,10 +84,45 @@ public final class StepPlanner {
       return planSwitch(change);
     }
     if (change.getPhase() == Phase.MIGRATED && canContract(change, nowMillis)) {
-      return Optional.of(
-          Operations.createOperation(Operation.Kind.CONTRACT, change, change.getFromVersion()));
+      return planContract(change);
     }
     return Optional.empty();
+  }
+
+  /**
+   * A staged copy has no residuals, so shards swap it in only after a seal has ruled out a
+   * rollback. The contract then needs a count of zero like any other.
+   */
+  private Optional<Operation> planContract(Change change) {
+    int version = change.getFromVersion();
+    VersionRecord record = versions.getRecord(change.getFormat(), version);
+    if (record.getDrained()) {
+      return Optional.of(Operations.createOperation(Operation.Kind.CONTRACT, change, version));
+    }
+    return record.getStaged() && !steps.getFormatState(change.getFormat()).getSealed()
+        ? Optional.of(Operations.createOperation(Operation.Kind.SEAL, change, version))
+        : Optional.empty();
+  }
+
+  /**
+   * Returns the conversion to stage before the switch of {@code format}. There is one if the format
+   * has one change, whose backfill is not held, and the builds that have its version agree on the
+   * converters.
+   */
+  public Optional<StagingTarget> findEarlyStagingTarget(String format) {
+    List<Change> chain = changes.listUnfinishedChanges(format);
+    if (chain.size() != 1) {
+      return Optional.empty();
+    }
+    Change change = chain.get(0);
+    return (change.getPhase() == Phase.PENDING || change.getPhase() == Phase.EXPANDED)
+            && !change.getHoldsList().contains(Hold.BEFORE_BACKFILL)
+            && ConverterRules.findDisagreeingBuilds(members, change).isEmpty()
+        ? StagingRules.findTarget(
+            change.getFromVersion(),
+            change.getTargetVersion(),
+            ConverterRules.listCommonConverters(members, change))
+        : Optional.empty();
   }
 
   /** Returns the number of unconvertible records that keep a change of {@code apply} revertible. */

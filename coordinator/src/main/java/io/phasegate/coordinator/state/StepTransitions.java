@@ -40,13 +40,16 @@ final class StepTransitions {
 
   /**
    * Proposes the switch of an incomplete expand, so that members confirm the one while they adopt
-   * the other. It commits only after the expand is complete. A contract, which cannot be undone, is
-   * left to a later step.
+   * the other. It commits only after the expand is complete. A seal or a contract, which cannot be
+   * undone, is left to a later step.
    */
   void proposeOverlappingStep(long timeMillis) {
     List<Operation> operations =
         planner.planStep(timeMillis).stream()
-            .filter(operation -> operation.getKind() != Operation.Kind.CONTRACT)
+            .filter(
+                operation ->
+                    operation.getKind() != Operation.Kind.SEAL
+                        && operation.getKind() != Operation.Kind.CONTRACT)
             .toList();
     if (steps.findProposal().isEmpty()
         && operations.stream()
@@ -133,12 +136,10 @@ final class StepTransitions {
     FormatState previous = previousState.getFormatsOrThrow(format);
     switch (operation.getKind()) {
       case EXPAND -> recordExpand(changes.getChange(operation.getChangeId()), previous, timeMillis);
-      case SWITCH, ROLLBACK_SWITCH ->
-          versions.switchVersion(
-              format,
-              previous.getWriteVersion(),
-              operation.getVersion(),
-              steps.getCommittedEpoch());
+      case SWITCH, ROLLBACK_SWITCH -> {
+        versions.switchVersion(format, previous, operation.getVersion(), steps.getCommittedEpoch());
+        resumeUnstagedChanges(format, timeMillis);
+      }
       default -> {}
     }
   }
@@ -157,6 +158,17 @@ final class StepTransitions {
     }
   }
 
+  /** A later version's switch discards the staged copy that made a change MIGRATED. */
+  private void resumeUnstagedChanges(String format, long timeMillis) {
+    for (Change change : changes.listUnfinishedChanges(format)) {
+      if (change.getPhase() == Phase.MIGRATED
+          && !steps.getFormatState(format).getSealed()
+          && !isMigratedBelow(format, change.getTargetVersion())) {
+        changes.setPhase(change.getId(), Phase.MIGRATING, timeMillis);
+      }
+    }
+  }
+
   private void advanceDrainedChanges(String format, long timeMillis) {
     // Newest first, because a rollback contracts only the newest live version.
     List<Change> chain = new ArrayList<>(changes.listUnfinishedChanges(format));
@@ -169,15 +181,16 @@ final class StepTransitions {
         commitRollbackOperation(
             Operations.createOperation(Operation.Kind.ROLLBACK_CONTRACT, change, targetVersion),
             timeMillis);
-      } else if (change.getPhase() == Phase.MIGRATING && isDrainedBelow(format, targetVersion)) {
+      } else if (change.getPhase() == Phase.MIGRATING && isMigratedBelow(format, targetVersion)) {
         changes.setPhase(change.getId(), Phase.MIGRATED, timeMillis);
       }
     }
   }
 
-  private boolean isDrainedBelow(String format, int targetVersion) {
+  private boolean isMigratedBelow(String format, int targetVersion) {
     return steps.getFormatState(format).getLiveVersionsList().stream()
         .filter(version -> version < targetVersion)
-        .allMatch(version -> versions.getRecord(format, version).getDrained());
+        .map(version -> versions.getRecord(format, version))
+        .allMatch(record -> record.getDrained() || record.getStaged());
   }
 }

@@ -65,8 +65,16 @@ public final class VersionRegistry {
             .setUnwrittenSinceEpoch(epoch));
   }
 
-  /** Records that {@code epoch} changed the write version. */
-  void switchVersion(String format, int previousVersion, int version, long epoch) {
+  /** Records that {@code epoch} changed the write version of {@code previous}. */
+  void switchVersion(String format, FormatState previous, int version, long epoch) {
+    int previousVersion = previous.getWriteVersion();
+    if (version != previousVersion) {
+      // Shards discard a staged copy that is not in the write version.
+      for (int liveVersion : previous.getLiveVersionsList()) {
+        putRecord(
+            getRecord(format, liveVersion).toBuilder().clearStaged().setLastSwitchEpoch(epoch));
+      }
+    }
     putRecord(getRecord(format, previousVersion).toBuilder().setUnwrittenSinceEpoch(epoch));
     putRecord(getRecord(format, version).toBuilder().clearUnwrittenSinceEpoch().clearDrained());
   }
@@ -74,12 +82,18 @@ public final class VersionRegistry {
   /**
    * Returns whether {@code count} newly proves that no record of its version remains. It does not
    * if the version was the write version in any epoch from the count's fence on, because a shard
-   * accepts that epoch's writes after it has counted.
+   * accepts that epoch's writes after it has counted. A count that excludes staged records proves
+   * that all are staged, and only if the write version is still that of its fence.
    */
   public boolean isNewProof(ZeroCount count) {
     return findRecord(count.getFormat(), count.getVersion())
         .filter(record -> !record.getDrained() && record.getUnwrittenSinceEpoch() != 0)
         .filter(record -> record.getUnwrittenSinceEpoch() <= count.getFenceEpoch())
+        .filter(
+            record ->
+                !count.getExcludesStaged()
+                    || (!record.getStaged()
+                        && record.getLastSwitchEpoch() <= count.getFenceEpoch()))
         .isPresent();
   }
 
@@ -89,13 +103,15 @@ public final class VersionRegistry {
       putRecord(
           getRecord(format, version).toBuilder()
               .clearDrained()
+              .clearStaged()
               .setUnwrittenSinceEpoch(version == state.getWriteVersion() ? 0 : epoch));
     }
   }
 
   void recordZeroCount(ZeroCount count) {
     if (isNewProof(count)) {
-      putRecord(getRecord(count.getFormat(), count.getVersion()).toBuilder().setDrained(true));
+      VersionRecord.Builder record = getRecord(count.getFormat(), count.getVersion()).toBuilder();
+      putRecord(count.getExcludesStaged() ? record.setStaged(true) : record.setDrained(true));
     }
   }
 

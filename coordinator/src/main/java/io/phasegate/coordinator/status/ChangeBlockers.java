@@ -165,9 +165,12 @@ final class ChangeBlockers {
     addQuarantine(quarantinedCount);
     long remainingCount =
         status.getRecordCountsMap().entrySet().stream()
-            .filter(entry -> isObsoleteVersion.test(entry.getKey()))
-            .mapToLong(Map.Entry::getValue)
-            .sum();
+                .filter(entry -> isObsoleteVersion.test(entry.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .sum()
+            - (change.getPhase() == Phase.MIGRATING
+                ? status.getBackfill().getStagedRecordCount()
+                : 0);
     if (remainingCount > quarantinedCount) {
       blockers.add(
           Blocker.Kind.OLD_RECORDS,
@@ -201,6 +204,8 @@ final class ChangeBlockers {
           Blocker.Kind.EARLIER_CHANGE,
           "version=" + oldestVersion + " must be contracted first",
           "finish the earlier change");
+    } else if (state.getSteps().getFormatState(format).getSealed()) {
+      addBackfillBlockers(version -> version == oldestVersion);
     }
   }
 

@@ -17,10 +17,12 @@ import io.phasegate.protocol.RepairRecordRequest;
 import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
+import io.phasegate.protocol.SetStagingRequest;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.SplitRangeResponse;
 import io.phasegate.protocol.VersionCounts;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -112,6 +114,20 @@ public interface FencedStore extends AutoCloseable {
    */
   CompletableFuture<FleetState> admitProcess(AdmitProcessRequest request);
 
+  /** Returns the number of a shard's old records from which they are staged, if they ever are. */
+  default OptionalLong getMinStagedRecordCount() {
+    return OptionalLong.empty();
+  }
+
+  /**
+   * Begins an empty staged copy, unless the shard has an equivalent one, or discards it. Changes no
+   * record. Does nothing if {@link StagingRules#isPermitted} is false for the target, and discards
+   * nothing after the switch.
+   */
+  default CompletableFuture<Empty> setStaging(SetStagingRequest request) {
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
+
   /** Divides a range so that several workers can convert it. */
   CompletableFuture<SplitRangeResponse> splitRange(SplitRangeRequest request);
 
@@ -125,7 +141,7 @@ public interface FencedStore extends AutoCloseable {
    * Replaces each record that still has its expected revision and version, and skips the others.
    * Fenced like any write. Keeps the revision, message ID, order, attempt count and TTL. Fails with
    * INVALID_ARGUMENT or LIMIT_EXCEEDED, and changes nothing, if the store cannot hold one of the
-   * records.
+   * records. With a staging target, it adds the records to the staged copy instead.
    */
   CompletableFuture<ConvertResponse> convertRecords(ConvertRequest request);
 

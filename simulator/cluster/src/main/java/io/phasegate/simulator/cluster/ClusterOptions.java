@@ -5,6 +5,7 @@ import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.ToIntFunction;
 
@@ -14,6 +15,7 @@ import java.util.function.ToIntFunction;
  * @param nodeCounts the number of nodes of each store, each of which holds every shard
  * @param relayCount 0, or at least one for each of the three relay groups
  * @param termListener receives the node ID and the term of each new leader of the coordinator
+ * @param storeOptions the options of the table and the queue
  */
 public record ClusterOptions(
     int coordinatorNodeCount,
@@ -21,7 +23,37 @@ public record ClusterOptions(
     int relayCount,
     Duration sessionTimeout,
     RaftOptions raftOptions,
-    BiConsumer<String, LeaderTerm> termListener) {
+    BiConsumer<String, LeaderTerm> termListener,
+    Map<String, Integer> storeOptions) {
+  public ClusterOptions(
+      int coordinatorNodeCount,
+      ToIntFunction<StoreKind> nodeCounts,
+      int relayCount,
+      Duration sessionTimeout,
+      RaftOptions raftOptions,
+      BiConsumer<String, LeaderTerm> termListener) {
+    this(
+        coordinatorNodeCount,
+        nodeCounts,
+        relayCount,
+        sessionTimeout,
+        raftOptions,
+        termListener,
+        Map.of());
+  }
+
+  /** Returns these options with the given threshold for staging in the table and the queue. */
+  public ClusterOptions withMinStagedRecordCount(int recordCount) {
+    return new ClusterOptions(
+        coordinatorNodeCount,
+        nodeCounts,
+        relayCount,
+        sessionTimeout,
+        raftOptions,
+        termListener,
+        Map.of("minStagedRecordCount", recordCount));
+  }
+
   public static final ClusterOptions DEFAULT =
       new ClusterOptions(
           3,

@@ -1,6 +1,7 @@
 package io.phasegate.simulator.cluster;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.phasegate.client.Phasegate;
 import io.phasegate.consensus.RaftOptions;
 import io.phasegate.core.config.Address;
@@ -213,6 +214,10 @@ public final class SimulatedCluster {
     Map<StoreKind, StoreConfig> stores = new TreeMap<>();
     for (StoreKind kind : storeKinds) {
       int nodeCount = options.nodeCounts().applyAsInt(kind);
+      ObjectNode storeOptions = JsonNodeFactory.instance.objectNode();
+      if (kind != StoreKind.CACHE) {
+        options.storeOptions().forEach(storeOptions::put);
+      }
       stores.put(
           kind,
           new StoreConfig(
@@ -220,7 +225,7 @@ public final class SimulatedCluster {
               SHARD_COUNT,
               nodeCount,
               createNodes(kind.name().toLowerCase(Locale.ROOT), nodeCount),
-              JsonNodeFactory.instance.objectNode()));
+              storeOptions));
     }
     CoordinatorConfig coordinator =
         new CoordinatorConfig(

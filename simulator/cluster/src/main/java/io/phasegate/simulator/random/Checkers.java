@@ -32,6 +32,7 @@ final class Checkers {
     StepParticipants step = fleet.addChecker(new StepParticipants(fleet));
     fleet.addChecker(new DecodabilityChecker(run, fleet));
     durability = fleet.addChecker(new DurabilityChecker(run, fleet));
+    fleet.addChecker(new StagingChecker(run, fleet));
     replication = fleet.addChecker(new ReplicationChecker(run));
     exactlyOnce = new ExactlyOnceChecker(run);
     staleWrites = fleet.addChecker(new StaleWriteChecker(run, fleet));

@@ -100,12 +100,14 @@ final class RandomRun {
                 run.random.nextInt(2, 6),
                 RaftOptions.DEFAULT.restartRule());
     return new ClusterOptions(
-        run.drawBoolean(0.15) ? 5 : 3,
-        kind -> kind == StoreKind.TABLE ? tableNodeCount : 3,
-        run.drawBoolean(0.3) ? run.random.nextInt(3, 7) : 0,
-        Duration.ofSeconds(run.random.nextInt(1, 4)),
-        raftOptions,
-        fleet::observeTerm);
+            run.drawBoolean(0.15) ? 5 : 3,
+            kind -> kind == StoreKind.TABLE ? tableNodeCount : 3,
+            run.drawBoolean(0.3) ? run.random.nextInt(3, 7) : 0,
+            Duration.ofSeconds(run.random.nextInt(1, 4)),
+            raftOptions,
+            fleet::observeTerm)
+        // In a quarter of the seeds some or all shards convert in place.
+        .withMinStagedRecordCount(run.drawBoolean(0.75) ? 1 : run.random.nextInt(2, 12));
   }
 
   private void runStages() {

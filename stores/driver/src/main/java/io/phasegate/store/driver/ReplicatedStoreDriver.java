@@ -1,26 +1,35 @@
 package io.phasegate.store.driver;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.MessageLite;
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.ResumeShardRequest;
+import io.phasegate.protocol.SetStagingRequest;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.LeaderClient;
 import io.phasegate.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** The routing and retries of the table and queue drivers. */
 public abstract class ReplicatedStoreDriver extends StoreDriver {
+  /** Fewer records are converted in place in less time than the additional step of a seal takes. */
+  private static final long DEFAULT_MIN_STAGED_RECORD_COUNT = 1000;
+
   private final Environment environment;
   private final ChannelPool channelPool;
   private final StoreConfig config;
+  private final long minStagedRecordCount;
   private final Map<Integer, ShardClient> shardClients = new ConcurrentHashMap<>();
 
   /** Creates a driver that uses, but does not close, {@code channelPool}. */
@@ -29,6 +38,8 @@ public abstract class ReplicatedStoreDriver extends StoreDriver {
     this.environment = environment;
     this.channelPool = channelPool;
     this.config = config;
+    this.minStagedRecordCount =
+        parseMinStagedRecordCount(config.options().path("minStagedRecordCount"));
   }
 
   /** Calls an idempotent method on the leader of {@code shard}. */
@@ -70,6 +81,28 @@ public abstract class ReplicatedStoreDriver extends StoreDriver {
   @Override
   public CompletableFuture<Empty> resumeShard(ResumeShardRequest request) {
     return call(request.getShard(), StoreMethods.RESUME_SHARD, request);
+  }
+
+  @Override
+  public OptionalLong getMinStagedRecordCount() {
+    return OptionalLong.of(minStagedRecordCount);
+  }
+
+  @Override
+  public CompletableFuture<Empty> setStaging(SetStagingRequest request) {
+    return call(request.getShard(), StoreMethods.SET_STAGING, request);
+  }
+
+  private static long parseMinStagedRecordCount(JsonNode option) {
+    if (option.isMissingNode()) {
+      return DEFAULT_MIN_STAGED_RECORD_COUNT;
+    }
+    if (!option.isIntegralNumber() || !option.canConvertToLong() || option.longValue() < 1) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "minStagedRecordCount=" + option + " must be a positive integer");
+    }
+    return option.longValue();
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.phasegate.protocol.RepairRecordRequest;
 import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
+import io.phasegate.protocol.SetStagingRequest;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.SplitRangeResponse;
 import io.phasegate.protocol.VersionCounts;
@@ -120,6 +121,15 @@ public final class StoreMethods {
           419,
           "store.resumeShard",
           ResumeShardRequest.parser(),
+          Empty.parser(),
+          Priority.CONTROL,
+          Set.of(Role.COORDINATOR));
+
+  public static final RpcMethod<SetStagingRequest, Empty> SET_STAGING =
+      new RpcMethod<>(
+          409,
+          "store.setStaging",
+          SetStagingRequest.parser(),
           Empty.parser(),
           Priority.CONTROL,
           Set.of(Role.COORDINATOR));

@@ -5,12 +5,16 @@ import io.phasegate.core.store.ExemptMessages;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.LocatorRange;
+import io.phasegate.protocol.RecordSelection;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.SplitRangeResponse;
 import io.phasegate.protocol.VersionCounts;
+import io.phasegate.store.replicated.protocol.FormatGenerations;
+import io.phasegate.store.replicated.protocol.ScanSummary;
+import io.phasegate.store.replicated.protocol.StagedCopy;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
 import java.util.List;
 import java.util.Optional;
@@ -44,7 +48,7 @@ final class BackfillOperations {
           writeVersion,
           counts.getCount(group));
     }
-    return totals.build();
+    return new StagingOperations(transaction, request.getFormat()).addCounts(totals).build();
   }
 
   /** Divides the range by the sizes of the largest group that does not have the write version. */
@@ -52,7 +56,7 @@ final class BackfillOperations {
       ShardTransaction transaction, SplitRangeRequest request) {
     int writeVersion = transaction.getWriteVersion(request.getFormat());
     List<VersionGroup> groups =
-        transaction.getState().getGroupCounts().getGroups(request.getFormat());
+        selectGroups(transaction, request.getFormat(), request.getSelection());
     Optional<VersionGroup> largestGroup =
         groups.stream()
             .filter(group -> group.getVersion() != writeVersion)
@@ -67,30 +71,81 @@ final class BackfillOperations {
 
   static Supplier<ScanResponse> prepareScan(ShardTransaction transaction, ScanRequest request) {
     List<VersionGroup> groups =
-        transaction.getState().getGroupCounts().getGroups(request.getFormat()).stream()
-            .filter(group -> isSelected(group, request))
-            .toList();
+        selectGroups(transaction, request.getFormat(), request.getSelection());
+    ScanSummary.Builder summary =
+        ScanSummary.newBuilder().setCommandSequence(transaction.getCommandSequence() - 1);
+    if (request.getSelection() == RecordSelection.UNSTAGED_RECORDS) {
+      return prepareStagingScan(transaction, request, groups, summary);
+    }
+    List<VersionGroup> selected =
+        groups.stream().filter(group -> isSelected(group, request)).toList();
     boolean isRollback =
-        groups.stream().anyMatch(group -> group.getVersion() > request.getTargetVersion());
-    long scanSequence = transaction.getCommandSequence() - 1;
-    RecordCursor cursor = new RecordCursor(transaction, groups, request.getRange());
+        selected.stream().anyMatch(group -> group.getVersion() > request.getTargetVersion());
+    RecordCursor cursor = new RecordCursor(transaction, selected, request.getRange());
     return () -> {
       try (cursor) {
         List<ScannedRecord> records =
             cursor.readBatch(request.getMaxBytes(), isRollback ? SCATTERED_RECORD_COST_BYTES : 0);
-        for (ScannedRecord record : records) {
-          FenceRules.checkReadable(
-              request.getFormat(),
-              record.getEnvelope().getVersion(),
-              request.getReadableVersionsList());
-        }
-        return ScanResponse.newBuilder()
-            .addAllRecords(records)
-            .setNextStart(cursor.getNextLocator())
-            .setScanToken(ScanToken.create(scanSequence, request, records))
-            .build();
+        summary.addAllSources(cursor.describeConsumedRecords());
+        return createResponse(request, records, cursor.getNextLocator(), summary.build());
       }
     };
+  }
+
+  /** Reads from the range's first part that is not staged. With no such part there is no token. */
+  private static Supplier<ScanResponse> prepareStagingScan(
+      ShardTransaction transaction,
+      ScanRequest request,
+      List<VersionGroup> frozenGroups,
+      ScanSummary.Builder summary) {
+    FormatGenerations generations =
+        transaction.getRecords().getGenerations(request.getFormat()).stored();
+    StagedCopy copy = generations.getStagedCopy();
+    LocatorRange gap =
+        LocatorRanges.findFirstGap(copy.getRangesList(), request.getRange()).orElse(null);
+    if (gap == null || !generations.hasStagedCopy()) {
+      return ScanResponse::getDefaultInstance;
+    }
+    RecordCursor cursor = new RecordCursor(transaction, frozenGroups, gap);
+    return () -> {
+      try (cursor) {
+        List<ScannedRecord> records = cursor.readBatch(request.getMaxBytes());
+        ByteString end = cursor.hasNext() ? cursor.getNextLocator() : gap.getEnd();
+        summary.setStagedGeneration(copy.getGeneration()).setRange(gap.toBuilder().setEnd(end));
+        return createResponse(
+            request,
+            records,
+            end.equals(request.getRange().getEnd()) ? ByteString.EMPTY : end,
+            summary.build());
+      }
+    };
+  }
+
+  private static ScanResponse createResponse(
+      ScanRequest request, List<ScannedRecord> records, ByteString nextStart, ScanSummary summary) {
+    for (ScannedRecord record : records) {
+      FenceRules.checkReadable(
+          request.getFormat(),
+          record.getEnvelope().getVersion(),
+          request.getReadableVersionsList());
+    }
+    return ScanResponse.newBuilder()
+        .addAllRecords(records)
+        .setNextStart(nextStart)
+        .setScanToken(ScanToken.create(summary, request, records))
+        .build();
+  }
+
+  private static List<VersionGroup> selectGroups(
+      ShardTransaction transaction, String format, RecordSelection selection) {
+    GroupGenerations generations = transaction.getRecords().getGenerations(format);
+    return transaction.getState().getGroupCounts().getGroups(format).stream()
+        .filter(
+            group ->
+                selection == RecordSelection.ALL_RECORDS
+                    || generations.isFrozen(group)
+                        == (selection == RecordSelection.UNSTAGED_RECORDS))
+        .toList();
   }
 
   private static boolean isSelected(VersionGroup group, ScanRequest request) {

@@ -1,6 +1,5 @@
 package io.phasegate.store.replicated;
 
-import io.phasegate.core.Limits;
 import io.phasegate.core.store.ExemptMessages;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
@@ -28,23 +27,28 @@ final class Conversions {
   static PackedConversion packRequest(ConvertRequest request) {
     PackedConversion.Builder packed =
         PackedConversion.newBuilder().setHeader(request.getHeader()).setFormat(request.getFormat());
+    if (request.hasStagingTarget()) {
+      return StagedBatches.packRequest(request, packed);
+    }
     if (request.getRecordsCount() == 0) {
       return packed.build();
     }
-    ScanToken.findScanSequence(request).ifPresent(packed::setScanSequence);
+    ScanToken.findSummary(request)
+        .ifPresent(
+            scan ->
+                packed
+                    .setScanSequence(scan.getCommandSequence())
+                    .addAllSources(scan.getSourcesList()));
     List<ConvertedRecord> sorted = new ArrayList<>(request.getRecordsList());
     sorted.sort(Comparator.comparing(ConvertedRecord::getLocator, LocatorSpan.ORDER));
-    List<PackedRecords.Builder> sources = new ArrayList<>();
     List<ScannedRecord> records = new ArrayList<>(sorted.size());
     for (ConvertedRecord record : sorted) {
       VersionedRecords.checkLimits(record.getEnvelope());
-      countSource(sources, record);
       packed.addExpectedVersions(record.getExpectedVersion());
       records.add(
           VersionedRecords.createRecord(
               record.getLocator(), record.getExpectedRevision(), record.getEnvelope()));
     }
-    sources.forEach(packed::addSources);
     return packed
         .setFirstLocator(records.get(0).getLocator())
         .setLastLocator(records.get(records.size() - 1).getLocator())
@@ -54,6 +58,11 @@ final class Conversions {
 
   static ConvertResponse applyConversion(
       ShardTransaction transaction, PackedConversion conversion) {
+    if (conversion.hasStaging()) {
+      return ConvertResponse.newBuilder()
+          .setConvertedCount(StagedBatches.applyBatch(transaction, conversion))
+          .build();
+    }
     for (PackedRecords target : conversion.getTargetsList()) {
       ExemptMessages.checkWrite(
           transaction.getFence(),
@@ -81,6 +90,12 @@ final class Conversions {
         || conversion.getScanSequence() >= transaction.getCommandSequence()
         || conversion.getTargetsList().stream().mapToInt(PackedRecords::getRecordBytes).sum()
             < MIN_SPAN_BYTES) {
+      return Optional.empty();
+    }
+    GroupGenerations generations = transaction.getRecords().getGenerations(span.format());
+    if (conversion.getSourcesList().stream()
+        .anyMatch(source -> generations.isFrozen(VersionGroup.fromSource(span.format(), source)))) {
+      // Each record that leaves a frozen group needs a tombstone in the staged one.
       return Optional.empty();
     }
     SpanReplacement replacement = new SpanReplacement(transaction.getRecords(), conversion, span);
@@ -111,21 +126,5 @@ final class Conversions {
       }
     }
     return convertedCount;
-  }
-
-  private static void countSource(List<PackedRecords.Builder> sources, ConvertedRecord record) {
-    for (PackedRecords.Builder source : sources) {
-      if (source.getVersion() == record.getExpectedVersion()
-          && source.getResidualVersionsList().equals(record.getExpectedResidualVersionsList())) {
-        source.setRecordCount(source.getRecordCount() + 1);
-        return;
-      }
-    }
-    Limits.checkSize("versionGroupCount", sources.size() + 1, PageCodec.MAX_GROUP_COUNT);
-    sources.add(
-        PackedRecords.newBuilder()
-            .setVersion(record.getExpectedVersion())
-            .addAllResidualVersions(record.getExpectedResidualVersionsList())
-            .setRecordCount(1));
   }
 }

@@ -2,11 +2,14 @@ package io.phasegate.store.replicated;
 
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.store.replicated.protocol.PackedRecords;
 
 /** Reads the records of one version group in a range. A record key hides the copy in a page. */
 final class GroupCursor implements AutoCloseable {
+  private final VersionGroup group;
   private final KeySpaceCursor keys;
   private final KeySpaceCursor pages;
+  private int consumedCount;
   private boolean keyRemains;
   private boolean pageRemains;
 
@@ -14,6 +17,7 @@ final class GroupCursor implements AutoCloseable {
   private int order;
 
   GroupCursor(ShardTransaction transaction, VersionGroup group, LocatorRange range) {
+    this.group = group;
     this.keys = KeySpaceCursor.openRecordKeys(transaction, group, range);
     this.pages = KeySpaceCursor.openPages(transaction, group, range);
   }
@@ -42,6 +46,21 @@ final class GroupCursor implements AutoCloseable {
 
   ScannedRecord getRecord() {
     return order <= 0 ? keys.getRecord() : pages.getRecord();
+  }
+
+  /** Returns the current record, and counts it in {@link #describeConsumedRecords}. */
+  ScannedRecord consumeRecord() {
+    consumedCount++;
+    return getRecord();
+  }
+
+  PackedRecords describeConsumedRecords() {
+    return PackedRecords.newBuilder()
+        .setVersion(group.getVersion())
+        .addAllResidualVersions(group.getResidualVersions())
+        .setGeneration(group.getGeneration())
+        .setRecordCount(consumedCount)
+        .build();
   }
 
   boolean isAtRecordKey() {

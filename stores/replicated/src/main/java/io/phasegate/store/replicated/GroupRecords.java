@@ -125,12 +125,17 @@ final class GroupRecords {
     countDelta -= recordCount;
   }
 
+  /** Changes the count alone, for a swap. */
+  void adjustCount(long delta) {
+    countDelta += delta;
+  }
+
   /** Applies the change in the number of records to {@code counts}, and emits its mutation. */
-  void commitCount(GroupCounts counts, Consumer<Mutation> output) {
+  void commitCount(GroupCounts counts, boolean isWriteGroup, Consumer<Mutation> output) {
     if (countDelta != 0) {
       output.accept(counts.addToCount(group, countDelta));
-      if (counts.getCount(group) == 0 && pages.mayExist()) {
-        // Only empty pages, outdated copies and their tombstones remain.
+      if (counts.getCount(group) == 0 && (!isWriteGroup || pages.mayExist())) {
+        // Only empty pages, outdated copies, tombstones and the originals of a swap remain.
         pages.removeAll();
         recordKeys.deleteAll(transaction);
       }

@@ -33,6 +33,6 @@ final class KeySpace {
   }
 
   void deleteAll(ShardTransaction transaction) {
-    transaction.deleteRange(prefix, Keys.getPrefixEnd(prefix));
+    transaction.deletePrefix(prefix);
   }
 }

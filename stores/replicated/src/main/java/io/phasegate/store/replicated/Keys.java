@@ -15,6 +15,7 @@ public final class Keys {
   static final char PAGE = KeyValueStorage.BULK_KIND;
   static final char CONTROL = 'C';
   static final char HISTORY_ENTRY = 'D';
+  static final char GENERATIONS = 'G';
   static final char HISTORY_POSITION = 'H';
   static final char GROUP_COUNT = 'N';
   static final char PROGRESS = 'P';

@@ -76,7 +76,8 @@ final class PageCodec {
         .build();
   }
 
-  private static PackedRecords.Builder packGroup(List<ScannedRecord> records) {
+  /** Returns the pages of {@code records}, whose locators ascend, without their versions. */
+  static PackedRecords.Builder packGroup(List<ScannedRecord> records) {
     PackedRecords.Builder packed =
         PackedRecords.newBuilder()
             .setRecordCount(records.size())

@@ -42,6 +42,12 @@ final class RecentChanges {
     }
   }
 
+  /** Records a command that may have changed any record. */
+  void recordUnknownChanges(long commandSequence) {
+    newestFirst.clear();
+    completeAfterSequence = commandSequence;
+  }
+
   /**
    * Returns the locators in {@code span} that commands after {@code commandSequence} changed, or
    * empty if they are not known individually.

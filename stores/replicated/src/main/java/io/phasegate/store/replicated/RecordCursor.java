@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.phasegate.core.Limits;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.store.replicated.protocol.PackedRecords;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -52,7 +53,7 @@ public final class RecordCursor implements AutoCloseable {
   /** Consumes the next record. {@link #hasNext} must have returned true. */
   public ScannedRecord readNext() {
     GroupCursor source = heads.remove();
-    ScannedRecord record = source.getRecord();
+    ScannedRecord record = source.consumeRecord();
     advanceSource(source);
     return record;
   }
@@ -88,6 +89,14 @@ public final class RecordCursor implements AutoCloseable {
       }
     }
     return records;
+  }
+
+  /** Returns the number of consumed records of each group that had any. */
+  List<PackedRecords> describeConsumedRecords() {
+    return sources.stream()
+        .map(GroupCursor::describeConsumedRecords)
+        .filter(source -> source.getRecordCount() > 0)
+        .toList();
   }
 
   @Override

@@ -22,6 +22,7 @@ import io.phasegate.protocol.RecoveryStateRequest;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ResumeShardRequest;
+import io.phasegate.protocol.SetStagingRequest;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.store.driver.protocol.HistoryPositionRequest;
 import java.util.Set;
@@ -51,6 +52,7 @@ final class RequestHeaders {
           RecoveryStateRequest.getDescriptor(),
           ReplayDeadLettersRequest.getDescriptor(),
           ResumeShardRequest.getDescriptor(),
+          SetStagingRequest.getDescriptor(),
           SplitRangeRequest.getDescriptor());
 
   private RequestHeaders() {}

@@ -6,30 +6,31 @@ import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScannedRecord;
-import java.nio.ByteBuffer;
+import io.phasegate.store.driver.Messages;
+import io.phasegate.store.replicated.protocol.ScanSummary;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 
 /**
- * States when a scan ran and what it returned: the last command that it saw, and a checksum of each
- * record's locator, revision and versions.
+ * States what a scan saw and returned: a checksum, followed by the {@link ScanSummary}. The
+ * checksum covers the summary and each record's locator, revision and versions.
  */
 final class ScanToken {
-  private static final int TOKEN_BYTES = 2 * Long.BYTES;
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  private final long commandSequence;
+  private final ByteString summary;
   private long checksum;
 
-  private ScanToken(long commandSequence, int shard, String format) {
-    this.commandSequence = commandSequence;
-    addValue(commandSequence);
+  private ScanToken(ByteString summary, int shard, String format) {
+    this.summary = summary;
+    addBytes(summary);
     addValue(shard);
     addBytes(ByteString.copyFromUtf8(format));
   }
 
-  static ByteString create(long commandSequence, ScanRequest request, List<ScannedRecord> records) {
-    ScanToken token = new ScanToken(commandSequence, request.getShard(), request.getFormat());
+  static ByteString create(ScanSummary summary, ScanRequest request, List<ScannedRecord> records) {
+    ScanToken token =
+        new ScanToken(summary.toByteString(), request.getShard(), request.getFormat());
     for (ScannedRecord record : records) {
       token.addRecord(
           record.getLocator(),
@@ -40,15 +41,13 @@ final class ScanToken {
     return token.serialize();
   }
 
-  /**
-   * Returns the last command that the scan saw, if {@code request} has exactly that scan's records.
-   */
-  static OptionalLong findScanSequence(ConvertRequest request) {
-    if (request.getScanToken().size() != TOKEN_BYTES) {
-      return OptionalLong.empty();
+  /** Returns what the scan saw, if {@code request} has exactly that scan's records. */
+  static Optional<ScanSummary> findSummary(ConvertRequest request) {
+    if (request.getScanToken().size() < Long.BYTES) {
+      return Optional.empty();
     }
-    long commandSequence = request.getScanToken().asReadOnlyByteBuffer().getLong();
-    ScanToken token = new ScanToken(commandSequence, request.getShard(), request.getFormat());
+    ByteString summary = request.getScanToken().substring(Long.BYTES);
+    ScanToken token = new ScanToken(summary, request.getShard(), request.getFormat());
     for (ConvertedRecord record : request.getRecordsList()) {
       token.addRecord(
           record.getLocator(),
@@ -57,8 +56,8 @@ final class ScanToken {
           record.getExpectedResidualVersionsList());
     }
     return token.serialize().equals(request.getScanToken())
-        ? OptionalLong.of(commandSequence)
-        : OptionalLong.empty();
+        ? Optional.of(Messages.parseMessage(ScanSummary.parser(), summary))
+        : Optional.empty();
   }
 
   private void addRecord(
@@ -84,7 +83,6 @@ final class ScanToken {
   }
 
   private ByteString serialize() {
-    return ByteString.copyFrom(
-        ByteBuffer.allocate(TOKEN_BYTES).putLong(commandSequence).putLong(checksum).flip());
+    return ByteString.copyFrom(Keys.encodeLong(checksum)).concat(summary);
   }
 }

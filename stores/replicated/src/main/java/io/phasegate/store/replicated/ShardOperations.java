@@ -20,6 +20,7 @@ import io.phasegate.protocol.RepairRecordRequest;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.ScanRequest;
+import io.phasegate.protocol.SetStagingRequest;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.RpcHandlers;
@@ -211,6 +212,7 @@ public final class ShardOperations {
     addBackgroundRead(
         StoreMethods.SCAN_RECORDS, ScanRequest::getShard, BackfillOperations::prepareScan);
     addConversion();
+    addWrite(StoreMethods.SET_STAGING, SetStagingRequest::getShard, StagingOperations::setStaging);
     addRead(
         StoreMethods.GET_RECOVERY_STATE,
         RecoveryStateRequest::getShard,

@@ -26,6 +26,7 @@ final class ShardState {
 
   private final KeyValueStorage storage;
   private final GroupCounts groupCounts;
+  private final GenerationRegistry generations;
   private final RecentRequests recentRequests = new RecentRequests();
   private final Map<VersionGroup, Boolean> pagePresence = new HashMap<>();
   private volatile ShardControlState control;
@@ -50,6 +51,7 @@ final class ShardState {
             : Messages.parseMessage(ShardControlState.parser(), storedControl);
     recoveryId = (int) control.getRecoveryId();
     groupCounts = GroupCounts.load(storage);
+    generations = GenerationRegistry.load(storage);
     recentChanges = new RecentChanges(progress.getCommandSequence());
   }
 
@@ -71,6 +73,10 @@ final class ShardState {
 
   GroupCounts getGroupCounts() {
     return groupCounts;
+  }
+
+  GenerationRegistry getGenerations() {
+    return generations;
   }
 
   RecentChanges getRecentChanges() {

@@ -139,10 +139,18 @@ public final class ShardTransaction {
     }
   }
 
+  /** Deletes the keys with {@code prefix}, and has the storage release their disk space soon. */
+  void deletePrefix(byte[] prefix) {
+    mutations.add(
+        new Mutation.DeleteRange(prefix, Keys.getPrefixEnd(prefix), /* compacts= */ true));
+  }
+
+  FormatState getFormatState(String format) {
+    return getFence().getFormatsOrDefault(format, FormatState.getDefaultInstance());
+  }
+
   int getWriteVersion(String format) {
-    return getFence()
-        .getFormatsOrDefault(format, FormatState.getDefaultInstance())
-        .getWriteVersion();
+    return getFormatState(format).getWriteVersion();
   }
 
   ShardState getState() {
@@ -154,7 +162,11 @@ public final class ShardTransaction {
   }
 
   void setControl(ShardControlState control) {
+    FleetState previousFence = getFence();
     changedControl = control;
+    if (control.getFence().getEpoch() != previousFence.getEpoch()) {
+      StagingOperations.applyFence(this, previousFence);
+    }
   }
 
   /**

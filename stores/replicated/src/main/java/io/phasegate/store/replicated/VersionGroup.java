@@ -1,5 +1,6 @@
 package io.phasegate.store.replicated;
 
+import io.phasegate.store.replicated.protocol.PackedRecords;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -9,34 +10,50 @@ import org.jspecify.annotations.Nullable;
 /**
  * The records of one format that have the same version and residual versions. Each group has its
  * own key prefix, so a backfill reads only the records that it must convert, with no separate
- * index, and writes them to a key range that the old records do not overlap.
+ * index, and writes them to a key range that the old records do not overlap. Staging divides such
+ * records further, by generation.
  */
 final class VersionGroup {
+  /** Set in the residual count of a key that has a generation. Generation 0 is not encoded. */
+  private static final int GENERATION_FLAG = 0x80;
+
   private final String format;
   private final int version;
   private final List<Integer> residualVersions;
+  private final long generation;
   private final byte[] id;
   private final KeySpace recordKeys;
   private final KeySpace pageKeys;
 
-  VersionGroup(String format, int version, List<Integer> residualVersions) {
+  VersionGroup(String format, int version, List<Integer> residualVersions, long generation) {
+    this.generation = generation;
     this.format = format;
     this.version = version;
     this.residualVersions = List.copyOf(residualVersions);
     ByteBuffer versions = ByteBuffer.allocate(1 + Integer.BYTES * (1 + residualVersions.size()));
-    versions.putInt(version).put((byte) residualVersions.size());
+    versions
+        .putInt(version)
+        .put((byte) (residualVersions.size() | (generation == 0 ? 0 : GENERATION_FLAG)));
     residualVersions.forEach(versions::putInt);
-    this.id = Keys.concatenate(Keys.encodeName(format), versions.array());
+    byte[] prefix = Keys.concatenate(Keys.encodeName(format), versions.array());
+    this.id = generation == 0 ? prefix : Keys.concatenate(prefix, Keys.encodeLong(generation));
     this.recordKeys = new KeySpace(Keys.createKey(Keys.RECORD, id));
     this.pageKeys = new KeySpace(Keys.createKey(Keys.PAGE, id));
+  }
+
+  static VersionGroup fromSource(String format, PackedRecords source) {
+    return new VersionGroup(
+        format, source.getVersion(), source.getResidualVersionsList(), source.getGeneration());
   }
 
   static VersionGroup parseCountKey(byte[] key) {
     ByteBuffer parts = Keys.wrapParts(key);
     String format = Keys.readName(parts);
     int version = parts.getInt();
+    int residualCount = Byte.toUnsignedInt(parts.get()) & ~GENERATION_FLAG;
+    List<Integer> residualVersions = Stream.generate(parts::getInt).limit(residualCount).toList();
     return new VersionGroup(
-        format, version, Stream.generate(parts::getInt).limit(parts.get()).toList());
+        format, version, residualVersions, parts.hasRemaining() ? parts.getLong() : 0);
   }
 
   String getFormat() {
@@ -49,6 +66,10 @@ final class VersionGroup {
 
   List<Integer> getResidualVersions() {
     return residualVersions;
+  }
+
+  long getGeneration() {
+    return generation;
   }
 
   boolean hasVersions(int otherVersion, List<Integer> otherResidualVersions) {

@@ -7,13 +7,16 @@ import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.store.replicated.protocol.FormatGenerations;
 import io.phasegate.store.replicated.protocol.PackedRecords;
 import io.phasegate.store.replicated.storage.Mutation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -28,6 +31,8 @@ public final class VersionedRecords {
   private final ShardState state;
   private final List<GroupRecords> openGroups = new ArrayList<>();
   private final List<LocatorSpan> changedSpans = new ArrayList<>();
+  private final Map<String, FormatGenerations> changedGenerations = new TreeMap<>();
+  private boolean regrouped;
 
   VersionedRecords(ShardTransaction transaction, ShardState state) {
     this.transaction = transaction;
@@ -68,13 +73,13 @@ public final class VersionedRecords {
 
   /** Stores a record at a non-empty {@code locator} that the caller knows to have none. */
   public void insert(String format, ByteString locator, long revision, Envelope envelope) {
-    openGroup(format, envelope).insert(createRecord(locator, revision, envelope));
+    openWriteGroup(format, envelope).insert(createRecord(locator, revision, envelope));
     changedSpans.add(new LocatorSpan(format, locator, locator));
   }
 
   /** Like {@link #insert}, with no lookup, for a {@code locator} that has never had a record. */
   public void append(String format, ByteString locator, long revision, Envelope envelope) {
-    openGroup(format, envelope).append(createRecord(locator, revision, envelope));
+    openWriteGroup(format, envelope).append(createRecord(locator, revision, envelope));
     changedSpans.add(new LocatorSpan(format, locator, locator));
   }
 
@@ -83,13 +88,15 @@ public final class VersionedRecords {
    * The transaction must not access them afterwards.
    */
   void insertAll(String format, PackedRecords packed) {
-    openGroup(format, packed).insertAll(packed);
+    openWriteGroup(format, packed).insertAll(packed);
     changedSpans.add(LocatorSpan.fromRecords(format, packed));
   }
 
   /** Deletes {@code record}, which the caller has read and not changed since. */
   public void delete(String format, ScannedRecord record) {
-    openGroup(format, record.getEnvelope()).delete(record.getLocator());
+    GroupRecords group = openGroupOf(format, record);
+    group.delete(record.getLocator());
+    hideStagedRecord(group.getGroup(), record.getLocator());
     changedSpans.add(new LocatorSpan(format, record.getLocator(), record.getLocator()));
   }
 
@@ -106,7 +113,10 @@ public final class VersionedRecords {
             Collections.max(locators, LocatorSpan.ORDER));
     List<ByteString> deleted = new ArrayList<>();
     for (VersionGroup group : state.getGroupCounts().getGroups(format)) {
-      deleted.addAll(openGroup(group).deleteAll(span, locators));
+      for (ByteString locator : openGroup(group).deleteAll(span, locators)) {
+        hideStagedRecord(group, locator);
+        deleted.add(locator);
+      }
     }
     changedSpans.add(span);
     return deleted;
@@ -120,13 +130,15 @@ public final class VersionedRecords {
   /** Replaces {@code record}, which the caller has read and not changed since. */
   public void replace(String format, ScannedRecord record, long revision, Envelope envelope) {
     ByteString locator = record.getLocator();
-    GroupRecords source = openGroup(format, record.getEnvelope());
-    GroupRecords target = openGroup(format, envelope);
-    if (source.equals(target)) {
-      target.replace(createRecord(locator, revision, envelope));
+    GroupRecords source = openGroupOf(format, record);
+    VersionGroup group = source.getGroup();
+    if (group.hasVersions(envelope.getVersion(), ExemptMessages.listResidualVersions(envelope))
+        && !getGenerations(format).isFrozen(group)) {
+      source.replace(createRecord(locator, revision, envelope));
     } else {
       source.deleteMovedRecord(locator);
-      target.insert(createRecord(locator, revision, envelope));
+      hideStagedRecord(group, locator);
+      openWriteGroup(format, envelope).insert(createRecord(locator, revision, envelope));
     }
     changedSpans.add(new LocatorSpan(format, locator, locator));
   }
@@ -141,18 +153,19 @@ public final class VersionedRecords {
 
   /**
    * Replaces records with no lookup, as the transaction's only change of records. {@code sources}
-   * must count all the records that their version groups have in {@code span}.
+   * must count all the records that their version groups have in {@code span}, and none of those
+   * may be frozen.
    */
   void replaceSpan(LocatorSpan span, List<PackedRecords> sources, List<PackedRecords> targets) {
     // A group can be both a source and a target, so every deletion precedes every insertion.
     List<GroupRecords> sourceGroups = new ArrayList<>();
     for (PackedRecords source : sources) {
-      GroupRecords group = openGroup(span.format(), source);
+      GroupRecords group = openGroup(VersionGroup.fromSource(span.format(), source));
       group.deleteSpan(span, source.getRecordCount());
       sourceGroups.add(group);
     }
     for (PackedRecords target : targets) {
-      GroupRecords group = openGroup(span.format(), target);
+      GroupRecords group = openWriteGroup(span.format(), target);
       if (sourceGroups.contains(group)) {
         group.insertAll(target);
       } else {
@@ -162,9 +175,44 @@ public final class VersionedRecords {
     changedSpans.add(span);
   }
 
+  /** Returns the format's generations, with this transaction's changes. */
+  GroupGenerations getGenerations(String format) {
+    return new GroupGenerations(
+        format,
+        changedGenerations.getOrDefault(format, state.getGenerations().getGenerations(format)));
+  }
+
+  void setGenerations(String format, FormatGenerations generations) {
+    changedGenerations.put(format, generations);
+  }
+
+  /**
+   * Deletes the frozen groups, and shows the staged group with their count. It must have a record
+   * for each frozen one, and the transaction must not have changed those.
+   */
+  void swapStagedGroup(GroupGenerations generations) {
+    GroupCounts counts = state.getGroupCounts();
+    long recordCount = generations.countFrozenRecords(counts);
+    for (VersionGroup group : generations.listFrozenGroups(counts)) {
+      openGroup(group).adjustCount(-counts.getCount(group));
+    }
+    openGroup(generations.createStagedGroup()).adjustCount(recordCount);
+    regrouped = true;
+  }
+
   /** Publishes the changes to the shard's cached state, and emits the mutations of the counts. */
   void commitChanges(Consumer<Mutation> output) {
-    openGroups.forEach(group -> group.commitCount(state.getGroupCounts(), output));
+    for (GroupRecords open : openGroups) {
+      VersionGroup group = open.getGroup();
+      open.commitCount(
+          state.getGroupCounts(), getGenerations(group.getFormat()).isWriteGroup(group), output);
+    }
+    changedGenerations.forEach(
+        (format, generations) ->
+            output.accept(state.getGenerations().replaceGenerations(format, generations)));
+    if (regrouped) {
+      state.getRecentChanges().recordUnknownChanges(transaction.getCommandSequence());
+    }
     state.getRecentChanges().recordChanges(transaction.getCommandSequence(), changedSpans);
   }
 
@@ -180,22 +228,68 @@ public final class VersionedRecords {
     return Optional.empty();
   }
 
-  private GroupRecords openGroup(String format, PackedRecords packed) {
-    return openGroup(format, packed.getVersion(), packed.getResidualVersionsList());
+  /**
+   * Hides the staged copy of a record that leaves {@code group}, also if none exists yet: a worker
+   * that scanned the record can stage it at any later time.
+   */
+  private void hideStagedRecord(VersionGroup group, ByteString locator) {
+    GroupGenerations generations = getGenerations(group.getFormat());
+    if (generations.isFrozen(group)) {
+      transaction.put(
+          generations.createStagedGroup().getRecordKeys().createKey(locator),
+          RecordValues.TOMBSTONE);
+    }
   }
 
-  private GroupRecords openGroup(String format, Envelope envelope) {
-    return openGroup(format, envelope.getVersion(), ExemptMessages.listResidualVersions(envelope));
-  }
-
-  private GroupRecords openGroup(String format, int version, List<Integer> residualVersions) {
+  /**
+   * Returns the group of an existing record. Only several generations of its versions need a
+   * lookup.
+   */
+  private GroupRecords openGroupOf(String format, ScannedRecord record) {
+    state.getGroupCounts().getGroups(format).forEach(this::openGroup);
+    int version = record.getEnvelope().getVersion();
+    List<Integer> residualVersions = ExemptMessages.listResidualVersions(record.getEnvelope());
+    List<GroupRecords> candidates = new ArrayList<>();
     for (GroupRecords open : openGroups) {
       if (open.getGroup().hasVersions(version, residualVersions)
+          && open.getGroup().getFormat().equals(format)) {
+        candidates.add(open);
+      }
+    }
+    if (candidates.size() == 1) {
+      return candidates.get(0);
+    }
+    ByteString locator = record.getLocator();
+    return candidates.stream()
+        .filter(group -> group.findByKey(locator).isPresent())
+        .findFirst()
+        .or(
+            () ->
+                candidates.stream()
+                    .filter(group -> group.findInPages(locator).isPresent())
+                    .findFirst())
+        .orElseThrow();
+  }
+
+  private GroupRecords openWriteGroup(String format, PackedRecords packed) {
+    return openWriteGroup(format, packed.getVersion(), packed.getResidualVersionsList());
+  }
+
+  private GroupRecords openWriteGroup(String format, Envelope envelope) {
+    return openWriteGroup(
+        format, envelope.getVersion(), ExemptMessages.listResidualVersions(envelope));
+  }
+
+  private GroupRecords openWriteGroup(String format, int version, List<Integer> residualVersions) {
+    long generation = getGenerations(format).getWriteGeneration(version, residualVersions);
+    for (GroupRecords open : openGroups) {
+      if (open.getGroup().hasVersions(version, residualVersions)
+          && open.getGroup().getGeneration() == generation
           && open.getGroup().getFormat().equals(format)) {
         return open;
       }
     }
-    return openGroup(new VersionGroup(format, version, residualVersions));
+    return openGroup(new VersionGroup(format, version, residualVersions, generation));
   }
 
   private GroupRecords openGroup(VersionGroup group) {

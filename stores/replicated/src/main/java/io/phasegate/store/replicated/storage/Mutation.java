@@ -14,8 +14,14 @@ public sealed interface Mutation {
 
   /**
    * Deletes the keys from {@code key} to below {@code end}, at a cost independent of their number.
+   *
+   * @param compacts whether to release their disk space without waiting for later writes
    */
-  record DeleteRange(byte[] key, byte[] end) implements Mutation {
+  record DeleteRange(byte[] key, byte[] end, boolean compacts) implements Mutation {
+    public DeleteRange(byte[] key, byte[] end) {
+      this(key, end, /* compacts= */ false);
+    }
+
     public boolean containsKey(byte[] otherKey) {
       return Arrays.compareUnsigned(key, otherKey) <= 0
           && Arrays.compareUnsigned(otherKey, end) < 0;

@@ -14,6 +14,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -54,6 +58,17 @@ public final class RocksEngine implements StorageEngine {
   private final BloomFilter filter;
   private final SstFileManager fileManager;
   private final FlushThreadPool flushThreads;
+
+  /** Its one thread exists only while it has work, so the engine need not close it. */
+  private final Executor compactionExecutor =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          task -> new Thread(task, "range-compaction"));
+
   private final DBOptions options;
   private final ColumnFamilyOptions defaultFamily;
   private final ColumnFamilyOptions bulkFamily;
@@ -128,6 +143,7 @@ public final class RocksEngine implements StorageEngine {
             directory,
             options,
             flushThreads,
+            compactionExecutor,
             List.of(
                 new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, defaultFamily),
                 new ColumnFamilyDescriptor("bulk".getBytes(UTF_8), bulkFamily)));

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -43,6 +44,8 @@ final class RocksStorage implements KeyValueStorage {
   private final Path directory;
   private final DBOptions options;
   private final FlushThreadPool flushThreads;
+  private final Executor compactionExecutor;
+  private final RangeCompaction rangeCompaction = new RangeCompaction();
   private final List<ColumnFamilyDescriptor> familyDescriptors;
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
@@ -64,12 +67,14 @@ final class RocksStorage implements KeyValueStorage {
       Path directory,
       DBOptions options,
       FlushThreadPool flushThreads,
+      Executor compactionExecutor,
       List<ColumnFamilyDescriptor> familyDescriptors) {
     this.familyDescriptors = familyDescriptors;
     this.disk = disk;
     this.directory = directory;
     this.options = options;
     this.flushThreads = flushThreads;
+    this.compactionExecutor = compactionExecutor;
     disk.deleteRecursively(getSiblingDirectory("replaced"));
     this.database = openDatabase();
   }
@@ -110,6 +115,22 @@ final class RocksStorage implements KeyValueStorage {
     flushThreads.resizeForBacklog();
     if (mutations.stream().anyMatch(mutation -> KeyValueStorage.isBulkKey(mutation.key()))) {
       bulkCursors.discardCursors();
+    }
+    for (Mutation mutation : mutations) {
+      if (mutation instanceof Mutation.DeleteRange range && range.compacts()) {
+        compactionExecutor.execute(() -> compactRange(range));
+      }
+    }
+  }
+
+  private void compactRange(Mutation.DeleteRange range) {
+    long stamp = handleLock.readLock();
+    try {
+      if (database != null) {
+        rangeCompaction.compactRange(database, getFamily(range.key()), range);
+      }
+    } finally {
+      handleLock.unlockRead(stamp);
     }
   }
 
@@ -188,6 +209,7 @@ final class RocksStorage implements KeyValueStorage {
   public void close() {
     closeDatabase();
     writeOptions.close();
+    rangeCompaction.close();
   }
 
   private RocksDB openDatabase() {
@@ -214,8 +236,10 @@ final class RocksStorage implements KeyValueStorage {
   }
 
   private void closeDatabase() {
+    rangeCompaction.setCanceled(true);
     long stamp = handleLock.writeLock();
     try {
+      rangeCompaction.setCanceled(false);
       bulkCursors.discardCursors();
       openCursors.forEach(RocksCursor::close);
       if (database != null) {

@@ -1,0 +1,103 @@
+package io.phasegate.client.backfill;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.Limits;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.store.StagingRules;
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.ConvertedRecord;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.RangeLease;
+import io.phasegate.protocol.ScanResponse;
+import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.protocol.StagingTarget;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes the conversions of frozen records to a shard's staged copy. Thread-safe. */
+final class StagingWork implements LeaseWork {
+  private final ShardAccess shard;
+  private final Format<?> format;
+  private final StagingTarget target;
+  private final FormatState contractedState;
+
+  StagingWork(ShardAccess shard, Format<?> format, RangeLease lease) {
+    int version = StagingRules.getTargetVersion(lease.getStagingTarget());
+    this.shard = shard;
+    this.format = format;
+    // The shard compares these with its own, so they must not be the lease's.
+    this.target =
+        StagingRules.findEquivalentTarget(
+                lease.getStagingTarget(), format.getCapability().getVersionsList())
+            .orElseThrow(
+                () ->
+                    new PhasegateException(
+                        ErrorCode.FAILED_PRECONDITION,
+                        "this build lacks the staged converters to version=%d of format=%s"
+                            .formatted(version, format.getName())));
+    this.contractedState =
+        FormatState.newBuilder().addLiveVersions(version).setWriteVersion(version).build();
+  }
+
+  @Override
+  public CompletableFuture<ScanResponse> scanRecords(
+      ByteString start, ByteString end, int maxBytes) {
+    return shard.scanRecords(start, end, maxBytes);
+  }
+
+  @Override
+  public BatchConversion createConversion(ScanResponse scan) {
+    return new BatchConversion(
+        record -> format.convertForStaging(record.getEnvelope(), contractedState),
+        shard.listUnquarantinedRecords(scan));
+  }
+
+  /** Also writes a scan with no record, which marks its range as staged. */
+  @Override
+  public CompletableFuture<BatchResult> writeBatch(
+      ScanResponse scan, BatchConversion.Result batch) {
+    BatchResult failures = BatchResult.ofFailures(batch.failures());
+    if (scan.getScanToken().isEmpty()
+        || (batch.records().isEmpty() && scan.getRecordsCount() > 0)) {
+      return CompletableFuture.completedFuture(failures);
+    }
+    return writeRecords(scan, batch.records()).thenApply(failures::combineWith);
+  }
+
+  /** Halves {@code records} if conversion has made them too large for one request. */
+  private CompletableFuture<BatchResult> writeRecords(
+      ScanResponse scan, List<ConvertedRecord> records) {
+    if (records.stream().mapToLong(ConvertedRecord::getSerializedSize).sum()
+        > Limits.MAX_BATCH_BYTES / 2) {
+      int middle = records.size() / 2;
+      return writeRecords(scan, records.subList(0, middle))
+          .thenCompose(
+              first ->
+                  writeRecords(scan, records.subList(middle, records.size()))
+                      .thenApply(first::combineWith));
+    }
+    ConvertRequest.Builder request =
+        ConvertRequest.newBuilder().setScanToken(scan.getScanToken()).setStagingTarget(target);
+    int index = 0;
+    for (ScannedRecord scanned : scan.getRecordsList()) {
+      boolean isConverted =
+          records.size() == scan.getRecordsCount()
+              || (index < records.size()
+                  && records.get(index).getLocator().equals(scanned.getLocator()));
+      request.addRecords(isConverted ? records.get(index++) : describeUnstagedRecord(scanned));
+    }
+    return shard
+        .sendRequest(request.build())
+        .thenApply(response -> new BatchResult(response, List.of()));
+  }
+
+  private static ConvertedRecord describeUnstagedRecord(ScannedRecord record) {
+    return ConvertedRecord.newBuilder()
+        .setLocator(record.getLocator())
+        .setExpectedRevision(record.getRevision())
+        .setExpectedVersion(record.getEnvelope().getVersion())
+        .build();
+  }
+}
