@@ -61,6 +61,10 @@ class SafeguardTest {
                 "recordCounts",
                 "$4 = io.phasegate.protocol.VersionCounts.newBuilder($4).clearRecordCounts().build();")),
         describeSafeguard(
+            "tombstone in the staged copy",
+            Property.P2,
+            new MethodPatch("store.replicated.VersionedRecords", "hideStagedRecord", "return;")),
+        describeSafeguard(
             "inbox marker",
             Property.P3,
             new MethodPatch("store.table.Inbox", "addMarker", "return;")),
