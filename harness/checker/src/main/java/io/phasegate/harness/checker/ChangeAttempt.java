@@ -2,6 +2,7 @@ package io.phasegate.harness.checker;
 
 import io.phasegate.harness.checker.HostReport.Admission;
 import io.phasegate.harness.checker.HostReport.EpochSummary;
+import io.phasegate.harness.checker.HostReport.StagedBatches;
 import io.phasegate.harness.checker.Report.ChangeOutcome;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.history.Event.CommandKind;
@@ -21,6 +22,7 @@ final class ChangeAttempt {
   private final List<Event.CommandIssued> commands;
   private final List<Event.PhaseObserved> phases;
   private final List<EpochSummary> epochs = new ArrayList<>();
+  private final List<EpochSummary> allEpochs;
   private final long rollbackMicros;
   private final long revertWindowMicros;
   private final ChangeOutcome outcome;
@@ -39,6 +41,7 @@ final class ChangeAttempt {
             .mapToLong(Event.RevertWindowRequested::durationMicros)
             .findFirst()
             .orElse(0);
+    this.allEpochs = allEpochs;
     commands =
         timeline.getEvents(Event.CommandIssued.class).stream()
             .filter(command -> command.format().equals(start.format()))
@@ -103,6 +106,18 @@ final class ChangeAttempt {
     return attempts;
   }
 
+  /** Returns the batches that were staged before the switch, which count as conversion. */
+  Optional<StagedBatches> findEarlyStaging() {
+    long switchEpoch = findSwitch().map(EpochSummary::epoch).orElse(NEVER);
+    return allEpochs.stream()
+        .filter(epoch -> epoch.epoch() < switchEpoch)
+        .flatMap(epoch -> Optional.ofNullable(epoch.stagedBatches().get(start.format())).stream())
+        .filter(
+            batches ->
+                start.timeMicros() <= batches.lastMicros() && batches.firstMicros() < endMicros)
+        .reduce(StagedBatches::mergeWith);
+  }
+
   /** Returns when every writer had switched and no operator held the backfill. */
   long getConversionStartMicros() {
     long switchedMicros = getSwitchedMicros();
@@ -156,14 +171,20 @@ final class ChangeAttempt {
         start.version(),
         outcome,
         switchDelayMillis,
-        conversionMillis,
-        countConvertedRecords(),
+        addEarlyStagingTime(conversionMillis),
+        countConvertedRecords() + findEarlyStaging().map(StagedBatches::recordCount).orElse(0L),
         contractMillis,
-        waitMillis,
+        addEarlyStagingTime(waitMillis),
         waitMillis,
         outcome == ChangeOutcome.ROLLED_BACK
             ? computeMillis(rollbackMicros, findReadmissionMicros(admissions))
             : null);
+  }
+
+  private @Nullable Double addEarlyStagingTime(@Nullable Double millis) {
+    long stagingMicros =
+        findEarlyStaging().map(batches -> batches.lastMicros() - batches.firstMicros()).orElse(0L);
+    return millis == null ? null : (Math.round(millis * 1e3) + stagingMicros) / 1e3;
   }
 
   /** Returns when an old build was admitted or, if none tried, when the rollback was complete. */
@@ -192,7 +213,12 @@ final class ChangeAttempt {
             .orElse(NEVER);
     return epochs.stream()
         .filter(epoch -> firstEpoch <= epoch.epoch() && epoch.epoch() < limitEpoch)
-        .mapToLong(epoch -> epoch.convertedCounts().getOrDefault(start.format(), 0L))
+        .mapToLong(
+            epoch ->
+                epoch.convertedCounts().getOrDefault(start.format(), 0L)
+                    + Optional.ofNullable(epoch.stagedBatches().get(start.format()))
+                        .map(StagedBatches::recordCount)
+                        .orElse(0L))
         .sum();
   }
 

@@ -1,7 +1,6 @@
 package io.phasegate.harness.checker;
 
 import io.phasegate.harness.history.Event;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,14 +12,22 @@ final class ConversionCpu {
   private final Map<Long, Long> intervals = new TreeMap<>();
 
   ConversionCpu(List<ChangeAttempt> attempts) {
+    NavigableMap<Long, Long> overlapping = new TreeMap<>();
+    for (ChangeAttempt attempt : attempts) {
+      attempt
+          .findEarlyStaging()
+          .ifPresent(
+              batches -> overlapping.merge(batches.firstMicros(), batches.lastMicros(), Math::max));
+      if (attempt.getConversionEndMicros() != ChangeAttempt.NEVER) {
+        overlapping.merge(
+            attempt.getConversionStartMicros(), attempt.getConversionEndMicros(), Math::max);
+      }
+    }
     long coveredMicros = 0;
-    for (ChangeAttempt attempt :
-        attempts.stream()
-            .sorted(Comparator.comparingLong(ChangeAttempt::getConversionStartMicros))
-            .toList()) {
-      long startMicros = Math.max(coveredMicros, attempt.getConversionStartMicros());
-      long endMicros = attempt.getConversionEndMicros();
-      if (startMicros < endMicros && endMicros != ChangeAttempt.NEVER) {
+    for (Map.Entry<Long, Long> interval : overlapping.entrySet()) {
+      long startMicros = Math.max(coveredMicros, interval.getKey());
+      long endMicros = interval.getValue();
+      if (startMicros < endMicros) {
         intervals.put(startMicros, endMicros);
         coveredMicros = endMicros;
       }

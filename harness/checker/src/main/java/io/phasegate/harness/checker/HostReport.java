@@ -28,7 +28,8 @@ public record HostReport(
    * @param lastAdoptedMicros when the last healthy session stopped using lower epochs
    * @param lastIncapableExitMicros when the last session that lacks a codec for it ended, or 0
    * @param convertedCounts format to the number of records that backfill batches of this epoch
-   *     converted
+   *     converted in place
+   * @param stagedBatches by format
    */
   public record EpochSummary(
       long epoch,
@@ -36,17 +37,32 @@ public record HostReport(
       long firstAdoptedMicros,
       long lastAdoptedMicros,
       long lastIncapableExitMicros,
-      Map<String, Long> convertedCounts) {
+      Map<String, Long> convertedCounts,
+      Map<String, StagedBatches> stagedBatches) {
     EpochSummary mergeWith(EpochSummary other) {
       Map<String, Long> counts = new HashMap<>(convertedCounts);
       other.convertedCounts.forEach((format, count) -> counts.merge(format, count, Long::sum));
+      Map<String, StagedBatches> batches = new HashMap<>(stagedBatches);
+      other.stagedBatches.forEach(
+          (format, staged) -> batches.merge(format, staged, StagedBatches::mergeWith));
       return new EpochSummary(
           epoch,
           formats,
           Math.min(firstAdoptedMicros, other.firstAdoptedMicros),
           Math.max(lastAdoptedMicros, other.lastAdoptedMicros),
           Math.max(lastIncapableExitMicros, other.lastIncapableExitMicros),
-          counts);
+          counts,
+          batches);
+    }
+  }
+
+  /** The number of records that some batches staged, and when the first and the last one ended. */
+  public record StagedBatches(long recordCount, long firstMicros, long lastMicros) {
+    StagedBatches mergeWith(StagedBatches other) {
+      return new StagedBatches(
+          recordCount + other.recordCount,
+          Math.min(firstMicros, other.firstMicros),
+          Math.max(lastMicros, other.lastMicros));
     }
   }
 

@@ -14,6 +14,7 @@ final class ProcessScan {
   final Map<Long, Session> sessions = new HashMap<>();
   final List<KeyPartitionCheck.DatasetEntry> datasetEntries = new ArrayList<>();
   final Map<Long, Map<String, Long>> convertedCountsByEpoch = new HashMap<>();
+  final Map<Long, Map<String, HostReport.StagedBatches>> stagedBatchesByEpoch = new HashMap<>();
   final LatencyStatistics latencies = new LatencyStatistics();
   final HitRatioStatistics hitRatios = new HitRatioStatistics();
 
@@ -68,6 +69,14 @@ final class ProcessScan {
           convertedCountsByEpoch
               .computeIfAbsent(entry.getEpoch(), unused -> new HashMap<>())
               .merge(process.getDataset(entry).format(), entry.getKey(), Long::sum);
+      case STAGE ->
+          stagedBatchesByEpoch
+              .computeIfAbsent(entry.getEpoch(), unused -> new HashMap<>())
+              .merge(
+                  process.getDataset(entry).format(),
+                  new HostReport.StagedBatches(
+                      entry.getKey(), entry.getCompletedMicros(), entry.getCompletedMicros()),
+                  HostReport.StagedBatches::mergeWith);
       default -> {
         if (KeyPartitionCheck.WRITES.contains(entry.getOperation())) {
           groupWriteCount += Integer.bitCount(entry.getGroupMask());

@@ -117,7 +117,13 @@ final class SessionCheck {
       }
     }
     Map<String, Long> convertedCounts = new HashMap<>();
+    Map<String, HostReport.StagedBatches> stagedBatches = new HashMap<>();
     for (ProcessScan scan : scans) {
+      scan.stagedBatchesByEpoch
+          .getOrDefault(state.epoch(), Map.of())
+          .forEach(
+              (format, batches) ->
+                  stagedBatches.merge(format, batches, HostReport.StagedBatches::mergeWith));
       scan.convertedCountsByEpoch
           .getOrDefault(state.epoch(), Map.of())
           .forEach((format, count) -> convertedCounts.merge(format, count, Long::sum));
@@ -128,7 +134,8 @@ final class SessionCheck {
         state.timeMicros(),
         lastAdoptedMicros,
         lastIncapableExitMicros,
-        convertedCounts);
+        convertedCounts,
+        stagedBatches);
   }
 
   /** Returns when {@code session} stopped being live, or 0 after reporting that it still was. */

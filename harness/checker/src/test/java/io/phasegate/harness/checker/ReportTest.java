@@ -2,6 +2,7 @@ package io.phasegate.harness.checker;
 
 import static io.phasegate.harness.history.Operation.CACHED_READ;
 import static io.phasegate.harness.history.Operation.CONVERT;
+import static io.phasegate.harness.history.Operation.STAGE;
 import static io.phasegate.harness.history.WriteIds.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -56,6 +57,21 @@ class ReportTest extends CheckerTestBase {
     run.logRevertWindow(1_000, 50);
 
     assertThat(run.assertNoViolation().changes().get(0).switchDelayMillis()).isEqualTo(30.0);
+  }
+
+  @Test
+  void countsStagingBeforeSwitchInUpgradeTimeButNotInWaitAfterRollout() throws IOException {
+    recordSwitch();
+    newProcess.setKey(600).recordSuccess(STAGE, 0, 1_100, 1_100).setEpoch(1);
+    newProcess.setKey(300).recordSuccess(STAGE, 0, 1_600, 1_600).setEpoch(1);
+    newProcess.setKey(100).recordSuccess(STAGE, 0, 3_000, 3_000).setEpoch(3);
+    run.logPhase(7_000, "MIGRATED", 3);
+    run.logState(7_010, 4, 2, List.of(2));
+    run.logPhase(7_030, "STABLE", 4);
+
+    Report.Change change = run.assertNoViolation().changes().get(0);
+    assertThat(change.convertedRecordCount()).isEqualTo(1_000);
+    assertThat(change.upgradeMillis() - change.waitAfterRolloutMillis()).isEqualTo(500);
   }
 
   @Test

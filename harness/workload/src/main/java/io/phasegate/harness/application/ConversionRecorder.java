@@ -75,7 +75,8 @@ record ConversionRecorder(FencedStore store, List<RecordedDataset<?>> datasets)
                 .count());
     for (RecordedDataset<?> dataset : datasets) {
       if (dataset.definition.format().getName().equals(request.getFormat())) {
-        HistoryEntry entry = dataset.beginEntry(Operation.CONVERT, convertedCount, WriteIds.ABSENT);
+        Operation operation = request.hasStagingTarget() ? Operation.STAGE : Operation.CONVERT;
+        HistoryEntry entry = dataset.beginEntry(operation, convertedCount, WriteIds.ABSENT);
         entry.setEpoch(request.getHeader().getEpoch());
         dataset.completeEntry(entry, null);
         return;

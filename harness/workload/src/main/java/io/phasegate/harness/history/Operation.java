@@ -23,6 +23,8 @@ public enum Operation {
   LOAD,
   /** A backfill batch. The entry's key is the number of converted records. */
   CONVERT,
+  /** Like {@link #CONVERT}, for a batch of a staged copy. */
+  STAGE,
   /** A queue was emptied, except for as many dead letters as the entry's value. */
   DRAIN,
   /** A read of how often a message's effect was applied, which is the entry's value. */

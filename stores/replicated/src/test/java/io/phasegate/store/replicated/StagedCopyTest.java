@@ -120,7 +120,9 @@ class StagedCopyTest {
 
     sealVersion(TARGET);
 
-assertThat(shard.applyBatch(delayed.toBuilder().setHeader(shard.createHeader()).build())).isZero(); assertConverted(TARGET);
+    assertThat(shard.applyBatch(delayed.toBuilder().setHeader(shard.createHeader()).build()))
+        .isZero();
+    assertConverted(TARGET);
   }
 
   @Test
