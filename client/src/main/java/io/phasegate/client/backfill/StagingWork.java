@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
+import io.phasegate.core.store.ScannedPages;
 import io.phasegate.core.store.StagingRules;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.RangeLease;
+import io.phasegate.protocol.RecordPage;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.StagingTarget;
@@ -44,7 +46,7 @@ final class StagingWork implements LeaseWork {
   @Override
   public CompletableFuture<ScanResponse> scanRecords(
       ByteString start, ByteString end, int maxBytes) {
-    return shard.scanRecords(start, end, maxBytes);
+    return shard.scanRecords(start, end, maxBytes).thenApply(ScannedPages::parsePages);
   }
 
   @Override
@@ -69,8 +71,8 @@ final class StagingWork implements LeaseWork {
   /** Halves {@code records} if conversion has made them too large for one request. */
   private CompletableFuture<BatchResult> writeRecords(
       ScanResponse scan, List<ConvertedRecord> records) {
-    if (records.stream().mapToLong(ConvertedRecord::getSerializedSize).sum()
-        > Limits.MAX_BATCH_BYTES / 2) {
+    if (records.stream().mapToLong(record -> record.getEnvelope().getSerializedSize()).sum()
+        > Limits.MAX_BATCH_BYTES / 4) {
       int middle = records.size() / 2;
       return writeRecords(scan, records.subList(0, middle))
           .thenCompose(
@@ -78,26 +80,26 @@ final class StagingWork implements LeaseWork {
                   writeRecords(scan, records.subList(middle, records.size()))
                       .thenApply(first::combineWith));
     }
-    ConvertRequest.Builder request =
-        ConvertRequest.newBuilder().setScanToken(scan.getScanToken()).setStagingTarget(target);
+    RecordPage.Builder page = RecordPage.newBuilder();
     int index = 0;
     for (ScannedRecord scanned : scan.getRecordsList()) {
-      boolean isConverted =
-          records.size() == scan.getRecordsCount()
-              || (index < records.size()
-                  && records.get(index).getLocator().equals(scanned.getLocator()));
-      request.addRecords(isConverted ? records.get(index++) : describeUnstagedRecord(scanned));
+      ScannedRecord.Builder record =
+          ScannedRecord.newBuilder()
+              .setLocator(scanned.getLocator())
+              .setRevision(scanned.getRevision());
+      if (records.size() == scan.getRecordsCount()
+          || (index < records.size()
+              && records.get(index).getLocator().equals(scanned.getLocator()))) {
+        record.setEnvelope(records.get(index++).getEnvelope());
+      }
+      page.addRecords(record.build());
     }
-    return shard
-        .sendRequest(request.build())
-        .thenApply(response -> new BatchResult(response, List.of()));
-  }
-
-  private static ConvertedRecord describeUnstagedRecord(ScannedRecord record) {
-    return ConvertedRecord.newBuilder()
-        .setLocator(record.getLocator())
-        .setExpectedRevision(record.getRevision())
-        .setExpectedVersion(record.getEnvelope().getVersion())
-        .build();
+    ConvertRequest request =
+        ConvertRequest.newBuilder()
+            .setScanToken(scan.getScanToken())
+            .setStagingTarget(target)
+            .setStagedRecords(page.build().toByteString())
+            .build();
+    return shard.sendRequest(request).thenApply(response -> new BatchResult(response, List.of()));
   }
 }

@@ -68,11 +68,14 @@ record ConversionRecorder(FencedStore store, List<RecordedDataset<?>> datasets)
   private void recordBatch(ConvertRequest request, ConvertResponse response) {
     // The removal of a contracted version's residuals keeps a record's version.
     long convertedCount =
-        Math.min(
-            response.getConvertedCount(),
-            request.getRecordsList().stream()
-                .filter(record -> record.getExpectedVersion() != record.getEnvelope().getVersion())
-                .count());
+        request.hasStagingTarget()
+            ? response.getConvertedCount()
+            : Math.min(
+                response.getConvertedCount(),
+                request.getRecordsList().stream()
+                    .filter(
+                        record -> record.getExpectedVersion() != record.getEnvelope().getVersion())
+                    .count());
     for (RecordedDataset<?> dataset : datasets) {
       if (dataset.definition.format().getName().equals(request.getFormat())) {
         Operation operation = request.hasStagingTarget() ? Operation.STAGE : Operation.CONVERT;

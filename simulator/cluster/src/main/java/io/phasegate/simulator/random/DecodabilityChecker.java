@@ -1,6 +1,7 @@
 package io.phasegate.simulator.random;
 
 import com.google.protobuf.MessageLite;
+import io.phasegate.core.store.ScannedPages;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.Envelope;
@@ -49,7 +50,9 @@ record DecodabilityChecker(RunContext run, FleetObserver fleet) implements Check
     } else if (response instanceof ReceiveResponse receive) {
       return receive.getMessagesList().stream().map(ReceivedMessage::getEnvelope).toList();
     } else if (response instanceof ScanResponse scan) {
-      return scan.getRecordsList().stream().map(ScannedRecord::getEnvelope).toList();
+      return ScannedPages.parsePages(scan).getRecordsList().stream()
+          .map(ScannedRecord::getEnvelope)
+          .toList();
     }
     return List.of();
   }

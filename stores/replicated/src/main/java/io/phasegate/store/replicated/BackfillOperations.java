@@ -8,11 +8,13 @@ import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.RecordSelection;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
+import io.phasegate.protocol.ScannedPage;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.SplitRangeResponse;
 import io.phasegate.protocol.VersionCounts;
 import io.phasegate.store.replicated.protocol.FormatGenerations;
+import io.phasegate.store.replicated.protocol.PackedRecords;
 import io.phasegate.store.replicated.protocol.ScanSummary;
 import io.phasegate.store.replicated.protocol.StagedCopy;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
@@ -86,8 +88,12 @@ final class BackfillOperations {
       try (cursor) {
         List<ScannedRecord> records =
             cursor.readBatch(request.getMaxBytes(), isRollback ? SCATTERED_RECORD_COST_BYTES : 0);
-        summary.addAllSources(cursor.describeConsumedRecords());
-        return createResponse(request, records, cursor.getNextLocator(), summary.build());
+        summary.addAllSources(listReadableSources(request, cursor));
+        return ScanResponse.newBuilder()
+            .addAllRecords(records)
+            .setNextStart(cursor.getNextLocator())
+            .setScanToken(ScanToken.create(summary.build(), request, records))
+            .build();
       }
     };
   }
@@ -109,31 +115,32 @@ final class BackfillOperations {
     RecordCursor cursor = new RecordCursor(transaction, frozenGroups, gap);
     return () -> {
       try (cursor) {
-        List<ScannedRecord> records = cursor.readBatch(request.getMaxBytes());
+        List<ScannedPage> pages = cursor.readPages(request.getMaxBytes());
         ByteString end = cursor.hasNext() ? cursor.getNextLocator() : gap.getEnd();
-        summary.setStagedGeneration(copy.getGeneration()).setRange(gap.toBuilder().setEnd(end));
-        return createResponse(
-            request,
-            records,
-            end.equals(request.getRange().getEnd()) ? ByteString.EMPTY : end,
-            summary.build());
+        summary
+            .setStagedGeneration(copy.getGeneration())
+            .setRange(gap.toBuilder().setEnd(end))
+            .setRecordCount(
+                listReadableSources(request, cursor).stream()
+                    .mapToInt(PackedRecords::getRecordCount)
+                    .sum());
+        return ScanResponse.newBuilder()
+            .addAllPages(pages)
+            .setNextStart(end.equals(request.getRange().getEnd()) ? ByteString.EMPTY : end)
+            .setScanToken(ScanToken.create(summary.build(), request, List.of()))
+            .build();
       }
     };
   }
 
-  private static ScanResponse createResponse(
-      ScanRequest request, List<ScannedRecord> records, ByteString nextStart, ScanSummary summary) {
-    for (ScannedRecord record : records) {
+  /** Throws unless the caller decodes each record that {@code cursor} has consumed. */
+  private static List<PackedRecords> listReadableSources(ScanRequest request, RecordCursor cursor) {
+    List<PackedRecords> sources = cursor.describeConsumedRecords();
+    for (PackedRecords source : sources) {
       FenceRules.checkReadable(
-          request.getFormat(),
-          record.getEnvelope().getVersion(),
-          request.getReadableVersionsList());
+          request.getFormat(), source.getVersion(), request.getReadableVersionsList());
     }
-    return ScanResponse.newBuilder()
-        .addAllRecords(records)
-        .setNextStart(nextStart)
-        .setScanToken(ScanToken.create(summary, request, records))
-        .build();
+    return sources;
   }
 
   private static List<VersionGroup> selectGroups(

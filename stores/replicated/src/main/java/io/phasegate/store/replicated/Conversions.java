@@ -28,7 +28,7 @@ final class Conversions {
     PackedConversion.Builder packed =
         PackedConversion.newBuilder().setHeader(request.getHeader()).setFormat(request.getFormat());
     if (request.hasStagingTarget()) {
-      return StagedBatches.packRequest(request, packed);
+      return StagedRangePacker.packRequest(request, packed);
     }
     if (request.getRecordsCount() == 0) {
       return packed.build();

@@ -76,8 +76,7 @@ final class PageCodec {
         .build();
   }
 
-  /** Returns the pages of {@code records}, whose locators ascend, without their versions. */
-  static PackedRecords.Builder packGroup(List<ScannedRecord> records) {
+  private static PackedRecords.Builder packGroup(List<ScannedRecord> records) {
     PackedRecords.Builder packed =
         PackedRecords.newBuilder()
             .setRecordCount(records.size())

@@ -5,8 +5,8 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.phasegate.protocol.RecordPage;
 import io.phasegate.protocol.ScannedRecord;
-import io.phasegate.store.replicated.protocol.RecordPage;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Deque;
@@ -30,10 +30,17 @@ final class PageFormat {
 
   static ByteString encodeRecords(List<ScannedRecord> records) {
     byte[] page = RecordPage.newBuilder().addAllRecords(records).build().toByteArray();
+    return compressPage(page, 0, page.length);
+  }
+
+  /** Encodes the serialized {@link RecordPage} that {@code bytes} holds at {@code offset}. */
+  static ByteString compressPage(byte[] bytes, int offset, int length) {
+    byte[] frame = new byte[(int) Zstd.compressBound(length)];
     ZstdCompressCtx compressor =
         Objects.requireNonNullElseGet(COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(1));
     try {
-      return UnsafeByteOperations.unsafeWrap(compressor.compress(page));
+      return ByteString.copyFrom(
+          frame, 0, compressor.compressByteArray(frame, 0, frame.length, bytes, offset, length));
     } finally {
       COMPRESSORS.push(compressor);
     }

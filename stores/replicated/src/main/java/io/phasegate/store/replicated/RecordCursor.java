@@ -3,11 +3,14 @@ package io.phasegate.store.replicated;
 import com.google.protobuf.ByteString;
 import io.phasegate.core.Limits;
 import io.phasegate.protocol.LocatorRange;
+import io.phasegate.protocol.RecordPage;
+import io.phasegate.protocol.ScannedPage;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.store.replicated.protocol.PackedRecords;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 
 /**
@@ -89,6 +92,43 @@ public final class RecordCursor implements AutoCloseable {
       }
     }
     return records;
+  }
+
+  /**
+   * Like {@link #readBatch(int)}, but returns a stored page as it is, unless another record or a
+   * tombstone lies in it.
+   */
+  List<ScannedPage> readPages(int maxBytes) {
+    long remainingBytes =
+        Math.max(1, Math.min(Integer.toUnsignedLong(maxBytes), Limits.MAX_BATCH_BYTES / 4));
+    List<ScannedPage> pages = new ArrayList<>();
+    RecordPage.Builder parsed = RecordPage.newBuilder();
+    // A batch that is smaller than a page, as under a low rate limit, must not become one page.
+    boolean readsWholePages = remainingBytes >= PageCodec.PAGE_BYTES;
+    while (remainingBytes > 0 && hasNext()) {
+      GroupCursor source = heads.remove();
+      Optional<SerializedRecords> wholePage =
+          readsWholePages ? source.consumeWholePage(getNextLocator()) : Optional.empty();
+      if (wholePage.isPresent()) {
+        movePage(parsed, pages);
+        pages.add(wholePage.get().toPage());
+        remainingBytes -= pages.get(pages.size() - 1).getRecords().size();
+      } else {
+        ScannedRecord record = source.consumeRecord();
+        parsed.addRecords(record);
+        remainingBytes -= record.getSerializedSize();
+      }
+      advanceSource(source);
+    }
+    movePage(parsed, pages);
+    return pages;
+  }
+
+  private static void movePage(RecordPage.Builder parsed, List<ScannedPage> pages) {
+    if (parsed.getRecordsCount() > 0) {
+      pages.add(ScannedPage.newBuilder().setRecords(parsed.build().toByteString()).build());
+      parsed.clear();
+    }
   }
 
   /** Returns the number of consumed records of each group that had any. */

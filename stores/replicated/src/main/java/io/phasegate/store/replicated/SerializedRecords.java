@@ -2,6 +2,7 @@ package io.phasegate.store.replicated;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import io.phasegate.protocol.ScannedPage;
 import io.phasegate.protocol.ScannedRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,10 +14,12 @@ import java.util.RandomAccess;
 /** The records of a serialized {@code RecordPage}. Each access parses one of them. */
 final class SerializedRecords extends AbstractList<ScannedRecord> implements RandomAccess {
   private final List<ByteString> records = new ArrayList<>();
+  private final ByteString page;
   private final long defaultRevision;
 
   /** Creates a list in which the records with no revision have {@code defaultRevision}. */
   SerializedRecords(ByteString page, long defaultRevision) {
+    this.page = page;
     this.defaultRevision = defaultRevision;
     CodedInputStream input = openInput(page);
     try {
@@ -38,6 +41,10 @@ final class SerializedRecords extends AbstractList<ScannedRecord> implements Ran
     } catch (IOException e) {
       throw new UncheckedIOException("malformed record at index=" + index + " of a page", e);
     }
+  }
+
+  ScannedPage toPage() {
+    return ScannedPage.newBuilder().setRecords(page).setDefaultRevision(defaultRevision).build();
   }
 
   @Override

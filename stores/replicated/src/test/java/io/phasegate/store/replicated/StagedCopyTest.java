@@ -25,9 +25,11 @@ import io.phasegate.protocol.StagingTarget;
 import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.store.replicated.storage.MemoryStorage;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -183,6 +185,42 @@ class StagedCopyTest {
 
     assertThatThrownBy(() -> shard.applyBatch(incomplete))
         .hasMessageContaining("all records of one scan");
+  }
+
+  @Test
+  void refusesInvalidStagedRecords() {
+    LocatorRange range = LocatorRanges.createRange(createLocator(10), createLocator(20));
+    ConvertRequest batch =
+        shard.prepareBatch(TARGET, RecordSelection.UNSTAGED_RECORDS, range, ALL_BYTES);
+    List<Consumer<ConvertRequest.Builder>> defects =
+        List.of(
+            request -> request.getRecordsBuilder(0).setLocator(createLocator(9)),
+            request -> request.getRecordsBuilder(9).setLocator(createLocator(20)),
+            request -> request.getRecordsBuilder(5).setLocator(createLocator(14)),
+            request -> request.getRecordsBuilder(5).setEnvelope(ORIGINAL),
+            request -> request.getRecordsBuilder(5).setEnvelope(createEnvelope(2, "payload", 1)),
+            request -> request.getStagingTargetBuilder().clearConverters(),
+            request -> request.clearScanToken());
+    List<ConvertRequest> requests = new ArrayList<>();
+    for (Consumer<ConvertRequest.Builder> defect : defects) {
+      ConvertRequest.Builder request = batch.toBuilder();
+      defect.accept(request);
+      requests.add(StagingFixture.serializeBatch(request.build()));
+    }
+    ConvertRequest valid = StagingFixture.serializeBatch(batch);
+    for (int length = 0; length < valid.getStagedRecords().size(); length++) {
+      requests.add(
+          valid.toBuilder()
+              .setStagedRecords(valid.getStagedRecords().substring(0, length))
+              .build());
+    }
+
+    assertThat(requests)
+        .allSatisfy(
+            request ->
+                assertThatThrownBy(() -> Conversions.packRequest(request))
+                    .hasMessageStartingWith("INVALID_ARGUMENT"));
+    assertThat(shard.applyBatch(batch)).isEqualTo(10);
   }
 
   @Test

@@ -1,7 +1,9 @@
 package io.phasegate.store.replicated;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.core.store.ScannedPages;
 import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.ConverterIdentity;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.Envelope;
@@ -9,6 +11,7 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RecordPage;
 import io.phasegate.protocol.RecordSelection;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ScanRequest;
@@ -141,7 +144,8 @@ final class StagingFixture {
             .addAllReadableVersions(
                 IntStream.rangeClosed(1, target.getSourceVersion() + 1).boxed().toList())
             .build();
-    ScanResponse response = BackfillOperations.prepareScan(beginTransaction(), scan).get();
+    ScanResponse response =
+        ScannedPages.parsePages(BackfillOperations.prepareScan(beginTransaction(), scan).get());
     ConvertRequest request =
         StoreFixtures.createConversion(
             scan, response, envelope -> convertEnvelope(envelope, target));
@@ -155,7 +159,23 @@ final class StagingFixture {
         target, RecordSelection.UNSTAGED_RECORDS, LocatorRange.getDefaultInstance(), maxBytes);
   }
 
-  int applyBatch(ConvertRequest request) {
+  /** Returns {@code batch} with its staged records serialized, as a worker sends it. */
+  static ConvertRequest serializeBatch(ConvertRequest batch) {
+    RecordPage.Builder page = RecordPage.newBuilder();
+    for (ConvertedRecord record : batch.getRecordsList()) {
+      ScannedRecord.Builder staged =
+          page.addRecordsBuilder()
+              .setLocator(record.getLocator())
+              .setRevision(record.getExpectedRevision());
+      if (record.hasEnvelope()) {
+        staged.setEnvelope(record.getEnvelope());
+      }
+    }
+    return batch.toBuilder().clearRecords().setStagedRecords(page.build().toByteString()).build();
+  }
+
+  int applyBatch(ConvertRequest batch) {
+    ConvertRequest request = batch.hasStagingTarget() ? serializeBatch(batch) : batch;
     return callCommand(
             transaction ->
                 Conversions.applyConversion(transaction, Conversions.packRequest(request)))
