@@ -3,6 +3,7 @@ package io.phasegate.store.replicated;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
+import io.phasegate.core.store.ScannedPages;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.ConvertedRecord;
@@ -11,11 +12,16 @@ import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RecordPage;
+import io.phasegate.protocol.RecordSelection;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.protocol.SetStagingRequest;
 import io.phasegate.protocol.SplitRangeRequest;
+import io.phasegate.protocol.StagingTarget;
+import io.phasegate.protocol.VersionLayout;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.store.driver.Messages;
 import io.phasegate.store.driver.StoreMethods;
@@ -29,8 +35,9 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Converts synthetic records in scratch storage. Otherwise the first batches of a change would
- * load, link and interpret the conversion code on the shards' loops (journal/table-isolation.md).
+ * Converts and stages synthetic records in scratch storage. Otherwise the first batches of a change
+ * would load, link and interpret the conversion code on the shards' loops
+ * (journal/table-isolation.md).
  */
 final class ConversionWarmUp {
   /** Above the number of calls after which the JVM first compiles a method. */
@@ -51,7 +58,7 @@ final class ConversionWarmUp {
     this.shard = new ShardStateMachine(new BufferedStorage(scratchStorage), handlers);
   }
 
-  /** Returns the number of records that it converted. */
+  /** Returns the number of records that it converted or staged. */
   int convertBatches() {
 
     List<ScannedRecord> initialRecords =
@@ -64,8 +71,45 @@ final class ConversionWarmUp {
     changeRecords(
         records -> records.insertAll(FORMAT, PageCodec.packRecords(initialRecords).get(0)));
     return IntStream.rangeClosed(1, BATCH_COUNT)
-        .map(epoch -> convertBatch(epoch, 1 + epoch % 2))
-        .sum();
+            .map(epoch -> convertBatch(epoch, 1 + epoch % 2))
+            .sum()
+        + stageRecords();
+  }
+
+  /** Stages each record in a batch of its own. Requires that version 1 is the write version. */
+  private int stageRecords() {
+    StagingTarget target =
+        StagingTarget.newBuilder()
+            .setSourceVersion(1)
+            .addConverters(VersionLayout.newBuilder().setVersion(2))
+            .build();
+    applyCommand(
+        StoreMethods.SET_STAGING,
+        SetStagingRequest.newBuilder().setFormat(FORMAT).setTarget(target).build());
+    RequestHeader header = RequestHeader.newBuilder().setEpoch(BATCH_COUNT).build();
+    int stagedCount = 0;
+    for (int index = 0; index < RECORD_COUNT; index++) {
+      ScanResponse scan =
+          scanRecords(
+              ScanRequest.newBuilder()
+                  .setHeader(header)
+                  .setSelection(RecordSelection.UNSTAGED_RECORDS)
+                  .setMaxBytes(1));
+      ScannedRecord staged =
+          ScannedPages.parsePages(scan).getRecords(0).toBuilder()
+              .setEnvelope(createEnvelope(2))
+              .build();
+      stagedCount +=
+          applyBatch(
+              ConvertRequest.newBuilder()
+                  .setHeader(header)
+                  .setFormat(FORMAT)
+                  .setScanToken(scan.getScanToken())
+                  .setStagingTarget(target)
+                  .setStagedRecords(
+                      RecordPage.newBuilder().addRecords(staged).build().toByteString()));
+    }
+    return stagedCount;
   }
 
   private int convertBatch(long epoch, int version) {
@@ -90,16 +134,11 @@ final class ConversionWarmUp {
         SplitRangeRequest.newBuilder().setFormat(FORMAT).setMaxRangeCount(2).build(),
         (transaction, request) -> BackfillOperations.prepareSplit(transaction, request).get());
     ScanResponse scan =
-        runRead(
-            StoreMethods.SCAN_RECORDS,
+        scanRecords(
             ScanRequest.newBuilder()
                 .setHeader(header)
-                .setFormat(FORMAT)
                 .setTargetVersion(version)
-                .setMaxBytes(Integer.MAX_VALUE)
-                .addAllReadableVersions(VERSIONS)
-                .build(),
-            (transaction, request) -> BackfillOperations.prepareScan(transaction, request).get());
+                .setMaxBytes(Integer.MAX_VALUE));
 
     Envelope converted = createEnvelope(version);
     ScannedRecord updated = scan.getRecords(RECORD_COUNT / 2);
@@ -119,6 +158,17 @@ final class ConversionWarmUp {
               .setExpectedRevision(record.getRevision())
               .setExpectedVersion(record.getEnvelope().getVersion()));
     }
+    return applyBatch(request);
+  }
+
+  private ScanResponse scanRecords(ScanRequest.Builder scan) {
+    return runRead(
+        StoreMethods.SCAN_RECORDS,
+        scan.setFormat(FORMAT).addAllReadableVersions(VERSIONS).build(),
+        (transaction, request) -> BackfillOperations.prepareScan(transaction, request).get());
+  }
+
+  private int applyBatch(ConvertRequest.Builder request) {
     MessageLite command =
         Conversions.packRequest(receiveRequest(StoreMethods.CONVERT_RECORDS, request.build()));
     return ((ConvertResponse) applyCommand(StoreMethods.CONVERT_RECORDS, command))

@@ -22,7 +22,9 @@ class ConversionWarmUpTest {
             .convertBatches();
 
     assertThat(convertedCount)
-        .isEqualTo(ConversionWarmUp.BATCH_COUNT * (ConversionWarmUp.RECORD_COUNT - 1));
+        .isEqualTo(
+            ConversionWarmUp.BATCH_COUNT * (ConversionWarmUp.RECORD_COUNT - 1)
+                + ConversionWarmUp.RECORD_COUNT);
     assertThat(disk.exists(directory)).isFalse();
   }
 }

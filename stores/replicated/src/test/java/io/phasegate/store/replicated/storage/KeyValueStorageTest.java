@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class KeyValueStorageTest {
@@ -218,6 +219,27 @@ class KeyValueStorageTest {
       reopenStorage();
       assertThat(countEntries(createKey(0), createKey(5000))).isZero();
       assertThat(directory.resolve("shard.corrupt").resolve(name)).exists();
+    }
+
+    @Test
+    @Timeout(120)
+    void deletesFilesOfCompactedRangeWithoutLaterWrites() throws InterruptedException {
+      byte[] start = {KeyValueStorage.BULK_KIND, 1};
+      byte[] end = {KeyValueStorage.BULK_KIND, 2};
+      storage.write(List.of(new Mutation.Put(start, new byte[1000])));
+      storage.flush();
+      assertThat(hasBlobFile()).isTrue();
+
+      storage.write(List.of(new Mutation.DeleteRange(start, end, /* compacts= */ true)));
+
+      while (hasBlobFile()) {
+        Thread.sleep(20);
+      }
+    }
+
+    private boolean hasBlobFile() {
+      return disk.listNames(directory.resolve("shard")).stream()
+          .anyMatch(name -> name.endsWith(".blob"));
     }
 
     @Test
