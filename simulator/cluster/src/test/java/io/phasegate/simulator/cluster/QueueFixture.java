@@ -62,8 +62,14 @@ abstract class QueueFixture {
   }
 
   QueueFixture(long seed) {
+    this(seed, ClusterOptions.DEFAULT);
+  }
+
+  QueueFixture(long seed, ClusterOptions options) {
     simulation = new Simulation(seed);
-    cluster = new SimulatedCluster(simulation, StoreKind.TABLE, StoreKind.QUEUE, StoreKind.CACHE);
+    cluster =
+        new SimulatedCluster(
+            simulation, options, StoreKind.TABLE, StoreKind.QUEUE, StoreKind.CACHE);
   }
 
   final class Worker<T> {

@@ -3,6 +3,7 @@ package io.phasegate.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.client.table.Table;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.FleetState;
@@ -10,11 +11,13 @@ import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.PromoteChange;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedDisk;
+import io.phasegate.simulator.cluster.QueueFixture.Payment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -35,7 +38,28 @@ class RandomRecoveryTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsEveryPromiseForLaterWrites(long seed) {
-    new Run(seed).runRounds();
+    new Run(seed, ClusterOptions.DEFAULT).runRounds();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsStagedRows(long seed) {
+    Run run = new Run(seed, ClusterOptions.DEFAULT.withMinStagedRecordCount(1));
+    Table<Payment> table = run.worker.client.getTable(QueueFixture.DUAL_BUILD);
+    // With no note they have no residual, so they are staged.
+    List<Payment> rows =
+        IntStream.range(0, 20)
+            .mapToObj(index -> new Payment("staged-" + index, index, ""))
+            .toList();
+    rows.forEach(
+        row -> run.simulation.awaitResult(table.putAsync(row.account(), row)).getOrThrow());
+
+    run.runRounds();
+
+    rows.forEach(
+        row ->
+            assertThat(run.simulation.awaitResult(table.getAsync(row.account())).getOrThrow())
+                .contains(row));
   }
 
   private static final class Run extends RecoveryFixture {
@@ -47,8 +71,8 @@ class RandomRecoveryTest {
     private long fenceEpoch;
     private boolean contracted;
 
-    Run(long seed) {
-      super(seed);
+    Run(long seed, ClusterOptions options) {
+      super(seed, options);
       random = new SplittableRandom(seed);
     }
 

@@ -39,6 +39,10 @@ abstract class RecoveryFixture extends QueueFixture {
     super(seed);
   }
 
+  RecoveryFixture(long seed, ClusterOptions options) {
+    super(seed, options);
+  }
+
   /** Returns a copy of the disk of the third node of {@code group}, such as "table". */
   SimulatedDisk createImage(String group) {
     simulation.runFor(Duration.ofSeconds(1));
