@@ -16,6 +16,7 @@ import io.phasegate.membership.ExternalLinks;
 import io.phasegate.membership.MemberSession;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.LeaderClient;
@@ -29,6 +30,7 @@ final class ClientSession {
   /** Above the timeouts of a read, a commit and an invalidation together. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(1);
 
+  private final MemberIdentity identity;
   private final ClusterConfig cluster;
   private final ClientResources resources;
   private final Environment environment;
@@ -48,7 +50,8 @@ final class ClientSession {
     this.cluster = cluster;
     this.resources = resources;
     environment = resources.environment;
-    epochs = new EpochTracker(registration.getIdentity().getSessionId());
+    identity = registration.getIdentity();
+    epochs = new EpochTracker(identity.getSessionId());
     ClientMetrics metrics = new ClientMetrics(environment, meterRegistry);
     member =
         new MemberSession(
@@ -108,7 +111,13 @@ final class ClientSession {
         () ->
             addCloseListener(
                 BackfillWorker.start(
-                        runner, coordinator, resources.stores.getAll(), formats, jobs, threadCount)
+                        runner,
+                        coordinator,
+                        resources.stores.getAll(),
+                        formats,
+                        jobs,
+                        identity,
+                        threadCount)
                     ::close));
   }
 

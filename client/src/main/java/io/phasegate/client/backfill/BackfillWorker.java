@@ -8,6 +8,7 @@ import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.core.store.RecordPasses;
+import io.phasegate.core.store.StagingRules;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.membership.backfill.BackfillMethods;
 import io.phasegate.protocol.AcquireTaskRequest;
@@ -15,6 +16,7 @@ import io.phasegate.protocol.BackfillTask;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.RangeLease;
 import io.phasegate.protocol.RecordPass;
 import io.phasegate.protocol.RepairReport;
@@ -49,6 +51,7 @@ public final class BackfillWorker implements AutoCloseable {
   private final Map<String, Format<?>> formats = new TreeMap<>();
   private final AcquireTaskRequest request;
   private final RowJobSet jobs;
+  private final String build;
   private final int maxTaskCount;
   private int taskCount;
   private int backoffCount;
@@ -59,8 +62,10 @@ public final class BackfillWorker implements AutoCloseable {
       Map<StoreKind, ? extends FencedStore> stores,
       Collection<Format<?>> formats,
       RowJobSet jobs,
+      MemberIdentity identity,
       int threadCount) {
     this.jobs = jobs;
+    this.build = StagingRules.formatBuild(identity.getService(), identity.getBuild());
     this.context = context;
     this.stores = stores;
     this.maxTaskCount = threadCount * LEASES_PER_THREAD;
@@ -97,6 +102,7 @@ public final class BackfillWorker implements AutoCloseable {
       Map<StoreKind, ? extends FencedStore> stores,
       Collection<Format<?>> formats,
       RowJobSet jobs,
+      MemberIdentity identity,
       int threadCount) {
     if (threadCount < 1) {
       throw new PhasegateException(
@@ -107,7 +113,8 @@ public final class BackfillWorker implements AutoCloseable {
     WorkerContext context =
         new WorkerContext(
             runner, coordinator, executor, new ConverterPool(environment, executor, threadCount));
-    BackfillWorker worker = new BackfillWorker(context, stores, formats, jobs, threadCount);
+    BackfillWorker worker =
+        new BackfillWorker(context, stores, formats, jobs, identity, threadCount);
     executor.execute(worker::acquireTask);
     return worker;
   }
@@ -166,7 +173,7 @@ public final class BackfillWorker implements AutoCloseable {
     Format<?> format = getFormat(lease.getFormat());
     ShardAccess shard = new ShardAccess(context.runner(), store, format, lease);
     if (lease.hasStagingTarget()) {
-      return new StagingWork(shard, format, lease);
+      return new StagingWork(shard, format, lease, build);
     }
     return lease.hasPass() ? new ConversionCheck(shard, format, lease.getExpectedState()) : shard;
   }

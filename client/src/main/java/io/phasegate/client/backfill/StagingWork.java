@@ -25,7 +25,7 @@ final class StagingWork implements LeaseWork {
   private final StagingTarget target;
   private final FormatState contractedState;
 
-  StagingWork(ShardAccess shard, Format<?> format, RangeLease lease) {
+  StagingWork(ShardAccess shard, Format<?> format, RangeLease lease, String build) {
     int version = StagingRules.getTargetVersion(lease.getStagingTarget());
     this.shard = shard;
     this.format = format;
@@ -38,7 +38,11 @@ final class StagingWork implements LeaseWork {
                     new PhasegateException(
                         ErrorCode.FAILED_PRECONDITION,
                         "this build lacks the staged converters to version=%d of format=%s"
-                            .formatted(version, format.getName())));
+                            .formatted(version, format.getName())))
+            .toBuilder()
+            .addAllBuilds(
+                StagingRules.isBeforeSwitch(lease.getExpectedState()) ? List.of(build) : List.of())
+            .build();
     this.contractedState =
         FormatState.newBuilder().addLiveVersions(version).setWriteVersion(version).build();
   }

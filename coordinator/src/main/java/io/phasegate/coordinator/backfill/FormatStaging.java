@@ -30,7 +30,7 @@ final class FormatStaging {
     this.state = state;
   }
 
-  /** Returns whether the target has changed to one that is not equivalent. */
+  /** Returns whether the copies of the previous target may be outdated. */
   boolean updateTarget(Optional<StagingTarget> earlyTarget) {
     StagingTarget previous = target;
     target =
@@ -40,7 +40,7 @@ final class FormatStaging {
     boolean changed =
         previous == null || target == null
             ? previous != null || target != null
-            : !StagingRules.areEquivalent(previous, target);
+            : !StagingRules.isCurrent(previous, target, state);
     if (changed) {
       earlyFailures.clear();
     }

@@ -260,6 +260,8 @@ final class ShardJob {
 
   /** Takes the turn of a count, so that no pass starts before the shard has frozen its records. */
   private void updateStaging() {
+    // A shard whose fence is ahead of this job ignores the request, so a repetition waits.
+    boolean isRepetition = staging.isUpdated();
     counting = true;
     staging
         .sendUpdate(context.executor())
@@ -267,7 +269,7 @@ final class ShardJob {
             (unused, error) -> {
               counting = false;
               nextCountNanos = context.getNowNanos() + COUNT_RETRY_DELAY.toNanos();
-              if (error == null && !job.isClosed()) {
+              if (error == null && !isRepetition && !job.isClosed()) {
                 startCount();
               }
             },

@@ -36,18 +36,23 @@ final class ShardStaging {
     revision++;
   }
 
-  /** A shard may decline a request, so it gets only one for each target and epoch. */
+  /** Returns whether the shard has answered a request for the current target and epoch. */
+  boolean isUpdated() {
+    return appliedRevision == revision;
+  }
+
   boolean isUpdateDue(VersionCounts counts) {
     Optional<StagingTarget> target = job.staging.findTarget();
-    if (appliedRevision == revision) {
-      return false;
-    }
     if (counts.hasStaging()) {
       return target
-          .filter(own -> StagingRules.areEquivalent(own, counts.getStaging().getTarget()))
+          .filter(
+              requested ->
+                  StagingRules.isCurrent(counts.getStaging().getTarget(), requested, job.target))
           .isEmpty();
     }
-    return target.isPresent()
+    // A shard may decline to begin a copy, or give it up, so it is asked only once.
+    return !isUpdated()
+        && target.isPresent()
         && counts.getRecordCountsOrDefault(target.get().getSourceVersion(), 0)
             >= getMinRecordCount();
   }

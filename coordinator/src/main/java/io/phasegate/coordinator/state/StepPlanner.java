@@ -119,10 +119,21 @@ public final class StepPlanner {
             && !change.getHoldsList().contains(Hold.BEFORE_BACKFILL)
             && ConverterRules.findDisagreeingBuilds(members, change).isEmpty()
         ? StagingRules.findTarget(
-            change.getFromVersion(),
-            change.getTargetVersion(),
-            ConverterRules.listCommonConverters(members, change))
+                change.getFromVersion(),
+                change.getTargetVersion(),
+                ConverterRules.listCommonConverters(members, change))
+            .map(target -> target.toBuilder().addAllBuilds(listBuildNames(change)).build())
         : Optional.empty();
+  }
+
+  private List<String> listBuildNames(Change change) {
+    return members
+        .streamBuilds()
+        .filter(
+            build ->
+                Builds.findLayout(build, change.getFormat(), change.getTargetVersion()).isPresent())
+        .map(build -> StagingRules.formatBuild(build.getService(), build.getBuild()))
+        .toList();
   }
 
   /** Returns the number of unconvertible records that keep a change of {@code apply} revertible. */

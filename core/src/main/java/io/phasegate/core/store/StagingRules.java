@@ -70,9 +70,28 @@ public final class StagingRules {
                 index -> areEquivalent(first.getConverters(index), second.getConverters(index)));
   }
 
-  /** Returns the target that has the sample results of two equivalent targets. */
+  /**
+   * Returns whether a copy of {@code staged} satisfies {@code requested}. Before the switch a
+   * release may correct a converter in a way that the samples do not show, so the builds that
+   * staged it must still exist.
+   */
+  public static boolean isCurrent(
+      StagingTarget staged, StagingTarget requested, FormatState state) {
+    return areEquivalent(staged, requested)
+        && (!isBeforeSwitch(state)
+            || requested.getBuildsList().containsAll(staged.getBuildsList()));
+  }
+
+  public static String formatBuild(String service, String build) {
+    return service + "/" + build;
+  }
+
+  /** Returns the target that has the sample results and the builds of two equivalent targets. */
   public static StagingTarget mergeTargets(StagingTarget first, StagingTarget second) {
     StagingTarget.Builder merged = first.toBuilder();
+    second.getBuildsList().stream()
+        .filter(build -> !first.getBuildsList().contains(build))
+        .forEach(merged::addBuilds);
     for (int index = 0; index < first.getConvertersCount(); index++) {
       merged
           .getConvertersBuilder(index)

@@ -25,6 +25,7 @@ import io.phasegate.protocol.BackfillSnapshot;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.LatencyReport;
 import io.phasegate.protocol.ListQuarantineRequest;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.QuarantineRequest;
 import io.phasegate.protocol.QuarantineResponse;
 import io.phasegate.protocol.QuarantinedRecord;
@@ -169,6 +170,7 @@ final class BackfillFixture implements BackfillHost {
             () -> {
               throw new AssertionError("the worker has no named job");
             }),
+        MemberIdentity.getDefaultInstance(),
         1);
     return process;
   }

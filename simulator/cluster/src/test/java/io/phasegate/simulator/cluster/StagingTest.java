@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,7 +61,7 @@ class StagingTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Format<ItemV1> OLD_BUILD =
       Format.define(FORMAT, 1, JsonCodec.of(ItemV1.class));
-  private static final Format<ItemV2> DUAL_BUILD = createDualBuild("derived");
+  private static final Format<ItemV2> DUAL_BUILD = createDualBuild(item -> "derived");
   private static final Format<ItemV2> NEW_BUILD =
       Format.define(FORMAT, 2, JsonCodec.of(ItemV2.class));
   private static final Format<ItemV3> CHAINED_BUILD =
@@ -185,7 +186,25 @@ class StagingTest {
 
   @Test
   void discardsCopyOfCanaryWhoseConverterIsReplaced() {
-    Application<ItemV2> faulty = new Application<>(createDualBuild("wrong"), true);
+    Application<ItemV2> faulty = new Application<>(createDualBuild(item -> "wrong"), true);
+    cluster.startChange(FORMAT, 2);
+    assertStagedSoon(ROW_COUNT);
+    Application<ItemV2> corrected = new Application<>(DUAL_BUILD, true);
+    faulty.stop();
+    old.stop();
+
+    finishChange(corrected);
+
+    assertThat(new Application<>(NEW_BUILD, false).readRows())
+        .isEqualTo(createConvertedRows("derived"));
+  }
+
+  @Test
+  void discardsCopyOfReplacedBuildWhoseCorrectionNoSampleShows() {
+    Application<ItemV2> faulty =
+        new Application<>(
+            createDualBuild(item -> item.equals(new ItemV1(77, "original")) ? "wrong" : "derived"),
+            true);
     cluster.startChange(FORMAT, 2);
     assertStagedSoon(ROW_COUNT);
     Application<ItemV2> corrected = new Application<>(DUAL_BUILD, true);
@@ -445,11 +464,11 @@ class StagingTest {
     assertThat(countRecords(2)).isEqualTo(expected.size());
   }
 
-  private static Format<ItemV2> createDualBuild(String derivedValue) {
+  private static Format<ItemV2> createDualBuild(Function<ItemV1, String> derivation) {
     return OLD_BUILD.addVersion(
         2,
         JsonCodec.of(ItemV2.class),
-        item -> new ItemV2(Math.toIntExact(item.id()), derivedValue),
+        item -> new ItemV2(Math.toIntExact(item.id()), derivation.apply(item)),
         item -> new ItemV1(item.id(), ""));
   }
 

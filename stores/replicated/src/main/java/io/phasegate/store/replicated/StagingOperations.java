@@ -47,10 +47,11 @@ final class StagingOperations {
         operations.discardCopy();
       }
     } else if (StagingRules.isPermitted(request.getTarget(), state)
-        && !StagingRules.areEquivalent(
-            request.getTarget(), operations.getStored().getStagedCopy().getTarget())) {
+        && !StagingRules.isCurrent(
+            operations.getStored().getStagedCopy().getTarget(), request.getTarget(), state)) {
       operations.discardCopy();
-      operations.beginCopy(request.getTarget(), request.getMinRecordCount());
+      operations.beginCopy(
+          request.getTarget().toBuilder().clearBuilds().build(), request.getMinRecordCount());
     }
     return Empty.getDefaultInstance();
   }
