@@ -1,4 +1,4 @@
-# The time of a rollback with about 1% of the marketplace's rows, scattered, in the new format.
+# The time of a rollback from MIGRATED, with about 1% of the marketplace's rows written since the switch.
 extends: [marketplace.yaml]
 
 topology:
@@ -21,10 +21,13 @@ fleet:
 timeline:
   - load: {release: v1, threads: $bulkThreads, jvmOptions: [-Xmx4g]}
   - deploy: {targets: old, release: v1}
-  - deploy: {targets: [web, worker, converter], release: v1-v2}
+  - deploy: {targets: converter, release: v1-v2}
+  # The traffic starts after the staging, so that its duration decides the share of new rows.
+  - start: {formats: [listing, order], version: 2}
+  - start: {formats: [login], version: 2, holds: [before_backfill]}
+  - waitForPhase: {formats: [listing, order], phase: migrated, timeout: 30m}
+  - deploy: {targets: [web, worker], release: v1-v2}
   - stage: change
-  - start: {formats: $formats, version: 2, holds: [before_backfill]}
-  - waitForPhase: {formats: $formats, phase: migrating}
   - sleep: 61s
   - rollback: {formats: $formats}
   - waitForPhase: {formats: $formats, phase: rolled_back}
@@ -34,4 +37,4 @@ timeline:
   - verify: {release: v1, threads: $bulkThreads, datasets: [listings, logins], jvmOptions: [-Xmx4g]}
 
 expectedMinimums:
-  changes/0/convertedRecordCount: 300000
+  changes/0/convertedRecordCount: 30300000

@@ -81,13 +81,13 @@ final class BackfillOperations {
     }
     List<VersionGroup> selected =
         groups.stream().filter(group -> isSelected(group, request)).toList();
-    boolean isRollback =
-        selected.stream().anyMatch(group -> group.getVersion() > request.getTargetVersion());
+    // After staging, the old pages are in another generation than the records that a rollback stores.
+boolean isScattered = transaction.getRecords().getGenerations(request.getFormat()).getWriteGeneration(request.getTargetVersion(), List.of()) == 0 && selected.stream().anyMatch(group -> group.getVersion() > request.getTargetVersion());
     RecordCursor cursor = new RecordCursor(transaction, selected, request.getRange());
     return () -> {
       try (cursor) {
         List<ScannedRecord> records =
-            cursor.readBatch(request.getMaxBytes(), isRollback ? SCATTERED_RECORD_COST_BYTES : 0);
+            cursor.readBatch(request.getMaxBytes(), isScattered ? SCATTERED_RECORD_COST_BYTES : 0);
         summary.addAllSources(listReadableSources(request, cursor));
         return ScanResponse.newBuilder()
             .addAllRecords(records)
