@@ -81,8 +81,15 @@ final class BackfillOperations {
     }
     List<VersionGroup> selected =
         groups.stream().filter(group -> isSelected(group, request)).toList();
-    // After staging, the old pages are in another generation than the records that a rollback stores.
-boolean isScattered = transaction.getRecords().getGenerations(request.getFormat()).getWriteGeneration(request.getTargetVersion(), List.of()) == 0 && selected.stream().anyMatch(group -> group.getVersion() > request.getTargetVersion());
+    // After staging, the old pages are in another generation than the records that a rollback
+    // stores.
+    boolean isScattered =
+        transaction
+                    .getRecords()
+                    .getGenerations(request.getFormat())
+                    .getWriteGeneration(request.getTargetVersion(), List.of())
+                == 0
+            && selected.stream().anyMatch(group -> group.getVersion() > request.getTargetVersion());
     RecordCursor cursor = new RecordCursor(transaction, selected, request.getRange());
     return () -> {
       try (cursor) {
