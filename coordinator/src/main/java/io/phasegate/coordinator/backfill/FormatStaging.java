@@ -6,6 +6,7 @@ import io.phasegate.protocol.QuarantinedRecord;
 import io.phasegate.protocol.StagingTarget;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +39,9 @@ final class FormatStaging {
             .or(() -> earlyTarget.filter(early -> StagingRules.isPermitted(early, state)))
             .orElse(null);
     boolean changed =
-        previous == null || target == null
-            ? previous != null || target != null
-            : !StagingRules.isCurrent(previous, target, state);
+        (previous != null && target != null)
+            ? !StagingRules.isCurrent(previous, target, state)
+            : !Objects.equals(previous, target);
     if (changed) {
       earlyFailures.clear();
     }
