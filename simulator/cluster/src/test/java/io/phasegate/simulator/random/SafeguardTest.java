@@ -47,7 +47,12 @@ class SafeguardTest {
         describeSafeguard(
             "converter identity",
             Property.P2,
-            new MethodPatch("core.store.BuildCompatibility", "areEquivalent", "return true;")),
+            new MethodPatch("core.store.BuildCompatibility", "areEquivalent", "return true;"),
+            // A rollback discards staged values, so only a conversion in place exposes them to it.
+            new MethodPatch(
+                "store.driver.ReplicatedStoreDriver",
+                "getMinStagedRecordCount",
+                "return java.util.OptionalLong.empty();")),
         describeSafeguard(
             "confirmation",
             Property.P7,
