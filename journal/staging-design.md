@@ -46,7 +46,7 @@ Times are not comparable between rows, and CPU time is inflated by shared cores.
 | Staged, with each record parsed and serialized twice on the leader | 30 million | 16.0 |
 | The same | 16 million | 17.3 |
 | Staged, with pages passed through unparsed | 16 million | 14.5 |
-| The same | 30 million | AFTER |
+| The same | 30 million | 12.3 |
 
 **Wrong guess: staging would itself save CPU.** With a lossless converter it saves almost none, because the span replacement was already cheap. The cost was
 Protobuf on the leader. By thread, in us a row at 16 million rows, before and after passing pages through:
