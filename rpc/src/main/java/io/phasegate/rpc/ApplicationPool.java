@@ -1,28 +1,49 @@
 package io.phasegate.rpc;
 
+import io.netty.util.internal.ThreadExecutorMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The threads for application code. A fork-join pool starts a thread only while tasks wait, so a
- * burst of short tasks costs one wake-up, and it replaces a thread that waits for a future.
+ * The threads for application code. A wake-up costs more than a typical task, so one worker runs
+ * the whole queue, and another starts only if a task is slow or the queue is overdue. Thread-safe.
  */
 final class ApplicationPool implements Executor {
-  /** The tasks that can be slow at once, apart from those that wait for a future. */
+  private static final Logger LOGGER = LoggerFactory.getLogger(ApplicationPool.class);
+
+  /** The tasks that can be slow at once. The pool replaces a thread that waits for a future. */
   private static final int PARALLELISM = 256;
 
   private static final int MAX_THREAD_COUNT = 32_767;
   private static final long IDLE_TIMEOUT_SECONDS = 1;
+  private static final long SLOW_TASK_NANOS = 200_000;
+  private static final long MAX_QUEUE_DELAY_NANOS = 500_000;
+  private static final long MONITOR_INTERVAL_NANOS = 1_000_000;
+
+  private record QueuedTask(Runnable task, long submitNanos) {}
 
   private final @Nullable ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
+  private final Queue<QueuedTask> tasks = new ConcurrentLinkedQueue<>();
+
+  /** The worker that is responsible for the queue. Earlier ones may be blocked. */
+  private final AtomicReference<@Nullable Worker> newestWorker = new AtomicReference<>();
+
+  private final AtomicBoolean monitorRunning = new AtomicBoolean();
   private final ForkJoinPool pool =
       new ForkJoinPool(
           PARALLELISM,
-          Worker::new,
+          ApplicationThread::new,
           /* handler= */ null,
           /* asyncMode= */ true,
           /* corePoolSize= */ 0,
@@ -32,13 +53,27 @@ final class ApplicationPool implements Executor {
           IDLE_TIMEOUT_SECONDS,
           TimeUnit.SECONDS);
 
+  /** Whether a task was submitted in the monitor's current interval. */
+  private volatile boolean recentlyUsed;
+
   @Override
   public void execute(Runnable task) {
-    try {
-      pool.execute(task);
-    } catch (RejectedExecutionException closed) {
+    if (pool.isShutdown()) {
       // A call that outlives its session must still complete.
       task.run();
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    tasks.add(new QueuedTask(task, nowNanos));
+    Worker worker = newestWorker.get();
+    if (worker == null || worker.isInSlowTask(nowNanos)) {
+      replaceWorker(worker);
+    }
+    if (!recentlyUsed) {
+      recentlyUsed = true;
+    }
+    if (!monitorRunning.get() && monitorRunning.compareAndSet(false, true)) {
+      trySubmit(this::monitorQueue);
     }
   }
 
@@ -47,8 +82,102 @@ final class ApplicationPool implements Executor {
     pool.shutdown();
   }
 
-  private final class Worker extends ForkJoinWorkerThread {
-    Worker(ForkJoinPool owner) {
+  private void replaceWorker(@Nullable Worker previous) {
+    Worker worker = new Worker();
+    if (!newestWorker.compareAndSet(previous, worker)) {
+      return;
+    }
+    Executor ioLoop = ThreadExecutorMap.currentExecutor();
+    if (ioLoop == null) {
+      worker.start();
+      return;
+    }
+    try {
+      // The loop first handles the rest of its responses, so that they share the wake-up.
+      ioLoop.execute(worker::start);
+    } catch (RejectedExecutionException closed) {
+      worker.start();
+    }
+  }
+
+  /** Covers the tasks that were queued before their worker blocked. */
+  private void monitorQueue() {
+    do {
+      while (recentlyUsed || !tasks.isEmpty()) {
+        recentlyUsed = false;
+        LockSupport.parkNanos(MONITOR_INTERVAL_NANOS);
+        addWorkerIfOverdue();
+      }
+      monitorRunning.set(false);
+    } while (!tasks.isEmpty() && monitorRunning.compareAndSet(false, true));
+  }
+
+  private void addWorkerIfOverdue() {
+    QueuedTask oldest = tasks.peek();
+    Worker worker = newestWorker.get();
+    if (oldest != null
+        && System.nanoTime() - oldest.submitNanos() > MAX_QUEUE_DELAY_NANOS
+        && (worker == null || worker.started)) {
+      replaceWorker(worker);
+    }
+  }
+
+  private boolean trySubmit(Runnable task) {
+    try {
+      pool.execute(task);
+      return true;
+    } catch (RejectedExecutionException closed) {
+      return false;
+    }
+  }
+
+  /** Runs tasks until the queue is empty. */
+  private final class Worker {
+    private volatile long taskStartNanos;
+    private volatile boolean started;
+
+    void start() {
+      if (!trySubmit(this::drainQueue)) {
+        drainQueue();
+      }
+    }
+
+    boolean isInSlowTask(long nowNanos) {
+      return started && nowNanos - taskStartNanos > SLOW_TASK_NANOS;
+    }
+
+    private void drainQueue() {
+      taskStartNanos = System.nanoTime();
+      started = true;
+      QueuedTask first = tasks.poll();
+      if (first != null) {
+        // A backlog of blocking tasks gets a thread for each wake-up, not for each monitor interval.
+        addWorkerIfOverdue();
+        runTask(first.task());
+      }
+      do {
+        for (QueuedTask next = tasks.poll(); next != null; next = tasks.poll()) {
+          runTask(next.task());
+        }
+        // The second check finds a task whose submitter still saw this worker.
+        newestWorker.compareAndSet(this, null);
+      } while (!tasks.isEmpty() && newestWorker.compareAndSet(null, this));
+    }
+
+    private void runTask(Runnable task) {
+      taskStartNanos = System.nanoTime();
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        LOGGER.error("Task failed on an application thread", e);
+      }
+      // A task's interrupt status must not fail the blocking calls of the next task.
+      Thread.interrupted();
+    }
+  }
+
+  private final class ApplicationThread extends ForkJoinWorkerThread {
+    ApplicationThread(ForkJoinPool owner) {
       super(owner);
       setName("phasegate-application");
       setContextClassLoader(classLoader);
