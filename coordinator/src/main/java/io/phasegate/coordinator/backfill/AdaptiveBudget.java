@@ -37,6 +37,9 @@ final class AdaptiveBudget {
   /** The controller settles at a target ratio of 1, and single windows scatter around that. */
   private static final double SUSPECT_TARGET_RATIO = 1.5;
 
+  /** Below this budget, any excess latency probably has another cause. */
+  private static final double LOW_CONCURRENCY = INITIAL_CONCURRENCY / 2;
+
   private static final int MAX_STORE_LAG_MILLIS = 1000;
   private static final int MAX_OPERATION_TYPES = 64;
 
@@ -98,7 +101,7 @@ final class AdaptiveBudget {
     if (concurrency == MAX_CONCURRENCY) {
       return "";
     }
-    return gainMultiplier == MAX_GAIN_MULTIPLIER
+    return gainMultiplier >= getMaxGainMultiplier()
         ? "the budget is rising while the foreground p99 stays within its limit"
         : throttleReason;
   }
@@ -162,12 +165,21 @@ final class AdaptiveBudget {
 
   private void closeStoppedWindow() {
     boolean isSettling = controls.isSettling();
-    boolean isControl =
-        controls.closeStoppedWindow(
-            operations.values().stream().allMatch(OperationLatency::isWindowWithinLimit));
-    operations.values().forEach(operation -> operation.closeStoppedWindow(isControl, isSettling));
-    if (isControl && operations.values().stream().anyMatch(OperationLatency::isExcused)) {
-      concurrency = Math.max(concurrency, harmlessConcurrency);
+    boolean isBudgetLow = concurrency < LOW_CONCURRENCY;
+    boolean isCauseConfirmed =
+        !isBudgetLow
+            && !hasRaisedBaseline()
+            && operations.values().stream().allMatch(OperationLatency::isWindowNearBaseline);
+    operations.values().forEach(operation -> operation.closeStoppedWindow(isSettling));
+    if (controls.closeStoppedWindow(isCauseConfirmed)) {
+      boolean hasRisen = false;
+      for (OperationLatency operation : operations.values()) {
+        hasRisen |= operation.applyControl(isBudgetLow);
+      }
+      controls.endStop(hasRisen);
+      if (hasRisen) {
+        concurrency = Math.max(concurrency, harmlessConcurrency);
+      }
     }
     active = true;
     // The next window still has reports from the stop.
@@ -199,9 +211,7 @@ final class AdaptiveBudget {
       if (sampleCount > 0
           && !hasExemptLease
           && minConcurrency <= CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY) {
-        controls.closeActiveWindow(
-            targetRatio > SUSPECT_TARGET_RATIO,
-            operations.values().stream().anyMatch(OperationLatency::hasRaisedBaseline));
+        controls.closeActiveWindow(isBaselineSuspect(targetRatio), hasRaisedBaseline());
       }
     }
   }
@@ -243,10 +253,24 @@ final class AdaptiveBudget {
   private void adjustConcurrency(double targetRatio) {
     gainMultiplier =
         targetRatio < 0.5
-            ? Math.min(gainMultiplier + 1, MAX_GAIN_MULTIPLIER)
+            ? Math.min(gainMultiplier + 1, getMaxGainMultiplier())
             : Math.max(1, gainMultiplier / 2);
     double factor = Math.max(MIN_FACTOR, Math.exp(GAIN * gainMultiplier * (1 - targetRatio)));
     concurrency = Math.max(minConcurrency, Math.min(MAX_CONCURRENCY, concurrency * factor));
+  }
+
+  /** A control is less precise than the initial baseline, so the budget approaches it slowly. */
+  private int getMaxGainMultiplier() {
+    return hasRaisedBaseline() ? MAX_GAIN_MULTIPLIER - 1 : MAX_GAIN_MULTIPLIER;
+  }
+
+  private boolean isBaselineSuspect(double targetRatio) {
+    return targetRatio > (concurrency < LOW_CONCURRENCY ? 1 : SUSPECT_TARGET_RATIO)
+        || operations.values().stream().anyMatch(OperationLatency::isControlOutdated);
+  }
+
+  private boolean hasRaisedBaseline() {
+    return operations.values().stream().anyMatch(OperationLatency::hasRaisedBaseline);
   }
 
   private Map<String, Long> collectMeasured(Function<OperationLatency, Long> getter) {

@@ -36,7 +36,7 @@ final class ControlSchedule {
   /**
    * Ends a window in which the backfill ran.
    *
-   * @param isSuspect whether the latency was far above its target
+   * @param isSuspect whether the window gave reason to doubt the baseline
    * @param hasRaisedBaseline whether a limit rests on a high control, whose cause may have ended
    */
   void closeActiveWindow(boolean isSuspect, boolean hasRaisedBaseline) {
@@ -51,25 +51,27 @@ final class ControlSchedule {
   }
 
   /**
-   * Ends a window of the stop, and returns whether it is the control, after which the backfill
-   * resumes.
+   * Ends a window of the stop, and returns whether the stop has ended at its full length.
    *
-   * @param isWithinLimits whether every operation type has enough samples, and is within its limit
+   * @param isCauseConfirmed whether the window shows that the backfill caused the excess latency,
+   *     which ends the stop early
    */
-  boolean closeStoppedWindow(boolean isWithinLimits) {
+  boolean closeStoppedWindow(boolean isCauseConfirmed) {
     windowCount++;
-    if (windowCount <= SETTLING_WINDOW_COUNT
-        || (!isWithinLimits && windowCount < MAX_STOPPED_WINDOW_COUNT)) {
-      return false;
+    if (windowCount > SETTLING_WINDOW_COUNT && isCauseConfirmed) {
+      endStop(/* hasBaselineRisen= */ false);
     }
-    // While controls confirm that the backfill is the cause, more of them only cost time.
+    return windowCount == MAX_STOPPED_WINDOW_COUNT;
+  }
+
+  /** Ends the stop. While controls confirm the baseline, more of them only cost time. */
+  void endStop(boolean hasBaselineRisen) {
     interval =
-        isWithinLimits
-            ? Math.min(MAX_INTERVAL, Math.max(MIN_INTERVAL, 2 * interval))
-            : MIN_INTERVAL;
+        hasBaselineRisen
+            ? MIN_INTERVAL
+            : Math.min(MAX_INTERVAL, Math.max(MIN_INTERVAL, 2 * interval));
     stopped = false;
     windowCount = 0;
-    return true;
   }
 
   boolean isSettling() {

@@ -8,8 +8,7 @@ import org.HdrHistogram.Histogram;
 /**
  * The p99 of one operation type with no backfill. At first it is among the lowest of the recent
  * periods with a comparable load, because the latest ones are in the rollout, which already raises
- * the latency. It rises during a backfill only if several controls in succession are above its
- * limit.
+ * the latency. During a backfill only a control raises it, and a lower latency lowers it again.
  */
 final class LatencyBaseline {
   static final int WINDOWS_PER_PERIOD = 10;
@@ -20,14 +19,24 @@ final class LatencyBaseline {
   /** The lowest period is ignored once for each this many periods. */
   private static final int PERIODS_PER_OUTLIER = 15;
 
-  private static final int CONCLUSIVE_CONTROL_COUNT = 5;
+  /** The p99 of a single window scatters too much to lower the baseline. */
+  private static final int RECENT_WINDOW_COUNT = 4;
+
+  private static final double SIGNIFICANT_RATIO = 0.85;
+
+  private static final int CONTROL_HISTORY_LENGTH = 5;
 
   /** {@code load} counts the fleet's operations of all types. */
   private record Period(long p99Micros, long load) {}
 
   private final Deque<Period> periods = new ArrayDeque<>();
   private final Histogram openPeriod = new Histogram(Integer.MAX_VALUE, 2);
-  private final Deque<Long> controlMicros = new ArrayDeque<>();
+  private final Deque<Long> recentMicros = new ArrayDeque<>();
+  private final Deque<Long> controlHistoryMicros = new ArrayDeque<>();
+
+  /** Replaces the initial baseline unless it is 0. */
+  private long controlMicros;
+
   private int openWindowCount;
   private long openLoad;
 
@@ -57,15 +66,51 @@ final class LatencyBaseline {
     periods.add(new Period(p99Micros, Long.MAX_VALUE));
   }
 
-  void addControl(long p99Micros) {
-    controlMicros.add(p99Micros);
-    if (controlMicros.size() > CONCLUSIVE_CONTROL_COUNT) {
-      controlMicros.remove();
+  /** Adopts a latency that was measured while the backfill was stopped. */
+  void setControl(long p99Micros) {
+    controlMicros = p99Micros;
+    recentMicros.clear();
+  }
+
+  /**
+   * Adds a window that may include the backfill's harm, and therefore is only an upper bound.
+   * Returns whether the recent windows show that the control is outdated.
+   */
+  boolean addUpperBound(long p99Micros) {
+    recentMicros.add(p99Micros);
+    if (recentMicros.size() > RECENT_WINDOW_COUNT) {
+      recentMicros.remove();
+    }
+    long boundMicros = Math.max(getInitialMicros(), Collections.max(recentMicros));
+    if (recentMicros.size() < RECENT_WINDOW_COUNT || !isSignificantlyLower(boundMicros)) {
+      return false;
+    }
+    controlMicros = boundMicros;
+    recordControl(boundMicros);
+    return true;
+  }
+
+  /** Without this margin, the baseline would follow the minimum of the noise. */
+  boolean isSignificantlyLower(long p99Micros) {
+    return (double) p99Micros < SIGNIFICANT_RATIO * (double) getMicros();
+  }
+
+  /** Records evidence for {@link #isDisputed}. */
+  void recordControl(long p99Micros) {
+    controlHistoryMicros.add(p99Micros);
+    if (controlHistoryMicros.size() > CONTROL_HISTORY_LENGTH) {
+      controlHistoryMicros.remove();
     }
   }
 
+  /** Returns whether a recent control was significantly lower, so that the latency fluctuates. */
+  boolean isDisputed() {
+    return controlHistoryMicros.stream().anyMatch(this::isSignificantlyLower);
+  }
+
   void clearControls() {
-    controlMicros.clear();
+    controlHistoryMicros.clear();
+    controlMicros = 0;
   }
 
   boolean isMeasured() {
@@ -73,9 +118,7 @@ final class LatencyBaseline {
   }
 
   long getMicros() {
-    return controlMicros.size() < CONCLUSIVE_CONTROL_COUNT
-        ? getInitialMicros()
-        : Collections.min(controlMicros);
+    return controlMicros > 0 ? controlMicros : getInitialMicros();
   }
 
   /** Returns the baseline from before the backfill. */

@@ -25,10 +25,12 @@ final class OperationLatency {
 
   private final Histogram window = new Histogram(Integer.MAX_VALUE, 2);
   private final LatencyBaseline baseline = new LatencyBaseline();
-  private long p99Micros;
 
-  /** The p99 of the latest control, for as long as the latency stays above the limit; else 0. */
-  private long excusedMicros;
+  /** The windows of the latest stop, after it settled. */
+  private final Histogram control = new Histogram(Integer.MAX_VALUE, 2);
+
+  private long p99Micros;
+  private boolean controlOutdated;
 
   /** The sum, over the backfill's windows, of the share of slow operations above the target. */
   private double excessSlowShare;
@@ -61,14 +63,7 @@ final class OperationLatency {
     } else {
       baseline.closePeriod();
     }
-    if (isBaseline || p99Micros <= getLimitMicros()) {
-      excusedMicros = 0;
-    }
-    if (isExcused()) {
-      // The latency has another cause. That hides the backfill's harm, so the budget may not rise.
-      window.reset();
-      return Math.max(1, (double) p99Micros / (double) computeLimitMicros(excusedMicros));
-    }
+    controlOutdated |= baseline.addUpperBound(p99Micros);
     double slowShare = 1 - window.getPercentileAtOrBelowValue(getLimitMicros()) / 100;
     double targetRatio = computeTargetRatio(slowShare);
     excessSlowShare =
@@ -78,45 +73,73 @@ final class OperationLatency {
                 0,
                 Math.min(MAX_EXCESS_SLOW_SHARE, excessSlowShare + slowShare - TARGET_SLOW_SHARE));
     window.reset();
-    return targetRatio;
+    // A budget that rose in a peak of the noise would cause harm in the next trough.
+    return baseline.isDisputed() ? Math.max(1, targetRatio) : targetRatio;
   }
 
   /**
-   * Returns whether the open window is within the limit, or too small to judge a type that was
-   * within it.
+   * Returns whether the open window is within the limit and not far below the baseline, or too small
+   * to judge a type that was within the limit.
    */
-  boolean isWindowWithinLimit() {
-    return window.getTotalCount() < MIN_SAMPLE_COUNT
-        ? p99Micros <= getLimitMicros()
-        : window.getValueAtPercentile(99) <= getLimitMicros();
+  boolean isWindowNearBaseline() {
+    if (window.getTotalCount() < MIN_SAMPLE_COUNT) {
+      return p99Micros <= getLimitMicros();
+    }
+    long windowMicros = window.getValueAtPercentile(99);
+    return windowMicros <= getLimitMicros() && !baseline.isSignificantlyLower(windowMicros);
   }
 
   /** Ends a window of a stop. Once that has settled, a window with too few samples stays open. */
-  void closeStoppedWindow(boolean isControl, boolean isSettling) {
-    boolean hasEnoughSamples = window.getTotalCount() >= MIN_SAMPLE_COUNT;
-    if (hasEnoughSamples) {
+  void closeStoppedWindow(boolean isSettling) {
+    if (isSettling) {
+      control.reset();
+    }
+    if (window.getTotalCount() >= MIN_SAMPLE_COUNT) {
       p99Micros = window.getValueAtPercentile(99);
+      if (!isSettling) {
+        control.add(window);
+      }
+    } else if (!isSettling) {
+      return;
     }
-    if (hasEnoughSamples && isControl) {
-      excusedMicros = p99Micros > getLimitMicros() ? p99Micros : 0;
-      // A control within the limit can include harm that outlasts the stop, so it raises nothing.
-      baseline.addControl(
-          excusedMicros > 0
-              ? p99Micros
-              : Math.min(p99Micros, Math.max(baseline.getMicros(), baseline.getInitialMicros())));
-      excessSlowShare = excusedMicros > 0 ? 0 : excessSlowShare;
-    }
-    if (hasEnoughSamples || isSettling) {
-      window.reset();
-    }
+    window.reset();
   }
 
-  boolean isExcused() {
-    return excusedMicros > 0;
+  /**
+   * Updates the baseline after a stop of full length, and returns whether it rose. Harm can outlast
+   * the batches, so the stop's last window bounds a rise.
+   *
+   * @param wasBudgetLow whether the budget before the stop was too low to leave much harm
+   */
+  boolean applyControl(boolean wasBudgetLow) {
+    if (control.getTotalCount() == 0) {
+      return false;
+    }
+    long controlMicros = control.getValueAtPercentile(99);
+    boolean isLastWindowHigh = p99Micros > getLimitMicros();
+    if (wasBudgetLow) {
+      controlMicros = Math.min(controlMicros, computeLimitMicros(p99Micros));
+    } else if (isLastWindowHigh) {
+      controlMicros = Math.min(controlMicros, p99Micros);
+    }
+    boolean rises = (wasBudgetLow || isLastWindowHigh) && controlMicros > baseline.getMicros();
+    baseline.recordControl(controlMicros);
+    if (rises || baseline.isSignificantlyLower(controlMicros)) {
+      baseline.setControl(controlMicros);
+    }
+    if (rises) {
+      excessSlowShare = 0;
+    }
+    controlOutdated = false;
+    return rises;
+  }
+
+  boolean isControlOutdated() {
+    return controlOutdated && hasRaisedBaseline();
   }
 
   boolean hasRaisedBaseline() {
-    return isExcused() || baseline.getMicros() > computeLimitMicros(baseline.getInitialMicros());
+    return baseline.getMicros() > computeLimitMicros(baseline.getInitialMicros());
   }
 
   LatencyBaseline getBaseline() {

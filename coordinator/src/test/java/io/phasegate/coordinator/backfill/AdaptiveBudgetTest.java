@@ -45,10 +45,10 @@ class AdaptiveBudgetTest {
 
   @Test
   void measuresANewBaselineIfStopsDoNotHelp() {
-    runBackfill(15, concurrency -> 10 * BASELINE_MICROS);
+    runBackfill(12, concurrency -> 10 * BASELINE_MICROS);
     assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
 
-    runBackfill(140, concurrency -> 10 * BASELINE_MICROS);
+    runBackfill(20, concurrency -> 10 * BASELINE_MICROS);
     assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
   }
 

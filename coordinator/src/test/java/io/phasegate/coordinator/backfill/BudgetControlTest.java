@@ -61,6 +61,25 @@ class BudgetControlTest {
     assertThat(runTrace(second -> 1, 50, 0, 0).meanConcurrency()).isLessThan(0.03);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {1.25, 2})
+  void risesSoonAfterASwitchThatSlowsTheForeground(double slowdown) {
+    List<Outcome> outcomes =
+        LongStream.rangeClosed(1, 5)
+            .mapToObj(seed -> runTrace(createStep(seed, slowdown), 0.05, 0, 0, 90))
+            .toList();
+
+    assertThat(outcomes.stream().mapToDouble(Outcome::meanConcurrency).average().orElseThrow())
+        .isGreaterThan(4 * AdaptiveBudget.INITIAL_CONCURRENCY);
+    assertThat(outcomes.stream().mapToDouble(Outcome::p99Ratio).average().orElseThrow())
+        .isLessThan(1.2);
+  }
+
+  @Test
+  void doesNotAdoptLastingHarmAboveARaisedBaseline() {
+    assertThat(runTrace(second -> second < 0 ? 1 : 2, 0.5, 4, 0).p99Ratio()).isLessThan(1.2);
+  }
+
   @Test
   void continuesBesideASlowMachine() {
     assertThat(runTrace(second -> second < 10 ? 1 : 4, 0, 0, 30).meanConcurrency())
@@ -83,12 +102,23 @@ class BudgetControlTest {
     };
   }
 
+  /** Returns factors that rise to {@code slowdown} at the switch, and scatter by 15% a second. */
+  private static IntToDoubleFunction createStep(long seed, double slowdown) {
+    Random random = new Random(seed);
+    return second -> (second < 0 ? 1 : slowdown) * Math.exp(0.15 * random.nextGaussian());
+  }
+
+  private static Outcome runTrace(
+      IntToDoubleFunction noise, double harm, int lingerSeconds, int firstMeasuredSecond) {
+    return runTrace(noise, harm, lingerSeconds, firstMeasuredSecond, 600);
+  }
+
   /**
-   * Runs 10 minutes of backfill, of which each unit of concurrency adds {@code harm} times the
+   * Runs a backfill until {@code endSecond}, of which each unit of concurrency adds {@code harm} times the
    * latency, for {@code lingerSeconds} longer than it runs. Reports are one second late.
    */
   private static Outcome runTrace(
-      IntToDoubleFunction noise, double harm, int lingerSeconds, int firstMeasuredSecond) {
+      IntToDoubleFunction noise, double harm, int lingerSeconds, int firstMeasuredSecond, int endSecond) {
     AdaptiveBudget budget =
         new AdaptiveBudget(
             LatencyBaselines.getDefaultInstance(),
@@ -98,7 +128,6 @@ class BudgetControlTest {
     Histogram unharmed = new Histogram(3);
     double[] recentConcurrency = new double[lingerSeconds + 1];
     double concurrencySum = 0;
-    int endSecond = 600;
     LatencyReport previousReport = LatencyReport.getDefaultInstance();
     for (int second = -WARM_UP_SECONDS; second < endSecond; second++) {
       double concurrency = second < 0 || budget.isStopped() ? 0 : budget.getShardConcurrency(1);
