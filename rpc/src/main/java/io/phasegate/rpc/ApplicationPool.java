@@ -151,7 +151,8 @@ final class ApplicationPool implements Executor {
       started = true;
       QueuedTask first = tasks.poll();
       if (first != null) {
-        // A backlog of blocking tasks gets a thread for each wake-up, not for each monitor interval.
+        // A backlog of blocking tasks gets a thread for each wake-up, not for each monitor
+        // interval.
         addWorkerIfOverdue();
         runTask(first.task());
       }

@@ -48,10 +48,9 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   /**
    * Creates an environment that runs application code on {@code applicationExecutor}. {@code
-   * Runnable::run} runs it on the I/O threads, which saves a thread switch for each asynchronous
-   * call and raised cache reads by half (journal/application-threads.md). That is not the default
-   * because one slow converter or callback then delays other calls; use it if all of them are short
-   * and never block.
+   * Runnable::run} runs it on the I/O threads, which saves a thread switch for each batch of
+   * responses (journal/application-threads.md). That is not the default because one slow converter
+   * or callback then delays other calls; use it if all of them are short and never block.
    */
   public SystemEnvironment(Executor applicationExecutor) {
     this.applicationExecutor = applicationExecutor;

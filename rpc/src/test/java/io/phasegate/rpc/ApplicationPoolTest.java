@@ -1,0 +1,101 @@
+package io.phasegate.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.DefaultEventLoop;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class ApplicationPoolTest {
+  private final ApplicationPool pool = new ApplicationPool();
+  private final DefaultEventLoop ioLoop = new DefaultEventLoop();
+
+  @AfterEach
+  void closeExecutors() {
+    pool.close();
+    ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+  }
+
+  @Test
+  void runsEveryTaskOfConcurrentSubmitters() {
+    IntStream.range(0, 4)
+        .parallel()
+        .forEach(
+            submitter -> {
+              for (int index = 0; index < 2_000; index++) {
+                CompletableFuture.runAsync(() -> {}, pool).join();
+              }
+            });
+  }
+
+  @Test
+  void givesEachBlockedTaskOfOneBatchAThread() throws Exception {
+    int taskCount = 100;
+    CountDownLatch startedTasks = new CountDownLatch(taskCount);
+    Semaphore resumptions = new Semaphore(0);
+    Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    submitBatch(
+        taskCount,
+        () -> {
+          threads.add(Thread.currentThread());
+          startedTasks.countDown();
+          resumptions.acquireUninterruptibly();
+        });
+
+    startedTasks.await();
+    resumptions.release(taskCount);
+    assertThat(threads).hasSize(taskCount).noneMatch(ioLoop::inEventLoop);
+  }
+
+  @Test
+  void replacesMoreWaitingThreadsThanItsParallelism() throws Exception {
+    int taskCount = 400;
+    Phaser barrier = new Phaser(taskCount);
+    submitBatch(taskCount, barrier::arriveAndAwaitAdvance);
+
+    assertThat(barrier.awaitAdvanceInterruptibly(0)).isEqualTo(1);
+  }
+
+  @Test
+  void isolatesATaskFromTheFailureAndInterruptOfThePreviousOne() throws Exception {
+    CompletableFuture<Boolean> interrupted = new CompletableFuture<>();
+    ioLoop.execute(
+        () -> {
+          pool.execute(
+              () -> {
+                Thread.currentThread().interrupt();
+                throw new IllegalStateException("expected by the test");
+              });
+          pool.execute(() -> interrupted.complete(Thread.currentThread().isInterrupted()));
+        });
+
+    assertThat(interrupted.get()).isFalse();
+  }
+
+  @Test
+  void runsTasksThatWereSubmittedBeforeOrAfterTheClose() throws Exception {
+    CountDownLatch finishedTasks = new CountDownLatch(2);
+    ioLoop.execute(
+        () -> {
+          pool.execute(finishedTasks::countDown);
+          pool.close();
+          pool.execute(finishedTasks::countDown);
+        });
+
+    finishedTasks.await();
+  }
+
+  private void submitBatch(int taskCount, Runnable task) {
+    ioLoop.execute(() -> IntStream.range(0, taskCount).forEach(index -> pool.execute(task)));
+  }
+}
