@@ -22,9 +22,6 @@ final class AdaptiveBudget {
   /** The gain is multiplied by the length of a series of windows far below the target. */
   private static final int MAX_GAIN_MULTIPLIER = 3;
 
-  /** A collector pause or a slow fsync spoils a whole window at any budget. */
-  private static final double MIN_FACTOR = 0.8;
-
   /** Reports arrive late, so the first windows of a backfill show the latency of the switch. */
   private static final int IGNORED_WINDOW_COUNT = 3;
 
@@ -48,6 +45,7 @@ final class AdaptiveBudget {
 
   private final Map<String, OperationLatency> operations = new TreeMap<>();
   private final ControlSchedule controls = new ControlSchedule();
+  private final BudgetIntegrator integrator = new BudgetIntegrator();
   private final double minConcurrency;
   private final double initialConcurrency;
   private double concurrency;
@@ -117,13 +115,19 @@ final class AdaptiveBudget {
 
   /**
    * Limits the budget to its initial value, because earlier work says nothing of a new conversion's
-   * harm.
+   * harm. Earlier controls say nothing of the latency after its switch.
    */
   void startConversion() {
     if (emptyWindowCount < WINDOWS_WITHOUT_LOAD) {
       concurrency = Math.min(concurrency, initialConcurrency);
       harmlessConcurrency = initialConcurrency;
     }
+    clearControls();
+  }
+
+  private void clearControls() {
+    controls.reset();
+    operations.values().forEach(operation -> operation.getBaseline().clearControls());
   }
 
   void recordStoreLag(int lagMillis) {
@@ -190,23 +194,25 @@ final class AdaptiveBudget {
     // Reports arrive up to one window late, so the window after a backfill is no baseline either.
     boolean idle = !active && !previouslyActive;
     activeWindowCount = idle ? 0 : activeWindowCount + 1;
-    double targetRatio = closeOperationWindows(idle);
+    Map<String, Double> targetRatios = closeOperationWindows(idle);
+    double targetRatio = targetRatios.values().stream().reduce(0.0, Math::max);
     idleWindowCount = idle ? Math.min(idleWindowCount, MAX_PAUSE_WINDOW_COUNT) + 1 : 0;
     if (idleWindowCount > MAX_PAUSE_WINDOW_COUNT) {
       concurrency = emptyWindowCount < WINDOWS_WITHOUT_LOAD ? initialConcurrency : MAX_CONCURRENCY;
       gainMultiplier = MAX_GAIN_MULTIPLIER;
       harmlessConcurrency = initialConcurrency;
-      controls.reset();
-      operations.values().forEach(operation -> operation.getBaseline().clearControls());
+      clearControls();
     } else if (storeLagMillis > MAX_STORE_LAG_MILLIS) {
       throttleReason =
           "storeLagMillis=" + storeLagMillis + " exceeded limitMillis=" + MAX_STORE_LAG_MILLIS;
-      adjustConcurrency(Double.POSITIVE_INFINITY);
+      gainMultiplier = 1;
+      scaleConcurrency(BudgetIntegrator.MIN_FACTOR);
     } else if (activeWindowCount > IGNORED_WINDOW_COUNT) {
       if (targetRatio < 1) {
         harmlessConcurrency += HARMLESS_WEIGHT * (concurrency - harmlessConcurrency);
       }
-      adjustConcurrency(targetRatio);
+      updateGainMultiplier(targetRatio);
+      scaleConcurrency(integrator.integrateWindow(targetRatios, GAIN * gainMultiplier));
       // A stop would break an operator's minimum, and measures nothing without traffic.
       if (sampleCount > 0
           && !hasExemptLease
@@ -229,12 +235,14 @@ final class AdaptiveBudget {
     return p99Micros;
   }
 
-  /** Returns the highest target ratio of any operation type, and names that type as the reason. */
-  private double closeOperationWindows(boolean isBaseline) {
+  /** Returns the target ratio of each operation type, and names the highest as the reason. */
+  private Map<String, Double> closeOperationWindows(boolean isBaseline) {
+    Map<String, Double> targetRatios = new TreeMap<>();
     double maxTargetRatio = 0;
     for (Map.Entry<String, OperationLatency> entry : operations.entrySet()) {
       OperationLatency operation = entry.getValue();
       double targetRatio = operation.closeWindow(isBaseline, sampleCount);
+      targetRatios.put(entry.getKey(), targetRatio);
       if (targetRatio > maxTargetRatio) {
         maxTargetRatio = targetRatio;
         throttleReason =
@@ -246,16 +254,17 @@ final class AdaptiveBudget {
                     operation.getLimitMicros());
       }
     }
-    return maxTargetRatio;
+    return targetRatios;
   }
 
-  /** An integral controller: the budget settles where the mean of {@code targetRatio} is 1. */
-  private void adjustConcurrency(double targetRatio) {
+  private void updateGainMultiplier(double targetRatio) {
     gainMultiplier =
         targetRatio < 0.5
             ? Math.min(gainMultiplier + 1, getMaxGainMultiplier())
             : Math.max(1, gainMultiplier / 2);
-    double factor = Math.max(MIN_FACTOR, Math.exp(GAIN * gainMultiplier * (1 - targetRatio)));
+  }
+
+  private void scaleConcurrency(double factor) {
     concurrency = Math.max(minConcurrency, Math.min(MAX_CONCURRENCY, concurrency * factor));
   }
 

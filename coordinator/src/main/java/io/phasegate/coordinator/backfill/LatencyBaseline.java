@@ -95,7 +95,7 @@ final class LatencyBaseline {
     return (double) p99Micros < SIGNIFICANT_RATIO * (double) getMicros();
   }
 
-  /** Records evidence for {@link #isDisputed}. */
+  /** Records evidence for {@link #getLowestMicros}. */
   void recordControl(long p99Micros) {
     controlHistoryMicros.add(p99Micros);
     if (controlHistoryMicros.size() > CONTROL_HISTORY_LENGTH) {
@@ -103,9 +103,9 @@ final class LatencyBaseline {
     }
   }
 
-  /** Returns whether a recent control was significantly lower, so that the latency fluctuates. */
-  boolean isDisputed() {
-    return controlHistoryMicros.stream().anyMatch(this::isSignificantlyLower);
+  /** Returns the lowest of the recent controls and the baseline. */
+  long getLowestMicros() {
+    return controlHistoryMicros.stream().reduce(getMicros(), Math::min);
   }
 
   void clearControls() {

@@ -74,12 +74,12 @@ final class OperationLatency {
                 Math.min(MAX_EXCESS_SLOW_SHARE, excessSlowShare + slowShare - TARGET_SLOW_SHARE));
     window.reset();
     // A budget that rose in a peak of the noise would cause harm in the next trough.
-    return baseline.isDisputed() ? Math.max(1, targetRatio) : targetRatio;
+    return isPeak() ? Math.max(1, targetRatio) : targetRatio;
   }
 
   /**
-   * Returns whether the open window is within the limit and not far below the baseline, or too small
-   * to judge a type that was within the limit.
+   * Returns whether the open window is within the limit and not far below the baseline, or too
+   * small to judge a type that was within the limit.
    */
   boolean isWindowNearBaseline() {
     if (window.getTotalCount() < MIN_SAMPLE_COUNT) {
@@ -132,6 +132,13 @@ final class OperationLatency {
     }
     controlOutdated = false;
     return rises;
+  }
+
+  /** Returns whether the baseline and the latest window are both far above a recent control. */
+  private boolean isPeak() {
+    long lowestMicros = baseline.getLowestMicros();
+    return baseline.isSignificantlyLower(lowestMicros)
+        && p99Micros > computeLimitMicros(lowestMicros);
   }
 
   boolean isControlOutdated() {

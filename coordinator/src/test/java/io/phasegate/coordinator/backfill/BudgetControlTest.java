@@ -114,11 +114,15 @@ class BudgetControlTest {
   }
 
   /**
-   * Runs a backfill until {@code endSecond}, of which each unit of concurrency adds {@code harm} times the
-   * latency, for {@code lingerSeconds} longer than it runs. Reports are one second late.
+   * Runs a backfill until {@code endSecond}, of which each unit of concurrency adds {@code harm}
+   * times the latency, for {@code lingerSeconds} longer than it runs. Reports are one second late.
    */
   private static Outcome runTrace(
-      IntToDoubleFunction noise, double harm, int lingerSeconds, int firstMeasuredSecond, int endSecond) {
+      IntToDoubleFunction noise,
+      double harm,
+      int lingerSeconds,
+      int firstMeasuredSecond,
+      int endSecond) {
     AdaptiveBudget budget =
         new AdaptiveBudget(
             LatencyBaselines.getDefaultInstance(),
