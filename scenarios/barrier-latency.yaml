@@ -20,7 +20,7 @@ fleet:
       - {dataset: listings, operation: table_write, ratePerSecond: 200}
       - {dataset: listings, operation: cached_read, ratePerSecond: 1000}
   last:
-    jvmOptions: [-XX:+UseSerialGC, -XX:TieredStopAtLevel=1, -XX:-AlwaysPreTouch]
+    jvmOptions: [-XX:+UseSerialGC, -XX:TieredStopAtLevel=1]
 
 timeline:
   - load: {release: {name: sequence, parameters: {minVersion: 1, maxVersion: 1}}}

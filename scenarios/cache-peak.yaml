@@ -1,5 +1,6 @@
 # 250,000 cache writes a second through a whole change.
 extends: [common/marketplace-cluster.yaml]
+benchmark: true
 
 variables:
   writesPerSecond: 250000
@@ -28,7 +29,7 @@ timeline:
   - deploy: {release: v1}
   - sleep: 5s
   - stage: baseline
-  - sleep: 12s
+  - sleep: 30s
   - stage: change
   - start: {formats: [login], version: 2}
   - deploy: {release: v1-v2, batchSize: 1}

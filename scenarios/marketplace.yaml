@@ -1,9 +1,11 @@
 # One release changes a table row, a cache entry and a message, at peak traffic.
 extends: [common/marketplace-cluster.yaml]
+benchmark: true
 
 variables:
   bulkThreads: 12
   windowDuration: 12s
+  baselineDuration: 30s
   readsPerSecond: 50000
   cacheWritesPerSecond: 25000
   tableWritesPerSecond: 5000
@@ -46,7 +48,7 @@ timeline:
   - deploy: {release: v1}
   - sleep: $windowDuration
   - stage: baseline
-  - sleep: $windowDuration
+  - sleep: $baselineDuration
   - stage: change
   - start: {formats: $formats, version: 2}
   - deploy: {release: v1-v2, batchSize: 1}

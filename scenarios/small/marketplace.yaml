@@ -1,9 +1,11 @@
 extends: [../marketplace.yaml, ../common/two-cores.yaml]
+benchmark: false
 
 variables:
   cacheWritesPerSecond: 50
   tableWritesPerSecond: 20
   windowDuration: 2s
+  baselineDuration: 2s
 
 topology:
   table: {jvmOptions: []}
