@@ -26,3 +26,22 @@ Steps on distinct rows fell from 2,192, 1,316 and 1,037 a second to 1,017, 1,063
 pair. A wake-up is slow on an oversubscribed machine, so an idle one should lose less; that was not measured.
 `new SystemEnvironment(Runnable::run)` restores the previous behaviour. The simulator uses it too, because a switch of
 threads is only a further delay of the response.
+
+## One wake-up for a batch
+
+In `marketplace`, the web processes used 7.5 cores, against 4.6 at dc71e2e. The fork-join pool woke a thread for nearly every completion.
+The pool now has one queue and one worker for it, which an I/O thread wakes only after it has handled all of its responses. Another worker starts if a task has run
+for 0.2 ms when the next is submitted, or if a monitor, every 1 ms, finds a task that has waited for 0.5 ms. So a blocked task delays others by about 1.5 ms at most.
+
+Cores of the three web processes over 8 s, at full traffic, from `schedstat`. Three alternating pairs, on 32 virtual cores whose host withheld two or three.
+The new commit also had the new [budget](budget-controls.md), which runs in other processes.
+
+| Stage | Threads | A wake-up for each task | One for a batch |
+|---|---|---|---|
+| Before the change | Application | 2.0, 1.5, 1.7 | 1.0, 1.0, 1.0 |
+| | All | 7.0, 5.5, 5.9 | 4.8, 5.0, 5.3 |
+| Migrating | Application | 2.2, 2.0, 2.0 | 1.1, 1.1, 1.1 |
+| | All | 6.8, 6.7, 6.6 | 5.7, 5.6, 5.8 |
+
+An earlier single pair gave 8.5 and 4.7 cores before the change. These runs say nothing of p99: their warm-up of 8 s was too short. dc71e2e was not run on that host, and
+`HandlerBenchmark` was not repeated. A profile of the I/O threads, half of what remains, showed no second cause: mostly Protobuf, and the cache's quorum rounds.

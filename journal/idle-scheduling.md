@@ -45,3 +45,9 @@ None was measured alone.
 - `conversion-rate`'s slow periods looked like the cost of new memory, which this virtual machine backs at only about 400 MB/s. With heaps in reserved
   huge pages, two runs held 1.3 to 2.0 million rows/s after their first 2 s. But four later runs of one commit with the same heaps fell from 1,065,000 to 545,000
   within an hour, so the host's disk and load decide it.
+
+## Still off by default
+
+A monitor could restore the normal policy of a starved thread, but Linux lets an unprivileged thread leave `SCHED_IDLE` only with a raised `RLIMIT_NICE`. That was not built.
+Single runs of a shortened `marketplace` with idle scheduling, G1, a pre-touched heap and the parallel collector could not be ranked, because the host's load fell throughout the series.
+Their web processes used 5.6 to 6.1 cores each time. The nodes' options are therefore unchanged.
