@@ -34,6 +34,7 @@ about 150 s, before it could rise. Until then each slow second lowered the budge
 - The first high control is now the baseline. It pools the last four seconds of the stop, and the last one bounds a rise, because harm can outlast its batches.
 - A control, or four running seconds, 15% below the baseline lowers it. While the baseline is that far above one of the last five controls, the budget rises only in seconds within that control's limit.
 - Below a budget of 0.15, any excess starts a control.
+- The check pass shares the budget, so a slow rollout could leave it at its minimum for the conversion. A switch now resets the budget and the controls. This was not measured.
 - Each operation type has its own integrator, and the lowest sets the budget.
 
 Mean budget and p99 ratio in the model, over 20 seeds. The ideal budget is 4 where a unit adds 5% of latency, and 0.4 where it adds 50%. "Six types" scatter by 15% together and by 15% each.

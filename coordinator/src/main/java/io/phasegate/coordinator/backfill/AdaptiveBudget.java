@@ -114,12 +114,13 @@ final class AdaptiveBudget {
   }
 
   /**
-   * Limits the budget to its initial value, because earlier work says nothing of a new conversion's
+   * Resets the budget to its initial value, because earlier work says nothing of a new conversion's
    * harm. Earlier controls say nothing of the latency after its switch.
    */
   void startConversion() {
     if (emptyWindowCount < WINDOWS_WITHOUT_LOAD) {
-      concurrency = Math.min(concurrency, initialConcurrency);
+      concurrency = initialConcurrency;
+      activeWindowCount = 0;
       harmlessConcurrency = initialConcurrency;
     }
     clearControls();

@@ -95,6 +95,15 @@ class AdaptiveBudgetTest {
   }
 
   @Test
+  void startsAConversionAtTheInitialBudgetAfterAPassInASlowRollout() {
+    runBackfill(28, concurrency -> concurrency > 0 ? 10 * BASELINE_MICROS : BASELINE_MICROS);
+    budget.startConversion();
+    runBackfill(2, concurrency -> 10 * BASELINE_MICROS);
+
+    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
+  }
+
+  @Test
   void ignoresABaselineFromAMuchLowerLoad() {
     IntStream.range(0, 15).forEach(window -> closeWindow(BASELINE_MICROS));
     for (int window = 0; window < 10; window++) {
