@@ -84,6 +84,25 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsRunningWriteThatTakesEffectTwice() {
+    events.add(new Event("web", 0, build, Kind.CACHE_SET, KEY, "a", 0, Long.MAX_VALUE, OK));
+    addRead(Kind.CACHE_READ, "a", "a");
+    addEvent(Kind.CACHE_SET, KEY, "b", OK);
+    assertViolation(Promise.P2, () -> addRead(Kind.CACHE_READ, "a", "a"));
+  }
+
+  @Test
+  void acceptsOldVersionOnlyInReadsBeforeTheContract() {
+    Outcome newVersion = Outcome.fromVersion(2);
+    events.add(new Event("operator", 0, build, Kind.SWITCHED_VERSION, "", "", 0, 1000, newVersion));
+    addRead(Kind.LOG_READ, "", "");
+    assertViolation(Promise.P4, () -> addEvent(Kind.PUT, KEY, "a", OK));
+    events.add(
+        new Event("operator", 1, build, Kind.SETTLED_VERSION, "", "", nowNanos, 1000, newVersion));
+    assertViolation(Promise.P4, () -> addRead(Kind.LOG_READ, "", ""));
+  }
+
+  @Test
   void detectsDeleteAndStepOfStaleBuild() {
     addInterval(Kind.SETTLED_VERSION, "");
     for (Kind kind : List.of(Kind.DELETE, Kind.CACHE_DELETE, Kind.STEP)) {
