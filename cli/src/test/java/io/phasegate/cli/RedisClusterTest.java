@@ -80,10 +80,13 @@ class RedisClusterTest {
       Cache<Note> cache = client.getCache(NOTES);
       // The two keys have the same hash code, and so share a slot.
       for (String key : List.of("key", "kfZ")) {
-        cache.set(key, new Note(key)).getOrThrow();
+        // A set needs only a majority, and a server that has just started can refuse its order.
         for (RedisServer server : servers) {
           TestCluster.waitUntil(
-              () -> server.sendCommand("EXISTS phasegate:v1:entry:note:" + key).equals(":1"));
+              () -> {
+                cache.set(key, new Note(key)).getOrThrow();
+                return server.sendCommand("EXISTS phasegate:v1:entry:note:" + key).equals(":1");
+              });
         }
       }
       servers.get(0).sendCommand("DEL phasegate:v1:entry:note:key");

@@ -155,7 +155,14 @@ final class RandomRun {
                   run.drawDuration(50, 1000),
                   () -> {
                     deployment.deployHotfix();
-                    operator.rollBackChanges(Build.ACCOUNT);
+                    Build.FORMAT_NAMES.forEach(operator::rollBackChanges);
+                    // Only the first build shows what the rollback wrote, without the residuals.
+                    scheduleAction(
+                        run.drawDuration(300, 1500),
+                        () ->
+                            deployment
+                                .startApplication(new Build(1, 1))
+                                .thenAccept(keyValues::readAllKeys));
                   });
             }
           }

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Breaks one safeguard at a time, and expects ordinary random runs to violate its promise. */
 class SafeguardTest {
   private static final int MAX_SEED_COUNT = 1000;
-  private static final int THREAD_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
+  private static final int THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
 
   /** The entry point into the broken copy, which shares only JDK types with the test. */
   public static final class SeedRunner implements LongFunction<Optional<String>> {
