@@ -1,10 +1,14 @@
 package io.phasegate.harness.audit;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
 import io.phasegate.harness.audit.Build.Field;
 import io.phasegate.harness.audit.Event.Kind;
 import io.phasegate.harness.audit.Violation.Promise;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -27,6 +31,7 @@ final class RegisterChecker {
         }
       }
       checkCacheReads(keyHistory, field, cacheLosses, violations);
+      checkRepeatedEffects(keyHistory, field, violations);
     }
   }
 
@@ -45,9 +50,7 @@ final class RegisterChecker {
               .anyMatch(loss -> canBeLatest(loss, read, findLatestWrite(read, writes)));
       if (read.outcome().version() != 0) {
         // After the loss of an entry, a build without the field sets it to its default.
-        if (!mayBeLost
-            || field == Field.SHARED
-            || !read.outcome().value().getField(field).isEmpty()) {
+        if (!mayBeLost || field == Field.SHARED || !getToken(read, field).isEmpty()) {
           violations.accept(createViolation(Promise.P5, read, field));
         }
       } else if (field == Field.SHARED && !mayBeLost) {
@@ -58,8 +61,36 @@ final class RegisterChecker {
     }
   }
 
+  /** A write that a read has returned precedes every later write, even if it is still running. */
+  private static void checkRepeatedEffects(
+      History keyHistory, Field field, Consumer<Violation> violations) {
+    List<Event> writes =
+        keyHistory.selectEvents(Kind.PUT, Kind.DELETE, Kind.CACHE_SET, Kind.CACHE_DELETE).stream()
+            .filter(write -> write.token().isEmpty() || write.build().hasField(field))
+            .toList();
+    List<Event> reads =
+        keyHistory.selectSuccesses(Kind.REGISTER_READ, Kind.CACHE_READ).stream()
+            .filter(read -> read.build().hasField(field) && !getToken(read, field).isEmpty())
+            .toList();
+    Map<String, Long> firstReadNanosByToken =
+        reads.stream().collect(toMap(read -> getToken(read, field), Event::endNanos, Math::min));
+    for (Event read : reads) {
+      long appliedNanos = requireNonNull(firstReadNanosByToken.get(getToken(read, field)));
+      if (isCurrent(read, field, writes)
+          && findLatestWrite(read, writes)
+              .filter(write -> write.startNanos() > appliedNanos)
+              .isPresent()) {
+        violations.accept(createViolation(Promise.P2, read, field));
+      }
+    }
+  }
+
+  private static String getToken(Event read, Field field) {
+    return read.outcome().value().getField(field);
+  }
+
   private static boolean isCurrent(Event read, Field field, List<Event> writes) {
-    String token = read.outcome().value().getField(field);
+    String token = getToken(read, field);
     Optional<Event> latestWrite = findLatestWrite(read, writes);
     return (token.isEmpty() && latestWrite.isEmpty())
         || writes.stream()
@@ -89,7 +120,7 @@ final class RegisterChecker {
     return new Violation(
         promise,
         "field=%s has token='%s', which was replaced or never written"
-            .formatted(field, read.outcome().value().getField(field)),
+            .formatted(field, getToken(read, field)),
         read);
   }
 }

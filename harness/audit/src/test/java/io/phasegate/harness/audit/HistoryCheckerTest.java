@@ -84,6 +84,14 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsRunningWriteThatTakesEffectTwice() {
+    events.add(new Event("web", 0, build, Kind.CACHE_SET, KEY, "a", 0, Long.MAX_VALUE, OK));
+    addRead(Kind.CACHE_READ, "a", "a");
+    addEvent(Kind.CACHE_SET, KEY, "b", OK);
+    assertViolation(Promise.P2, () -> addRead(Kind.CACHE_READ, "a", "a"));
+  }
+
+  @Test
   void detectsDeleteAndStepOfStaleBuild() {
     addInterval(Kind.SETTLED_VERSION, "");
     for (Kind kind : List.of(Kind.DELETE, Kind.CACHE_DELETE, Kind.STEP)) {
