@@ -192,3 +192,77 @@ upgrade stops every process, so it never mixes builds.
 | `BarrierBenchmark` stops at a session's switch, not at the step's completion | Its figures are not comparable with earlier ones |
 | `cache-peak` has no raised minimum budget, and larger heaps (ad4cfa0) | Easier, so its figures are not comparable either |
 | The scaling scenarios have no unthrottled stage, and the largest has 90 cache nodes instead of 60 (09634a9) | **Easier than the runs that failed.** The 1,000-machine failure stands, as `docs/benchmarks.md` says |
+
+## Repeat after staging and chosen cache entries
+
+A fourth model, which wrote none of the code, compared the audit with the wording of each promise. It then wrote the new rule for
+[erasure](erasure.md), which nobody else has reviewed.
+
+| The audit had | It now has |
+|---|---|
+| Excused a lost cache-only entry after any one replica's restart | An excuse only if two replicas were down together |
+| No P4 check of deletes and steps, which report no version | A violation if a build without the current version has one acknowledged |
+| Only printed a consumer's failures | P8 violations for them |
+| One P6 sample, at the contract | Another at an expand; a seal counts as an advance |
+| Ordered a register's writes only by their acknowledgements | A write that was read precedes every later write |
+| 1,200 rows, too few for a shard to stage | 6,200. A run without a read of a staged row is incomplete |
+| A violation for an old row at `MIGRATED` | That check from the contract on, because a staged row keeps its version. Writes are still checked from `MIGRATED` on |
+
+The seal and the last two rows are in the commit "Audit a change whose rows are staged", which needs staging.
+Reads of the cache and deliveries are still not checked for the current version, which no promise states. The detection window, partitions other than an
+application's from the coordinator, recovery from older state and the external stores are left to other tests.
+
+The machine had 32 cores and a load average of 55 to 170. "Merge" is a temporary merge with the staging branch at the second commit.
+
+| Commit | Run | Calls | Result |
+|---|---|---|---|
+| c1d4ff1 | Audit, before these changes | 37,278 | **Failed P8**: two steps timed out. P1 to P7 held |
+| c1d4ff1 with 36a04c2 and 9de7f63 | Audit | 49,894 | Passed |
+| Merge of f7f0e02, the new cache protocol and 429dd1b | Audit; with `--relays` | 67,046; 60,700 | Both passed |
+| The same | With `--upgrade-from` dc71e2e | | Incomplete: 0.1.0 seeds too few rows to stage. No violation |
+| Merge of 2929ca3 and 164e01d | With `--upgrade-from` dc71e2e, and more rows | 69,444 | Passed |
+| Merge of 19df96e and 164e01d | Audit; with `--relays` | 81,238; 78,964 | Both passed |
+
+In the failed run, both calls returned after 38 s although their timeout was 15 s, and the coordinator, table and queue all lost leaders in that interval.
+The kernel had counted 36 s in which every task waited for memory, most of it recently. So the probable cause is a stall of the machine.
+
+### Faults found
+
+**Erasure lost hidden fields (P2).** Fixed; see [erasure.md](erasure.md).
+
+**A cache `set` can still take effect twice if a `delete` contends for its key. Not fixed.** A simulation like `CacheWriteOnceTest` added 2% deletes,
+and restarts of one replica at a time, to one hot key of two builds:
+
+| Seeds with a value that was read again after a later acknowledged set | Without deletes | With deletes |
+|---|---|---|
+| Before chosen entries (f7f0e02) | 120 of 120 | 96 of 120 |
+| With them (2929ca3) | 0 of 120 | 5 of 120 |
+
+Each of the five had lost links or restarts, and in each the set was still running when it took effect again. No acknowledged field was lost. One more seed had a timeout.
+The cause was found by reading, and not traced: a refused writer whose current reply is a tombstone of only one replica finds no successor, and `mayHaveTakenEffect`
+accepts only an entry, so it sends again. A tombstone has no merge history. For the same reason a reader can return the miss of a delete that is not chosen.
+
+| Idea | Why it was not built |
+|---|---|
+| Acknowledge the set at that tombstone | The delete may never be chosen, and the set is then lost |
+| Complete the delete under a new order | A set that began after the delete had ended would take it for its successor, and be lost |
+| Wait for the deleter | It may have finished on a replica that the writer cannot reach |
+| Report an unknown outcome | An error after the loss of one replica (P8) |
+| Store a delete as an entry with a history, which settlement completes like a set | Probably right. It changes both replicas' storage |
+
+The reading of staging covered its rules, its proofs of zero, the seal, the swap's conditions and the changed checkers, and found no fault. It omitted the pages and cursors.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `TableClientTest`, combined updates | Weaker: ordered revisions do not show a shared commit. Restored by counting commits |
+| The simulator's fault of an evicted process that resumes | Weaker: always cut both ways. `VerdictTest` now has the four one-way cases |
+| `WriteHistory`, the scenario checker's `Register`, `ExactlyOnceTest`, `ReplicaCommandTest`, `PartitionChecker` | Stricter |
+| `InboxWatermarksTest`; the deleted `stopsWatermarkAtLimitOfExceptions` | As strict. The merge and the limit no longer exist, and the conformance suites check ranges exactly, beyond one page |
+| `restoresUnknownProtobufField…` | Accepted. Unknown fields now travel in the value, so an edit keeps them, and a put of a new value replaces them as it does with one version |
+| `reportsReplayLagOfStandby` | As strict. A standby is still refused, now with the retryable code |
+| `AdaptiveBudgetTest`, `SchedulingTest` | Accepted. Their latency models now respond to the control stop, with unchanged bounds. A rise that the backfill does not cause took 155 windows instead of 60 to reach the full budget, and 32 since 3d6320c |
+| `DurabilityChecker` exempts a message's version between two live ones | Accepted. That version blocks the contract of the one below, and is checked after it |
+| `ChangeAttempt` subtracts a revert window from the switch delay | Accepted, as a hold. Its figures are not comparable with earlier ones |
+| `ErasureTest`, `ErasedFieldTest` | Weaker, and changed by the reviewer: old code no longer removes further digits or an object's hidden fields |
