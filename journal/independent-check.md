@@ -208,6 +208,7 @@ A fourth model, which wrote none of the code, compared the audit with the wordin
 | 1,200 rows, too few for a shard to stage | 6,200. A run without a read of a staged row is incomplete |
 | A violation for an old row at `MIGRATED` | That check from the contract on, because a staged row keeps its version. Writes are still checked from `MIGRATED` on |
 
+The seal and the last two rows are in the commit "Audit a change whose rows are staged", which needs staging.
 Reads of the cache and deliveries are still not checked for the current version, which no promise states. The detection window, partitions other than an
 application's from the coordinator, recovery from older state and the external stores are left to other tests.
 
