@@ -37,8 +37,10 @@ record Event(
     /** A failure that the consumer reported to its listener, and that no handler threw. */
     CONSUMER_FAILURE,
     DELIVERY,
-    /** Throughout the interval, the change was complete with the outcome's version. */
+    /** Throughout the interval, the outcome's version was the only live one. */
     SETTLED_VERSION,
+    /** Throughout the interval, the switch to the outcome's version was complete. */
+    SWITCHED_VERSION,
     /** The process named by the key was paused, evicted or without a quorum. */
     UNHEALTHY,
     /** Two cache replicas were down or had not yet recovered, so entries may have been lost. */

@@ -72,6 +72,13 @@ final class HistoryChecker {
     requirements.put(
         "refused stale write",
         event -> event.kind() == Kind.PUT && hasCode(event, ErrorCode.NOT_ADMITTED));
+    List<Event> switchedIntervals = history.selectSuccesses(Kind.SWITCHED_VERSION);
+    requirements.put(
+        "read of a staged row",
+        event ->
+            switchedIntervals.stream()
+                .anyMatch(
+                    interval -> containsCall(interval, event) && isStagedRead(interval, event)));
     requirements.values().removeIf(requirement -> history.events().stream().anyMatch(requirement));
     return List.copyOf(requirements.keySet());
   }
@@ -139,10 +146,10 @@ final class HistoryChecker {
   }
 
   private void checkSettledVersions() {
-    for (Event interval : history.selectSuccesses(Kind.SETTLED_VERSION)) {
+    for (Event interval : history.selectSuccesses(Kind.SETTLED_VERSION, Kind.SWITCHED_VERSION)) {
       int expectedVersion = interval.outcome().version();
       for (Event call : calls.events()) {
-        if (call.startNanos() <= interval.startNanos() || call.endNanos() >= interval.endNanos()) {
+        if (!containsCall(interval, call) || isStagedRead(interval, call)) {
           continue;
         }
         int version = call.outcome().version();
@@ -163,6 +170,18 @@ final class HistoryChecker {
         }
       }
     }
+  }
+
+  private static boolean containsCall(Event interval, Event call) {
+    return interval.startNanos() < call.startNanos() && call.endNanos() < interval.endNanos();
+  }
+
+  /** A staged row keeps its old version until the contract. */
+  private static boolean isStagedRead(Event interval, Event call) {
+    return interval.kind() == Kind.SWITCHED_VERSION
+        && (call.kind() == Kind.LOG_READ || call.kind() == Kind.REGISTER_READ)
+        && call.outcome().version() != 0
+        && call.outcome().version() < interval.outcome().version();
   }
 
   private void checkBarrier() {

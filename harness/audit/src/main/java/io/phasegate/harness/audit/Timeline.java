@@ -2,6 +2,7 @@ package io.phasegate.harness.audit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.phasegate.harness.audit.Event.Kind;
 import io.phasegate.harness.audit.Event.Outcome;
@@ -92,7 +93,7 @@ final class Timeline {
     printProgress("Restarting replica 1 of each kind with an old disk, during the backfill");
     restartWithOldDisks();
     waitForPhase("migrated");
-    Event settled = recorder.startEvent(Kind.SETTLED_VERSION, "", "");
+    Event switched = recorder.startEvent(Kind.SWITCHED_VERSION, "", "");
 
     printProgress("Pausing replica 3 of each kind and an application");
     Event pause = pauseApplication("dual2");
@@ -104,7 +105,7 @@ final class Timeline {
     recorder.finishEvent(pause, COMPLETED);
     connectIncapableBuild(Build.NEW);
     runApplicationCommand("dual1", ApplicationMain.Command.READ_ALL_ROWS);
-    recorder.finishEvent(settled, Outcome.fromVersion(2));
+    recorder.finishEvent(switched, Outcome.fromVersion(2));
   }
 
   private void runRollback() throws IOException, InterruptedException {
@@ -122,6 +123,8 @@ final class Timeline {
     cluster.killNodes(Cluster.COORDINATORS);
     startApplications(Build.OLD, "old4");
     runApplicationCommand("old4", ApplicationMain.Command.READ_ALL_ROWS);
+    // An earlier release seeded too few rows for a shard to stage them.
+    runApplicationCommand("old4", ApplicationMain.Command.SEED_REGISTERS);
     cluster.startNodes(Cluster.COORDINATORS);
     recorder.finishEvent(settled, Outcome.fromVersion(1));
   }
@@ -168,7 +171,7 @@ final class Timeline {
 
   private void runContract() throws IOException, InterruptedException {
     printProgress("Requesting the contract while an application is partitioned");
-    Event settled = recorder.startEvent(Kind.SETTLED_VERSION, "", "");
+    Event switched = recorder.startEvent(Kind.SWITCHED_VERSION, "", "");
     proxy.startPartition();
     Event advance = recorder.startEvent(Kind.PARTITIONED_ADVANCE, "", "");
     cluster.runCommand("contract", FORMAT, "--to", "2");
@@ -176,6 +179,7 @@ final class Timeline {
     finishAdvance(advance, "[1,2]");
     proxy.healPartition();
     waitForPhase("stable");
+    Event settled = recorder.startEvent(Kind.SETTLED_VERSION, "", "");
 
     printProgress("Resuming the old process, and restoring disks from before the first upgrade");
     getApplication("old3").sendSignal("CONT");
@@ -191,6 +195,7 @@ final class Timeline {
     runApplicationCommand("new1", ApplicationMain.Command.READ_ALL_ROWS);
     getApplication("new1").waitForSuccess();
     recorder.finishEvent(settled, Outcome.fromVersion(2));
+    recorder.finishEvent(switched, Outcome.fromVersion(2));
     cluster.killNodes(cluster.listNodes(1, 2, 3));
   }
 
@@ -219,7 +224,7 @@ final class Timeline {
   /** The throttle makes the backfill last long enough for faults to interrupt it. */
   private void startChange() throws IOException, InterruptedException {
     cluster.runCommand("start", FORMAT, "--to", "2");
-    cluster.runCommand("throttle", FORMAT, "--rate", "150");
+    cluster.runCommand("throttle", FORMAT, "--rate", "400");
   }
 
   private void waitForPhase(String phase) throws IOException, InterruptedException {
@@ -230,15 +235,15 @@ final class Timeline {
   private void finishAdvance(Event advance, String initialVersions)
       throws IOException, InterruptedException {
     String status = cluster.runCommand("status", "--json");
-    String liveVersions =
+    JsonNode state =
         new ObjectMapper()
             .readTree(status.substring(status.indexOf('{')))
-            .requiredAt("/committedState/formats/" + FORMAT + "/liveVersions")
-            .toString();
+            .requiredAt("/committedState/formats/" + FORMAT);
+    boolean advanced =
+        !state.required("liveVersions").toString().equals(initialVersions)
+            || state.path("sealed").asBoolean();
     recorder.finishEvent(
-        advance,
-        Outcome.fromStatus(
-            liveVersions.equals(initialVersions) ? Status.REFUSED : Status.OK, status));
+        advance, Outcome.fromStatus(advanced ? Status.OK : Status.REFUSED, status));
   }
 
   private void connectIncapableBuild(Build build) throws IOException, InterruptedException {

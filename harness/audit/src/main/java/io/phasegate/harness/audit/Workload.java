@@ -29,7 +29,9 @@ import java.util.function.Supplier;
  * row or cache-only entry that they overwrite.
  */
 final class Workload<T> {
-  static final int REGISTER_COUNT = 1000;
+  /** Enough for each shard to stage its rows with the default options. */
+  static final int REGISTER_COUNT = 6000;
+
   static final String CACHE_PREFIX = "cached:";
   private static final int ENTRY_COUNT = 50;
   private static final String REGISTER_PREFIX = "register";
@@ -89,10 +91,14 @@ final class Workload<T> {
     }
   }
 
+  /** Writes the register with {@code index} if it is absent. */
   void seedRegister(int index) {
     String key = REGISTER_PREFIX + index;
-    recordWrite(
-        Kind.PUT, key, key, () -> table.put(key, schema.toItem().apply(new Value(key, key))));
+    String token = process + "." + key;
+    if (recordRead(Kind.REGISTER_READ, key, table::get) instanceof ReadResult.Miss<T>) {
+      T item = schema.toItem().apply(new Value(token, token));
+      recordWrite(Kind.PUT, key, token, () -> table.put(key, item));
+    }
   }
 
   /** Reads the register with {@code index}, and the log with it if there is one. */

@@ -92,6 +92,17 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsOldVersionOnlyInReadsBeforeTheContract() {
+    Outcome newVersion = Outcome.fromVersion(2);
+    events.add(new Event("operator", 0, build, Kind.SWITCHED_VERSION, "", "", 0, 1000, newVersion));
+    addRead(Kind.LOG_READ, "", "");
+    assertViolation(Promise.P4, () -> addEvent(Kind.PUT, KEY, "a", OK));
+    events.add(
+        new Event("operator", 1, build, Kind.SETTLED_VERSION, "", "", nowNanos, 1000, newVersion));
+    assertViolation(Promise.P4, () -> addRead(Kind.LOG_READ, "", ""));
+  }
+
+  @Test
   void detectsDeleteAndStepOfStaleBuild() {
     addInterval(Kind.SETTLED_VERSION, "");
     for (Kind kind : List.of(Kind.DELETE, Kind.CACHE_DELETE, Kind.STEP)) {
