@@ -92,7 +92,6 @@ class HistoryCheckerTest {
   }
 
   @Test
-<<<<<<< HEAD
   void acceptsOldVersionOnlyInReadsBeforeTheContract() {
     Outcome newVersion = Outcome.fromVersion(2);
     events.add(new Event("operator", 0, build, Kind.SWITCHED_VERSION, "", "", 0, 1000, newVersion));
@@ -104,8 +103,6 @@ class HistoryCheckerTest {
   }
 
   @Test
-=======
->>>>>>> next
   void detectsDeleteAndStepOfStaleBuild() {
     addInterval(Kind.SETTLED_VERSION, "");
     for (Kind kind : List.of(Kind.DELETE, Kind.CACHE_DELETE, Kind.STEP)) {
