@@ -166,6 +166,9 @@ class PostgresRecoveryTest {
       Path backup = cluster.server.createBackup(directory);
       cluster.nodes.runSuccessfully("start accounts --to 2 --contract-after 1ms");
       cluster.nodes.runSuccessfully("wait accounts --until stable");
+      // The leader polls as often, so it has finished its cleanup of the columns.
+      waitForHeartbeat();
+      waitForHeartbeat();
 
       cluster.server.restoreBackup(backup);
 

@@ -7,6 +7,7 @@ import io.phasegate.coordinator.state.AuditLog;
 import io.phasegate.coordinator.state.Steps;
 import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.Generations;
 import io.phasegate.core.store.SchemaStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.protocol.AdminCommand;
@@ -41,6 +42,7 @@ final class SchemaMonitor {
   private final Map<String, FormatState> cleanedStates = new HashMap<>();
   private final Map<String, String> cleanupErrors = new TreeMap<>();
   private long polledProposalId;
+  private long cleanedGeneration;
 
   private SchemaMonitor(LeaderTerm term, SchemaStore store) {
     this.term = term;
@@ -80,6 +82,12 @@ final class SchemaMonitor {
           prepareVersions(format, liveVersions);
         }
       }
+    }
+    long generation = Generations.getGeneration(steps.getCompletedState().getEpoch());
+    if (generation != cleanedGeneration) {
+      // A restored database can have the columns that an earlier cleanup dropped.
+      cleanedGeneration = generation;
+      cleanedStates.clear();
     }
     steps.getCompletedState().getFormatsMap().forEach(this::cleanUpFormat);
   }
