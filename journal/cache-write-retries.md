@@ -66,3 +66,10 @@ Simulated, on one key with two builds, and 30% of the messages delayed by up to 
 | And one rewrite at a time for each session and key | Not measured | Not measured | 354 to 4,911 |
 
 A rewrite with the highest priority was a wrong guess: once abandoned, its reservation blocked every writer.
+
+## Still open
+
+A `delete` that contends with a set can make it take effect twice; see [the independent check](independent-check.md). Commit b5eed7e has the failing test.
+
+One `release-week-postgres` run with saturated Redis servers had an early form of this change. Two reads returned a replaced value, which fits the second of the further faults above.
+Two others missed an acknowledged entry. That is unexplained; a guess is that one server lacked the entry and a second refused the read as overloaded. `postgres-redis` has not run at full size since.
