@@ -39,6 +39,12 @@ public final class BackfillState {
           releaseRecords(command.getFormat(), new HashSet<>(command.getRelease().getIdsList()));
       case BASELINES -> baselines = command.getBaselines();
       case REMOVE_PASS -> formats.remove(command.getFormat());
+      case HAS_UNCHECKED_FAILURE ->
+          formats.put(
+              command.getFormat(),
+              getStoredBackfill(command.getFormat()).toBuilder()
+                  .setHasUncheckedFailure(command.getHasUncheckedFailure())
+                  .build());
       case COMMAND_NOT_SET -> {}
     }
     return command.getAuditDescription();
@@ -67,8 +73,16 @@ public final class BackfillState {
    * fail.
    */
   public int countCheckFailures(FormatCapability capability) {
-    return getStoredBackfill(RecordPasses.formatKey(RecordPasses.createCheck(capability)))
-        .getQuarantinedRecordsCount();
+    return getStoredCheck(capability).getQuarantinedRecordsCount();
+  }
+
+  /** Returns whether a client's conversion failed, and the check has not looked for it since. */
+  public boolean hasUncheckedFailure(FormatCapability capability) {
+    return getStoredCheck(capability).getHasUncheckedFailure();
+  }
+
+  private FormatBackfill getStoredCheck(FormatCapability capability) {
+    return getStoredBackfill(RecordPasses.formatKey(RecordPasses.createCheck(capability)));
   }
 
   List<String> listCheckKeys() {

@@ -28,8 +28,8 @@ final class PassRegistry {
   private final Map<String, FormatJob> jobs = new TreeMap<>();
   private final Map<String, Long> recheckNanos = new HashMap<>();
 
-  /** The checks during whose existence a client has reported a failed conversion. */
-  private final Set<String> keysWithClientFailures = new HashSet<>();
+  /** The checks whose latest scan began after the latest failure that a client has reported. */
+  private final Set<String> recheckedKeys = new HashSet<>();
 
   PassRegistry(BackfillContext context, LeaseScheduler scheduler) {
     this.context = context;
@@ -41,11 +41,12 @@ final class PassRegistry {
     requestedPasses.stream()
         .filter(pass -> state.containsFormats(pass.getFormat()))
         .forEach(pass -> passes.put(RecordPasses.formatKey(pass), pass));
-    keysWithClientFailures.retainAll(passes.keySet());
     for (FormatJob job : List.copyOf(jobs.values())) {
       if (!passes.containsKey(job.key) || !job.target.equals(state.getFormatsOrThrow(job.format))) {
         job.close();
         jobs.remove(job.key);
+        recheckedKeys.remove(job.key);
+        recheckNanos.remove(job.key);
       }
     }
     passes.forEach(
@@ -86,6 +87,7 @@ final class PassRegistry {
       job.sampleRate();
       if (!job.isNamedJob()) {
         job.getShards().forEach(shard -> job.quarantine.releaseReplacedRecords(shard.id));
+        advanceRecheck(job);
       }
     }
     context.state().listCheckKeys().stream()
@@ -103,21 +105,47 @@ final class PassRegistry {
 
   boolean hasUncheckedFailures(RecordPass check) {
     FormatJob job = jobs.get(RecordPasses.formatKey(check));
-    return job != null
-        && keysWithClientFailures.contains(job.key)
-        && !isFinished(job)
-        && scheduler.lacksWorker(job);
+    return job != null && hasUncheckedFailure(job) && scheduler.lacksWorker(job);
   }
 
+  /** Marks the checks of {@code format} for another scan, after a client's failed conversion. */
   void repeatFinishedChecks(String format) {
-    streamChecks(format).forEach(job -> keysWithClientFailures.add(job.key));
-    Long lastNanos = recheckNanos.get(format);
-    if (lastNanos == null || context.hasElapsed(lastNanos, MIN_RECHECK_INTERVAL)) {
-      recheckNanos.put(format, context.getNowNanos());
-      streamChecks(format)
-          .filter(job -> isFinished(job) && job.quarantine.getRecords().isEmpty())
-          .forEach(job -> job.getShards().forEach(ShardJob::restartWithoutDelay));
+    for (FormatJob job : streamChecks(format).toList()) {
+      // A command that clears the mark may be in flight for a rechecked key.
+      boolean wasRechecked = recheckedKeys.remove(job.key);
+      if (job.quarantine.getRecords().isEmpty() && (wasRechecked || !hasUncheckedFailure(job))) {
+        submitUncheckedFailure(job, /* hasFailure= */ true);
+      }
     }
+  }
+
+  /** Repeats a marked check, because the failed record may be behind its scan, and unmarks it. */
+  private void advanceRecheck(FormatJob job) {
+    if (!hasUncheckedFailure(job) || !isFinished(job)) {
+      return;
+    }
+    Long lastNanos = recheckNanos.get(job.key);
+    if (recheckedKeys.contains(job.key) || !job.quarantine.getRecords().isEmpty()) {
+      submitUncheckedFailure(job, /* hasFailure= */ false);
+    } else if (lastNanos == null || context.hasElapsed(lastNanos, MIN_RECHECK_INTERVAL)) {
+      recheckNanos.put(job.key, context.getNowNanos());
+      recheckedKeys.add(job.key);
+      job.getShards().forEach(ShardJob::restartWithoutDelay);
+    }
+  }
+
+  private boolean hasUncheckedFailure(FormatJob job) {
+    return context.state().getStoredBackfill(job.key).getHasUncheckedFailure();
+  }
+
+  private void submitUncheckedFailure(FormatJob job, boolean hasFailure) {
+    context
+        .host()
+        .submitCommand(
+            BackfillCommand.newBuilder()
+                .setFormat(job.key)
+                .setHasUncheckedFailure(hasFailure)
+                .build());
   }
 
   List<PassStatus> listStatuses(String format) {

@@ -5,6 +5,7 @@ import io.phasegate.coordinator.log.Operation;
 import io.phasegate.coordinator.log.VersionRecord;
 import io.phasegate.core.store.StagingRules;
 import io.phasegate.protocol.Change;
+import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.Hold;
 import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.ServiceBuild;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Decides which forward operations have their preconditions met. Changes nothing. */
 public final class StepPlanner {
@@ -138,21 +140,28 @@ public final class StepPlanner {
 
   /** Returns the number of unconvertible records that keep a change of {@code apply} revertible. */
   public int countBlockingRecords(Change change) {
+    return streamCheckedCapabilities(change).mapToInt(backfill::countCheckFailures).max().orElse(0);
+  }
+
+  /** Returns whether a failed conversion in a client keeps a change of {@code apply} revertible. */
+  public boolean hasUncheckedFailure(Change change) {
+    return streamCheckedCapabilities(change).anyMatch(backfill::hasUncheckedFailure);
+  }
+
+  private Stream<FormatCapability> streamCheckedCapabilities(Change change) {
     return members
         .streamBuilds()
         .flatMap(build -> build.getCapabilitiesList().stream())
         .filter(
             capability ->
-                change.hasRevertWindow() && capability.getFormat().equals(change.getFormat()))
-        .mapToInt(backfill::countCheckFailures)
-        .max()
-        .orElse(0);
+                change.hasRevertWindow() && capability.getFormat().equals(change.getFormat()));
   }
 
   private boolean canExpand(Change change) {
     return !change.getHoldsList().contains(Hold.BEFORE_EXPAND)
         && !isInRevertWindow(change)
         && countBlockingRecords(change) == 0
+        && !hasUncheckedFailure(change)
         && members
             .streamBuilds()
             .noneMatch(

@@ -70,6 +70,12 @@ final class ChangeBlockers {
     addHold(Hold.BEFORE_EXPAND, "promote");
     addRevertWindow();
     addQuarantine(state.getPlanner().countBlockingRecords(change));
+    if (state.getPlanner().hasUncheckedFailure(change)) {
+      blockers.add(
+          Blocker.Kind.QUARANTINE,
+          "a conversion has failed in a client, and the stored records have not been checked since",
+          "wait for the check; if it has no worker, run `phasegate worker` with the new build's jar");
+    }
     addConverterBlocker();
     MemberRegistry members = state.getMembers();
     int version = change.getTargetVersion();

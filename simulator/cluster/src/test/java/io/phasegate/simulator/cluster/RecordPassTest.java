@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordPassTest extends AccountFixture {
   private static final int ROW_COUNT = 300;
@@ -53,12 +55,7 @@ class RecordPassTest extends AccountFixture {
 
   @Test
   void failedReadFindsLaterRowAndKeepsAppliedChangeRevertible() {
-    cluster.executeCommand(
-        AdminCommand.newBuilder()
-            .setApply(
-                ApplyBuild.newBuilder()
-                    .setBuild(describeBuild(STRICT_BUILD))
-                    .setRevertWindowMillis(10_000)));
+    applyStrictBuild();
     Application<AccountV2> canary = startApplication("canary", STRICT_BUILD);
     simulation.runFor(Duration.ofSeconds(5));
     old.put("broken", new AccountV1(Long.MAX_VALUE, "")).getOrThrow();
@@ -112,12 +109,7 @@ class RecordPassTest extends AccountFixture {
   @Test
   void canaryThatIsNoBackfillWorkerIsNotDeployableAfterFailedRead() {
     old.put("broken", new AccountV1(Long.MAX_VALUE, "")).getOrThrow();
-    Application<AccountV2> canary =
-        new Application<>(
-            cluster.startApplication(
-                "canary",
-                builder -> builder.buildName(STRICT_BUILD.toString()).format(STRICT_BUILD)),
-            STRICT_BUILD);
+    Application<AccountV2> canary = startCanaryWithoutBackfill();
     assertThatThrownBy(() -> canary.get("broken")).hasMessageContaining("CONVERSION_FAILED");
     simulation.runFor(Duration.ofSeconds(20));
     assertThat(isDeployable(STRICT_BUILD)).isFalse();
@@ -128,6 +120,37 @@ class RecordPassTest extends AccountFixture {
     repairBalance(7);
 
     assertThat(isDeployable(STRICT_BUILD)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedReadKeepsAppliedChangeRevertibleWithoutWorkerAndAfterLeaderChange(boolean deletesRow) {
+    old.put("broken", new AccountV1(Long.MAX_VALUE, "")).getOrThrow();
+    applyStrictBuild();
+    Application<AccountV2> canary = startCanaryWithoutBackfill();
+    old.stop();
+    assertThatThrownBy(() -> canary.get("broken")).hasMessageContaining("CONVERSION_FAILED");
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(cluster.getChangeStatus(FORMAT).getChange().getPhase()).isEqualTo(Phase.PENDING);
+
+    cluster.getNode(cluster.getStatus().getLeaderNodeId()).restart();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.getChangeStatus(FORMAT).getChange().getPhase()).isEqualTo(Phase.PENDING);
+    assertThat(cluster.getChangeStatus(FORMAT).getBlockersList())
+        .anySatisfy(blocker -> assertThat(blocker.getNextAction()).contains("phasegate worker"));
+    assertThat(isDeployable(STRICT_BUILD)).isFalse();
+    assertThat(isDeployable(OLD_BUILD)).isTrue();
+
+    if (deletesRow) {
+      simulation.awaitResult(canary.table.deleteAsync("broken")).getOrThrow();
+    }
+    startApplication("worker", STRICT_BUILD);
+    if (!deletesRow) {
+      simulation.runFor(Duration.ofSeconds(5));
+      repairBalance(7);
+    }
+    cluster.runUntilPhase(FORMAT, Phase.STABLE);
   }
 
   @Test
@@ -230,6 +253,22 @@ class RecordPassTest extends AccountFixture {
 
     assertThat(getJobStatus().getFinished()).isTrue();
     assertThat(old.get("key-7")).contains(new AccountV1(1, "done"));
+  }
+
+  private void applyStrictBuild() {
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setApply(
+                ApplyBuild.newBuilder()
+                    .setBuild(describeBuild(STRICT_BUILD))
+                    .setRevertWindowMillis(10_000)));
+  }
+
+  private Application<AccountV2> startCanaryWithoutBackfill() {
+    return new Application<>(
+        cluster.startApplication(
+            "canary", builder -> builder.buildName(STRICT_BUILD.toString()).format(STRICT_BUILD)),
+        STRICT_BUILD);
   }
 
   private SimulatedApplication startJobWorker(
