@@ -25,6 +25,13 @@ With the term jump and the monitor removed, 13 of the first 15 cases of `Recover
 
 The alternatives were reasoned, not built. The data path gains two comparisons per request; that was not measured.
 
+## A restore without `trust-disk`
+
+Replicas that are all restored from images look like a restart. The leader's poll now returns each shard's command sequence, and the leader durably suspends a
+shard that has fallen below the sequence that it remembers. The sequence alone misses a busy shard, which passes it again before the poll. The Raft term does not help, because
+the restored replicas elect the same numbers again. Each command already carries a random ID of its leader's process, so the shard also reports where that
+ID's commands began: in an intact log, never below a sequence that was seen under another ID. This costs one comparison per command, and no log entry.
+
 ## Wrong guesses
 
 - That only counters in stores mattered. Members remember round and link check IDs, and cache replicas start numbers, all derived from the coordinator's term count. Shards remember
@@ -41,8 +48,8 @@ an empty coordinator, under one running application. After each: 0 stale reads, 
 
 ## Open
 
-- Replicas that are all restored from images look like a restart, so the runbook requires `trust-disk`. Without it, the leader still notices a fence that is too low or too high, a few
-  seconds late, but not a store that is restored within one epoch.
+- Replicas that are all restored without `trust-disk` serve until the next poll, and a new coordinator leader notices only a fence that is too low or too high. Closing
+  that would make every restart wait for the coordinator. So the runbook still requires `trust-disk`.
 - If the coordinator, all shards and the cache return to a state from before an earlier recovery, nothing remembers that generation, and it is used again.
 - The coordinator assumes that at most 4,096 leader changes are lost per skipped generation.
 - A recovered queue shard never deletes the records of its earlier producers, at most a million.

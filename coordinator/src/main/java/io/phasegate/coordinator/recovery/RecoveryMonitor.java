@@ -11,7 +11,9 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.StoreKind;
+import io.phasegate.protocol.WritePosition;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,7 @@ public final class RecoveryMonitor {
   private final LeaderTerm term;
   private final Steps steps;
   private final Map<Shard, Recovery> recoveries = new LinkedHashMap<>();
+  private final Map<Shard, WritePosition> positions = new HashMap<>();
   private boolean generationRequested;
 
   private RecoveryMonitor(LeaderTerm term) {
@@ -81,10 +84,15 @@ public final class RecoveryMonitor {
     if (fence.getEpoch() > steps.getCommittedEpoch()) {
       return term.appendCommand(LogCommand.newBuilder().setObservedFenceEpoch(fence.getEpoch()));
     }
+    WritePosition earlier = positions.getOrDefault(shard, WritePosition.getDefaultInstance());
+    if (!state.getSuspended() && WritePositions.hasLostWrites(earlier, state.getPosition())) {
+      return shard.store().suspendShard(shard.index());
+    }
+    positions.put(shard, state.getPosition());
     Recovery recovery = recoveries.get(shard);
     if (recovery == null || recovery.id != state.getRecoveryId()) {
       recoveries.remove(shard);
-      // Replicas that were all restored from old images cannot tell, but their fence can.
+      // The fence can show a restore that preceded this leader's first poll.
       if (state.getSuspended() || (state.hasFence() && fence.getEpoch() < completedEpoch)) {
         recoveries.put(
             shard,

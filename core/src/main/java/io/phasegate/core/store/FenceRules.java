@@ -153,6 +153,7 @@ public final class FenceRules {
   public static ShardControlState resumeShard(
       ShardControlState control, ResumeShardRequest request) {
     return raiseFence(control, request.getFence()).toBuilder()
+        .clearSuspended()
         .setRecoveryId(request.getRecoveryId())
         .setSequenceFloor(
             Math.max(

@@ -91,6 +91,15 @@ public interface FencedStore extends AutoCloseable {
   }
 
   /**
+   * Durably suspends a shard whose position shows that it has lost writes. Only a store that
+   * reports a position needs it.
+   */
+  default CompletableFuture<Empty> suspendShard(int shard) {
+    return CompletableFuture.failedFuture(
+        new UnsupportedOperationException("the store cannot suspend shard=" + shard));
+  }
+
+  /**
    * Atomically and durably applies {@link FenceRules#resumeShard}, and ends the suspension. Fails
    * with FAILED_PRECONDITION if the shard has another recovery ID.
    */

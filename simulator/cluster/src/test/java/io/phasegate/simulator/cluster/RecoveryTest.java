@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.phasegate.client.queue.Message;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.consensus.RaftHost;
+import io.phasegate.core.store.Generations;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.Hold;
@@ -172,6 +173,61 @@ class RecoveryTest extends RecoveryFixture {
 
   @ParameterizedTest
   @ValueSource(strings = {"table", "queue"})
+  void storeWhoseReplicasAreAllRestoredWithinOneEpochGetsANewGeneration(String group) {
+    checkMessages(worker);
+    checkCachedRows(worker);
+    Map<String, SimulatedDisk> images = createAllImages(group);
+    long imageEpoch = getFenceEpoch();
+    checkMessages(worker);
+    checkCachedRows(worker);
+    assertThat(getFenceEpoch()).isEqualTo(imageEpoch);
+
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image.createImage()));
+      awaitRecovery();
+
+      checkMessages(worker);
+      checkCachedRows(worker);
+    }
+  }
+
+  @Test
+  void findsRestoreAfterNewWritesHavePassedTheLostOnes() {
+    // The other worker remembers a lost history position, so the shards refuse its writes.
+    Worker<Payment> idleWorker = new Worker<>(DUAL_BUILD);
+    Map<String, SimulatedDisk> images = createAllImages("table");
+    checkCachedRows(worker);
+    simulation.runFor(Duration.ofSeconds(2));
+    simulation
+        .getNetwork()
+        .partitionHosts(
+            cluster.getCoordinatorNodes().stream().map(SimulatedNode::getId).toList(),
+            List.copyOf(images.keySet()));
+
+    images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
+    for (int roundCount = 0; roundCount < 20; roundCount++) {
+      putPaymentRows(idleWorker);
+    }
+    simulation.getNetwork().healPartitions();
+    awaitRecovery();
+
+    checkCachedRows(worker);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"table", "queue"})
+  void restartOfAllReplicasKeepsTheGeneration(String group) {
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      checkMessages(worker);
+      createAllImages(group).keySet().forEach(nodeId -> cluster.getNode(nodeId).restart());
+      awaitRecovery();
+    }
+
+    assertThat(Generations.getGeneration(getFenceEpoch())).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"table", "queue"})
   void restoresOneStoreFromItsBackupAsTheRunbookStates(String group) {
     checkMessages(worker);
     Map<String, SimulatedDisk> images = createAllImages(group);
@@ -244,7 +300,7 @@ class RecoveryTest extends RecoveryFixture {
   void newlyInitializedCoordinatorWritesNothingToStoresThatHoldData() {
     putPaymentRows(worker);
     runUpgrade();
-    List<RecoveryState> expectedStates = listRecoveryStates();
+    List<RecoveryState> expectedStates = listStatesWithoutPosition();
 
     for (SimulatedNode node : cluster.getCoordinatorNodes()) {
       SimulatedDisk disk = new SimulatedDisk();
@@ -260,8 +316,15 @@ class RecoveryTest extends RecoveryFixture {
     simulation.runFor(Duration.ofSeconds(15));
 
     assertThatThrownBy(result::getOrThrow).hasMessageContaining("CLUSTER_MISMATCH");
-    assertThat(listRecoveryStates()).isEqualTo(expectedStates);
+    assertThat(listStatesWithoutPosition()).isEqualTo(expectedStates);
     assertThat(countRecords(StoreKind.TABLE, FORMAT)).isEqualTo(Map.of(2, (long) KEY_COUNT));
+  }
+
+  /** A refused write also advances the position. */
+  private List<RecoveryState> listStatesWithoutPosition() {
+    return listRecoveryStates().stream()
+        .map(state -> state.toBuilder().clearPosition().build())
+        .toList();
   }
 
   private void checkContractIsKnown() {

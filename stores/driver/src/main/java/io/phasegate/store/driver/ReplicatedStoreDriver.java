@@ -10,6 +10,7 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.SetStagingRequest;
+import io.phasegate.protocol.SuspendShardRequest;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.LeaderClient;
 import io.phasegate.rpc.RpcMethod;
@@ -76,6 +77,14 @@ public abstract class ReplicatedStoreDriver extends StoreDriver {
         environment,
         new LeaderClient(environment, channelPool, shard, config.getReplicas(shard)),
         shard);
+  }
+
+  @Override
+  public CompletableFuture<Empty> suspendShard(int shard) {
+    return call(
+        shard,
+        StoreMethods.SUSPEND_SHARD,
+        SuspendShardRequest.newBuilder().setShard(shard).build());
   }
 
   @Override

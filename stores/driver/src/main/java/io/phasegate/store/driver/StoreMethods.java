@@ -20,6 +20,7 @@ import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.SetStagingRequest;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.SplitRangeResponse;
+import io.phasegate.protocol.SuspendShardRequest;
 import io.phasegate.protocol.VersionCounts;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.Role;
@@ -130,6 +131,15 @@ public final class StoreMethods {
           409,
           "store.setStaging",
           SetStagingRequest.parser(),
+          Empty.parser(),
+          Priority.CONTROL,
+          Set.of(Role.COORDINATOR));
+
+  public static final RpcMethod<SuspendShardRequest, Empty> SUSPEND_SHARD =
+      new RpcMethod<>(
+          417,
+          "store.suspendShard",
+          SuspendShardRequest.parser(),
           Empty.parser(),
           Priority.CONTROL,
           Set.of(Role.COORDINATOR));

@@ -11,8 +11,9 @@ import io.phasegate.protocol.RecoveryStateRequest;
 import io.phasegate.protocol.ResumeShardRequest;
 
 /**
- * Suspends a shard from its log's first entry after a trusted disk until the coordinator resumes
- * it. Its fence and its counters may be below values that other stores and clients have seen.
+ * Suspends a shard from its log's first entry after a trusted disk, or at the coordinator's
+ * request, until the coordinator resumes it. Its fence and its counters may be below values that
+ * other stores and clients have seen.
  */
 final class RecoveryOperations {
   static final String SUSPENSION_REASON =
@@ -35,7 +36,13 @@ final class RecoveryOperations {
         .setFence(transaction.getFence())
         .setSuspended(transaction.getState().isSuspended())
         .setRecoveryId(transaction.getState().getRecoveryId())
+        .setPosition(transaction.getState().getWritePosition())
         .build();
+  }
+
+  static Empty suspendShard(ShardTransaction transaction) {
+    transaction.setControl(transaction.getControl().toBuilder().setSuspended(true).build());
+    return Empty.getDefaultInstance();
   }
 
   static Empty resumeShard(ShardTransaction transaction, ResumeShardRequest request) {

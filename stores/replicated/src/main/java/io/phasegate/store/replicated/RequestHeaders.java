@@ -24,6 +24,7 @@ import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.SetStagingRequest;
 import io.phasegate.protocol.SplitRangeRequest;
+import io.phasegate.protocol.SuspendShardRequest;
 import io.phasegate.store.driver.protocol.HistoryPositionRequest;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ final class RequestHeaders {
           RecoveryStateRequest.getDescriptor(),
           ReplayDeadLettersRequest.getDescriptor(),
           ResumeShardRequest.getDescriptor(),
+          SuspendShardRequest.getDescriptor(),
           SetStagingRequest.getDescriptor(),
           SplitRangeRequest.getDescriptor());
 

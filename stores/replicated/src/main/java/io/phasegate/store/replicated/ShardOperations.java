@@ -22,6 +22,7 @@ import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.SetStagingRequest;
 import io.phasegate.protocol.SplitRangeRequest;
+import io.phasegate.protocol.SuspendShardRequest;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.RpcMethod;
@@ -217,6 +218,10 @@ public final class ShardOperations {
         StoreMethods.GET_RECOVERY_STATE,
         RecoveryStateRequest::getShard,
         (transaction, request) -> RecoveryOperations.getRecoveryState(transaction));
+    addWrite(
+        StoreMethods.SUSPEND_SHARD,
+        SuspendShardRequest::getShard,
+        (transaction, request) -> RecoveryOperations.suspendShard(transaction));
     addWrite(
         StoreMethods.RESUME_SHARD, ResumeShardRequest::getShard, RecoveryOperations::resumeShard);
     addRead(StoreMethods.INSPECT_RECORD, InspectRecordRequest::getShard, repairs::inspectRecord);

@@ -1,6 +1,7 @@
 package io.phasegate.store.replicated;
 
 import io.phasegate.protocol.ShardControlState;
+import io.phasegate.protocol.WritePosition;
 import io.phasegate.store.driver.Messages;
 import io.phasegate.store.replicated.protocol.ShardProgress;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
@@ -36,6 +37,9 @@ final class ShardState {
   /** That of the entry that was applied last, or is being applied. */
   private volatile int recoveryId;
 
+  private long writerId;
+  private long writerStartSequence;
+
   ShardState(KeyValueStorage storage) {
     this.storage = storage;
     byte[] storedProgress = storage.get(PROGRESS_KEY);
@@ -50,6 +54,7 @@ final class ShardState {
             ? ShardControlState.getDefaultInstance()
             : Messages.parseMessage(ShardControlState.parser(), storedControl);
     recoveryId = (int) control.getRecoveryId();
+    writerStartSequence = progress.getCommandSequence();
     groupCounts = GroupCounts.load(storage);
     generations = GenerationRegistry.load(storage);
     recentChanges = new RecentChanges(progress.getCommandSequence());
@@ -111,7 +116,23 @@ final class ShardState {
 
   /** Thread-safe. */
   boolean isSuspended() {
-    return recoveryId != control.getRecoveryId();
+    return recoveryId != control.getRecoveryId() || control.getSuspended();
+  }
+
+  /** Notes which process has proposed the command that is applied next. */
+  void recordWriter(long nextWriterId) {
+    if (nextWriterId != writerId) {
+      writerId = nextWriterId;
+      writerStartSequence = progress.getCommandSequence();
+    }
+  }
+
+  WritePosition getWritePosition() {
+    return WritePosition.newBuilder()
+        .setSequence(progress.getCommandSequence())
+        .setWriterId(writerId)
+        .setWriterStartSequence(writerStartSequence)
+        .build();
   }
 
   /** Replaces the cached control state, and returns the mutation that stores it. */

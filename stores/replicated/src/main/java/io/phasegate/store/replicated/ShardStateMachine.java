@@ -149,6 +149,7 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
       result = CompletableFuture.failedFuture(e);
       transaction = beginTransaction(command.getWallClockMillis());
     }
+    state.recordWriter(command.getMonotonicTime().getClockId());
     transaction.commit(index, entryCommandCount);
     return result;
   }
