@@ -27,6 +27,10 @@ treats a restart as a restore. That costs a cold cache when the server and the l
 coordinator on the data path. A generation needs neither: the new primary accepts no write until every process has adopted it, and a
 process refuses a fence of an older generation. After a synchronous failover the cache is kept.
 
+**The generation names the recovery that began it.** A new leader remembers no heartbeat, and the old primary has every completed
+fence, so it could complete the generation there. The fence now carries the new primary's recovery ID, and a server that serves under another ID refuses it.
+A flag without the ID would also refuse the new primary, if a deposed leader's late request had resumed it.
+
 **A suspended database answers `STALE_EPOCH`.** With `UNAVAILABLE`, the adapter's retries would hold the old epoch for 15 s, and the
 generation waits for every process to release it.
 
@@ -55,6 +59,6 @@ applications vouch for it was rejected: an idle or new process knows nothing of 
 ## Not covered
 
 - A snapshot from after the last heartbeat: less than a second of writes, or more if the leader alone was cut off from the server.
-- An asynchronous old primary that a new leader reaches before the fence of the new generation is complete.
+- An asynchronous old primary that a new leader reaches before the new generation is committed. The new primary has then accepted no write.
 - A message that 0.1.0 enqueued and that had no delivery in the backup of a queue that is restored without its table.
 - The throughput of enqueues that assign sequences was not measured.

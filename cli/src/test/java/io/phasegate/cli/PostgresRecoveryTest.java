@@ -216,6 +216,10 @@ class PostgresRecoveryTest {
       assertThat(client.getTable(ACCOUNTS).get("a").getOrThrow()).contains(new Account("second"));
       client.getTable(ACCOUNTS).put("a", new Account("third")).getOrThrow();
       assertThat(Generations.getGeneration(client.getState().getEpoch())).isOne();
+      assertThat(
+              cluster.executeSql(
+                  "SELECT recovery_id FROM phasegate.heartbeats WHERE store = 'TABLE'"))
+          .containsExactly(Long.toString(client.getState().getRecoveryIdsOrThrow("TABLE")));
       assertThat(client.getState().getCacheSuspended()).isFalse();
       assertThat(client.getState().getCacheKeyEpoch()).isZero();
     }

@@ -1,5 +1,7 @@
 package io.phasegate.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterIdentities;
 import io.phasegate.core.runtime.Environment;
@@ -16,6 +18,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,10 @@ final class DatabaseRecovery {
   /** The database has had a fence of at least this epoch. */
   private final AtomicLong storedEpoch = new AtomicLong();
 
+  /** The highest fence that the coordinator has sent. */
+  private final AtomicReference<FleetState> requestedFence =
+      new AtomicReference<>(FleetState.getDefaultInstance());
+
   private volatile long clusterId;
   private volatile @Nullable Heartbeat previousHeartbeat;
   private volatile long pollEndNanos;
@@ -47,6 +54,8 @@ final class DatabaseRecovery {
   /** Remembers what the coordinator expects of the database. */
   void recordFenceRequest(RaiseFenceRequest request) {
     clusterId = request.getState().getCluster().getId();
+    requestedFence.accumulateAndGet(
+        request.getState(), (known, sent) -> sent.getEpoch() > known.getEpoch() ? sent : known);
     recordStoredEpoch(request.getCompletedEpoch());
   }
 
@@ -166,7 +175,7 @@ final class DatabaseRecovery {
     ClusterIdentities.checkStore(snapshot.fence(), clusterId);
     if (snapshot.stored().isOfReplacedServer(snapshot.currentRun(), previous)
         || (snapshot.stored().isServing(snapshot.currentRun())
-            && snapshot.fence().getEpoch() < minEpoch)) {
+            && (snapshot.fence().getEpoch() < minEpoch || lacksLatestRecovery(snapshot)))) {
       throw SqlErrors.createWrongServerError(
           "the database with minimumEpoch=%d is empty or an old primary; to use it anyway, run SELECT phasegate.accept_data_loss()"
               .formatted(snapshot.fence().getEpoch()));
@@ -184,6 +193,14 @@ final class DatabaseRecovery {
       return loadCheckedSnapshot(pipeline);
     }
     return snapshot;
+  }
+
+  /** Returns whether the generation that awaits this database began for another server. */
+  private boolean lacksLatestRecovery(Snapshot snapshot) {
+    FleetState requested = requireNonNull(requestedFence.get());
+    long recoveryId = snapshot.stored().recoveryId();
+    return snapshot.fence().getEpoch() < requested.getEpoch()
+        && requested.getRecoveryIdsOrDefault(kind.name(), recoveryId) != recoveryId;
   }
 
   private static Snapshot readSnapshot(ResultSet row) throws SQLException {

@@ -90,6 +90,34 @@ class DatabaseRecoveryTest extends TableFixture {
   }
 
   @Test
+  void newLeaderRefusesOldPrimaryWhileGenerationIsIncomplete() throws Exception {
+    raiseFence(1, 1, 1);
+    pollStore(getStore());
+    String oldPrimaryUrl = POSTGRES.database.server.getUri();
+    try (PostgresServer standby = POSTGRES.database.server.startStandby(directory, List.of());
+        Connection connection = DriverManager.getConnection(standby.getUri());
+        PostgresTable promoted = openTable(standby.getUri());
+        PostgresTable newLeader = openTable(oldPrimaryUrl)) {
+      TestDatabase.executeSql(connection, "SELECT pg_promote()");
+      RaiseFenceRequest request =
+          createFenceRequest(
+              createState(NEXT_EPOCH, 1, 1).toBuilder()
+                  .putRecoveryIds("TABLE", pollStore(promoted).getRecoveryId())
+                  .build(),
+              /* completedEpoch= */ 1);
+      awaitResult(promoted.raiseFence(request));
+
+      assertThatThrownBy(() -> awaitResult(newLeader.raiseFence(request)))
+          .hasMessageContaining("an old primary");
+      assertThat(pollStore(getStore()).getFence().getEpoch()).isOne();
+
+      executeSql("SELECT phasegate.accept_data_loss()");
+      awaitResult(newLeader.raiseFence(request));
+      assertThat(pollStore(newLeader).getSuspended()).isTrue();
+    }
+  }
+
+  @Test
   void refusesEmptyDatabaseUntilOperatorAcceptsIt() throws Exception {
     getStore().raiseFence(createFenceRequest(createState(5, 1, 1), 5));
     TestDatabase.waitUntil(() -> describeHealth(getStore()).contains("accept_data_loss"));

@@ -118,6 +118,12 @@ public final class RecoveryMonitor {
     NewGeneration.Builder command =
         NewGeneration.newBuilder()
             .setIncludesTableShard(waiting.stream().anyMatch(recovery -> recovery.hasLostRows));
+    recoveries.forEach(
+        (shard, recovery) -> {
+          if (shard.store().getShardCount() == 1) {
+            command.putRecoveryIds(shard.kind().name(), recovery.id);
+          }
+        });
     term.appendCommand(LogCommand.newBuilder().setNewGeneration(command))
         .whenComplete(
             (result, error) -> {

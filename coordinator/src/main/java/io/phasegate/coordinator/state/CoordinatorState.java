@@ -186,9 +186,7 @@ public final class CoordinatorState {
       case ZERO_COUNT -> transitions.recordZeroCount(command.getZeroCount(), timeMillis);
       case BACKFILL -> applyBackfillCommand(command.getBackfill(), timeMillis);
       case WINDOW_PROGRESS -> releases.recordProgress(command.getWindowProgress());
-      case NEW_GENERATION ->
-          recoveryCommands.recoverShards(
-              command.getNewGeneration().getIncludesTableShard(), timeMillis);
+      case NEW_GENERATION -> recoveryCommands.recoverShards(command.getNewGeneration(), timeMillis);
       case OBSERVED_FENCE_EPOCH ->
           behindStores |= command.getObservedFenceEpoch() > steps.getCommittedEpoch();
       case RECOVERY -> recoverState(command.getRecovery(), timeMillis);

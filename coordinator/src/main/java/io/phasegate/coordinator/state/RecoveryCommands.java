@@ -1,5 +1,6 @@
 package io.phasegate.coordinator.state;
 
+import io.phasegate.coordinator.log.NewGeneration;
 import io.phasegate.coordinator.log.Operation;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.Generations;
@@ -24,14 +25,15 @@ record RecoveryCommands(
    * Refuses until the previous generation is complete, so that at most one generation is unknown to
    * the shards.
    */
-  void recoverShards(boolean includesTableShard, long timeMillis) {
+  void recoverShards(NewGeneration command, long timeMillis) {
     long generation = Generations.getGeneration(steps.getCommittedEpoch());
     if (Generations.getGeneration(steps.getCompletedState().getEpoch()) < generation) {
       throw new PhasegateException(
           ErrorCode.UNAVAILABLE, "generation=" + generation + " is not complete");
     }
     FleetState.Builder state = steps.getCommittedState().toBuilder();
-    state.setCacheSuspended(state.getCacheSuspended() || includesTableShard);
+    state.setCacheSuspended(state.getCacheSuspended() || command.getIncludesTableShard());
+    state.clearRecoveryIds().putAllRecoveryIds(command.getRecoveryIdsMap());
     beginGeneration(state, generation + 1, "a shard", timeMillis);
   }
 
@@ -52,7 +54,7 @@ record RecoveryCommands(
                 }
               });
     }
-    FleetState.Builder state = steps.getCommittedState().toBuilder();
+    FleetState.Builder state = steps.getCommittedState().toBuilder().clearRecoveryIds();
     if (state.getCacheReplicaMap().getSealed()
         && steps.getIncompleteOperations().stream().noneMatch(Operation::hasReplacement)) {
       // The replacement that sealed the map is lost, so nothing else would publish a successor.
