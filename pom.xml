@@ -8,34 +8,34 @@
   <description>Coordinates data format changes across a fleet, its caches, queues and databases.</description>
 
   <modules>
-    <module>core</module>
-    <module>rpc</module>
-    <module>simulator/runtime</module>
-    <module>consensus</module>
-    <module>membership</module>
-    <module>relay</module>
-    <module>stores/driver</module>
-    <module>stores/conformance</module>
-    <module>stores/replicated</module>
-    <module>stores/table</module>
-    <module>stores/queue</module>
-    <module>stores/cache</module>
-    <module>coordinator</module>
+    <module>internal/core</module>
+    <module>internal/transport</module>
+    <module>testing/simulator/runtime</module>
+    <module>server/raft</module>
+    <module>internal/membership</module>
+    <module>server/relay</module>
+    <module>internal/driver</module>
+    <module>testing/conformance</module>
+    <module>server/shard</module>
+    <module>server/table</module>
+    <module>server/queue</module>
+    <module>server/cache</module>
+    <module>server/coordinator</module>
     <module>client</module>
     <module>adapters/postgres</module>
     <module>adapters/redis</module>
-    <module>node</module>
+    <module>server/node</module>
     <module>testkit</module>
-    <module>simulator/cluster</module>
-    <module>harness/servers</module>
-    <module>harness/workload</module>
-    <module>harness/checker</module>
+    <module>testing/simulator/cluster</module>
+    <module>testing/harness/servers</module>
+    <module>testing/harness/workload</module>
+    <module>testing/harness/checker</module>
     <module>examples/marketplace</module>
-    <module>harness/runner</module>
+    <module>testing/harness/runner</module>
     <module>testing/consumers/spring-boot</module>
     <module>testing/consumers/old-protobuf</module>
     <module>cli</module>
-    <module>harness/audit</module>
+    <module>testing/harness/audit</module>
   </modules>
 
   <properties>
@@ -308,7 +308,7 @@
               <failOnMissingSources>false</failOnMissingSources>
               <ignoreProjectDependencies>true</ignoreProjectDependencies>
               <importPaths>
-                <importPath>${maven.multiModuleProjectDirectory}/core/src/main/protobuf</importPath>
+                <importPath>${maven.multiModuleProjectDirectory}/internal/core/src/main/protobuf</importPath>
               </importPaths>
             </configuration>
             <executions>

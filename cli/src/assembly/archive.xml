@@ -17,14 +17,14 @@
         <include>docs/**</include>
         <include>scenarios/**</include>
         <include>examples/monitoring/**</include>
-        <include>core/src/main/protobuf/**</include>
+        <include>internal/core/src/main/protobuf/**</include>
         <include>examples/marketplace/target/releases/*.jar</include>
       </includes>
     </fileSet>
   </fileSets>
   <files>
     <file>
-      <source>${project.basedir}/../node/src/main/resources/io/phasegate/node/jvm.options</source>
+      <source>${project.basedir}/../server/node/src/main/resources/io/phasegate/node/jvm.options</source>
       <outputDirectory>lib</outputDirectory>
     </file>
   </files>
