@@ -13,7 +13,7 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
     name = "phasegate",
     description = "Carries data format changes through expand, migrate and contract.",
-    version = "phasegate 0.1.0",
+    version = "phasegate 0.2.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     usageHelpWidth = 100,
