@@ -9,10 +9,12 @@
 
   <modules>
     <module>internal/core</module>
+    <module>api</module>
     <module>internal/transport</module>
     <module>testing/simulator/runtime</module>
     <module>server/raft</module>
     <module>internal/membership</module>
+    <module>internal/routing</module>
     <module>server/relay</module>
     <module>internal/driver</module>
     <module>testing/conformance</module>

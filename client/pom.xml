@@ -18,12 +18,17 @@
     </dependency>
     <dependency>
       <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.phasegate</groupId>
       <artifactId>phasegate-membership</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.phasegate</groupId>
-      <artifactId>phasegate-relay</artifactId>
+      <artifactId>phasegate-routing</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

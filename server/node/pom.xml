@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-relay</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.phasegate</groupId>
       <artifactId>phasegate-coordinator</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -13,12 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.phasegate</groupId>
-      <artifactId>phasegate-membership</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.phasegate</groupId>
-      <artifactId>phasegate-store-driver</artifactId>
+      <artifactId>phasegate-routing</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.phasegate.client.queue.DeadLetter;
 import io.phasegate.client.queue.DeadLetters;
+import io.phasegate.client.queue.DefaultDeadLetters;
 import io.phasegate.membership.AdminClient;
 import java.io.IOException;
 import java.util.HashSet;
@@ -33,7 +34,7 @@ final class DeadLettersCommand {
     final <R> R callDeadLetters(Function<DeadLetters, R> operation) {
       return callStores(
           (environment, stores) ->
-              operation.apply(new DeadLetters(stores.getQueue(), format, queue)));
+              operation.apply(new DefaultDeadLetters(stores.getQueue(), format, queue)));
     }
   }
 

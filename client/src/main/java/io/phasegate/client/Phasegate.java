@@ -12,6 +12,8 @@ import io.phasegate.client.backfill.RowJobSet;
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.cache.CacheQuorum;
 import io.phasegate.client.cache.CommittedRows;
+import io.phasegate.client.cache.DefaultCache;
+import io.phasegate.client.cache.DefaultReadThroughCache;
 import io.phasegate.client.cache.ReadThroughCache;
 import io.phasegate.client.cache.RowSource;
 import io.phasegate.client.operation.BlockingCalls;
@@ -20,6 +22,7 @@ import io.phasegate.client.queue.Queue;
 import io.phasegate.client.queue.QueueClient;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.client.table.CacheInvalidator;
+import io.phasegate.client.table.DefaultTable;
 import io.phasegate.client.table.RowCommitter;
 import io.phasegate.client.table.RowMutation;
 import io.phasegate.client.table.Table;
@@ -107,7 +110,7 @@ public final class Phasegate implements AutoCloseable {
 
   /** Returns the rows of {@code format}. Keep the instance: it combines concurrent updates. */
   public <T> Table<T> getTable(Format<T> format) {
-    return new Table<>(runner, stores.getTable(), getRowCommitter(), checkDeclared(format));
+    return new DefaultTable<>(runner, stores.getTable(), getRowCommitter(), checkDeclared(format));
   }
 
   /**
@@ -119,7 +122,7 @@ public final class Phasegate implements AutoCloseable {
 
   /** Returns the entries of {@code format} that have no table behind them. */
   public <T> Cache<T> getCache(Format<T> format) {
-    return new Cache<>(
+    return new DefaultCache<>(
         runner, getCacheQuorum(), checkDeclared(format), registration.getCacheBindingsList());
   }
 
@@ -155,7 +158,7 @@ public final class Phasegate implements AutoCloseable {
             checkDeclared(cacheFormat),
             derive,
             copiesRows);
-    return new ReadThroughCache<>(runner, getCacheQuorum(), source, keyPrefix);
+    return new DefaultReadThroughCache<>(runner, getCacheQuorum(), source, keyPrefix);
   }
 
   /**

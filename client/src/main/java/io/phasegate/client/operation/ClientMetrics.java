@@ -5,9 +5,8 @@ import io.micrometer.core.instrument.Timer;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Environment;
-import io.phasegate.protocol.Envelope;
+import io.phasegate.internal.format.ConversionMonitor;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.LatencyReport;
 import io.phasegate.protocol.QueueName;
@@ -25,7 +24,7 @@ import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
 
 /** Records one session's foreground latency, conversion failures and consumers. Thread-safe. */
-public final class ClientMetrics {
+public final class ClientMetrics implements ConversionMonitor {
   private static final long MAX_LATENCY_MICROS = TimeUnit.MINUTES.toMicros(1);
 
   private final Environment environment;
@@ -50,18 +49,7 @@ public final class ClientMetrics {
     return result;
   }
 
-  /** Calls {@link Format#decode}, and counts its failure. */
-  public <T> T decodeRecord(Format<T> format, Envelope envelope) {
-    return runConversion(format, () -> format.decode(envelope));
-  }
-
-  /** Calls {@link Format#encode}, and counts its failure. */
-  public <T> Envelope encodeRecord(
-      Format<T> format, T value, FormatState state, @Nullable Envelope previous) {
-    return runConversion(format, () -> format.encode(value, state, previous));
-  }
-
-  /** Runs {@code conversion}, and counts its failure. */
+  @Override
   public <R> R runConversion(Format<?> format, Supplier<R> conversion) {
     try {
       return conversion.get();

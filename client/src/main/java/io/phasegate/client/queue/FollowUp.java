@@ -1,12 +1,12 @@
 package io.phasegate.client.queue;
 
 import io.phasegate.client.operation.Attempt;
-import io.phasegate.client.table.ValueSnapshot;
 import io.phasegate.core.store.QueueRules;
+import io.phasegate.internal.format.ValueSnapshot;
 import io.phasegate.protocol.OutboxMessage;
 
 /** A message that a transaction enqueues through the outbox. */
-record FollowUp<T>(Queue<T> queue, ValueSnapshot<T> value, long delayMillis) {
+record FollowUp<T>(DefaultQueue<T> queue, ValueSnapshot<T> value, long delayMillis) {
   FollowUp {
     QueueRules.checkDelay(delayMillis);
   }

@@ -158,7 +158,7 @@ final class MessageReceiver<T> {
 
   private Message<T> decodeMessage(Delivery delivery) {
     T value = client.getRunner().getMetrics().decodeRecord(format, delivery.getEnvelope());
-    return new Message<>(client, delivery, value, delivery.getEnvelope().getVersion());
+    return new DefaultMessage<>(client, delivery, value, delivery.getEnvelope().getVersion());
   }
 
   /** Returns a message whose handler has not run, with no attempt used. */

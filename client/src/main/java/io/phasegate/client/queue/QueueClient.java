@@ -58,7 +58,7 @@ public final class QueueClient {
   }
 
   public <T> Queue<T> getQueue(Format<T> format, String name) {
-    return new Queue<>(this, checkDeclared(format), name);
+    return new DefaultQueue<>(this, checkDeclared(format), name);
   }
 
   /** Stops the consumers that the application has not closed, without waiting for handlers. */
@@ -71,7 +71,7 @@ public final class QueueClient {
     return stopped;
   }
 
-  void addConsumer(QueueConsumer consumer) {
+  void addConsumer(DefaultQueueConsumer consumer) {
     consumers.add(consumer);
     consumer.addCloseListener(() -> consumers.remove(consumer));
   }

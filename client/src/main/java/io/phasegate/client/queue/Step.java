@@ -4,10 +4,10 @@ import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.table.RowCommitter;
 import io.phasegate.client.table.RowMutation;
-import io.phasegate.client.table.ValueSnapshot;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Futures;
+import io.phasegate.internal.format.ValueSnapshot;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
@@ -70,7 +70,7 @@ final class Step<R> {
   }
 
   private CompletableFuture<Optional<R>> runBody(Function<Transaction, CompletableFuture<R>> body) {
-    Transaction transaction = new Transaction(client.getCommitter(), locks);
+    DefaultTransaction transaction = new DefaultTransaction(client.getCommitter(), locks);
     return CompletableFuture.completedFuture(transaction)
         .thenCompose(body)
         .thenCompose(
@@ -82,7 +82,7 @@ final class Step<R> {
   }
 
   private CompletableFuture<Optional<R>> finishRun(
-      Function<Transaction, CompletableFuture<R>> body, Transaction transaction, R result) {
+      Function<Transaction, CompletableFuture<R>> body, DefaultTransaction transaction, R result) {
     List<RowMutation> mutations = transaction.sealMutations();
     long startNanos = runner.getEnvironment().getMonotonicNanos();
     return commitTransaction(mutations, transaction.getFollowUps(), result)
@@ -167,7 +167,8 @@ final class Step<R> {
   }
 
   /** Never fails, because the store maintenance relays each entry that remains in the outbox. */
-  private CompletableFuture<Void> relayFollowUps(Transaction transaction, long firstSequence) {
+  private CompletableFuture<Void> relayFollowUps(
+      DefaultTransaction transaction, long firstSequence) {
     List<CompletableFuture<?>> relays = new ArrayList<>();
     for (FollowUp<?> followUp : transaction.getFollowUps()) {
       long sequence = firstSequence + relays.size();

@@ -97,7 +97,9 @@ public final class RowCommitter {
 
   /** Like {@link Table#getAsync}, and delays other writers of the row until the next commit. */
   public <T> CompletableFuture<ReadResult<T>> reserveRow(Table<T> rows, String key) {
-    return rows.startRead(key, table::reserveRow).decodeAsync(runner.getApplicationExecutor());
+    return ((DefaultTable<T>) rows)
+        .startRead(key, table::reserveRow)
+        .decodeAsync(runner.getApplicationExecutor());
   }
 
   /** Commits {@code mutations} as one foreground write. The future never fails. */
@@ -109,7 +111,7 @@ public final class RowCommitter {
     RowMutation first = mutations.get(0);
     return runForegroundWrite(
         Destination.forKey(
-            OperationType.TABLE_WRITE, first.format, first.key, table.getShardCount()),
+            OperationType.TABLE_WRITE, first.getFormat(), first.getKey(), table.getShardCount()),
         deadline -> commitRows(mutations, deadline::recordSend));
   }
 
@@ -143,7 +145,9 @@ public final class RowCommitter {
   CompletableFuture<WriteResult> commitRows(List<RowMutation> mutations, Runnable beforeSend) {
 
     return new Commit(
-            table.getShard(mutations.get(0).key), mutations, (attempt, request) -> beforeSend.run())
+            table.getShard(mutations.get(0).getKey()),
+            mutations,
+            (attempt, request) -> beforeSend.run())
         .start()
         .handle(
             (exchange, error) ->
@@ -224,7 +228,7 @@ public final class RowCommitter {
                 for (int index = 0; index < mutations.size(); index++) {
                   request.addWrites(
                       addOlderForms(
-                          attempt, mutations.get(index).format, encodedWrites.get(index)));
+                          attempt, mutations.get(index).getFormat(), encodedWrites.get(index)));
                 }
                 CacheInvalidator.addInvalidations(attempt.state(), request);
                 extension.accept(attempt, request);
@@ -243,12 +247,12 @@ public final class RowCommitter {
     }
 
     private void checkShard(RowMutation mutation) {
-      int keyShard = table.getShard(mutation.key);
+      int keyShard = table.getShard(mutation.getKey());
       if (keyShard != shard) {
         throw new PhasegateException(
             ErrorCode.INVALID_ARGUMENT,
             "key=%s is in shard=%d, but the commit is in shard=%d; give its keys a common {tag}"
-                .formatted(mutation.key, keyShard, shard));
+                .formatted(mutation.getKey(), keyShard, shard));
       }
     }
 
@@ -260,7 +264,7 @@ public final class RowCommitter {
     private boolean isRetryableConflict(Exchange exchange) {
       int index = exchange.response().getConflictIndex();
       return exchange.response().getOutcome() == CommitResponse.Outcome.CONFLICT
-          && (mutations.get(index).expectedRevision.isEmpty()
+          && (mutations.get(index).getExpectedRevision().isEmpty()
               || exchange.request().getWrites(index).getReplaceableVersionsCount() > 0);
     }
 
@@ -273,7 +277,7 @@ public final class RowCommitter {
             new PhasegateException(
                 ErrorCode.OVERLOADED,
                 "the commit of key=%s lost to concurrent writes conflictCount=%d times"
-                    .formatted(mutations.get(0).key, conflictCount)));
+                    .formatted(mutations.get(0).getKey(), conflictCount)));
       }
     }
   }

@@ -7,6 +7,7 @@ import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.store.TableStore;
+import io.phasegate.internal.format.RowAction;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FormatState;
@@ -46,14 +47,16 @@ record RowEncoder(
 
   /** Returns the write for a commit that follows {@code conflictCount} failed ones. */
   CompletableFuture<RowWrite.Builder> createWrite(int conflictCount) {
-    Limits.checkKey(mutation.key);
+    Limits.checkKey(mutation.getKey());
     RowWrite.Builder write =
-        RowWrite.newBuilder().setFormat(mutation.format.getName()).setKey(mutation.key);
-    mutation.expectedRevision.ifPresent(write::setExpectedRevision);
-    if (mutation.action instanceof RowMutation.Delete) {
+        RowWrite.newBuilder().setFormat(mutation.getFormat().getName()).setKey(mutation.getKey());
+    mutation.getExpectedRevision().ifPresent(write::setExpectedRevision);
+    if (mutation.getAction() instanceof RowAction.Delete) {
       write.setDelete(Empty.getDefaultInstance());
-    } else if (mutation.action instanceof RowMutation.Write action) {
-      if (action.readsValue() || conflictCount > 0 || mutation.format.isReadRequired(getState())) {
+    } else if (mutation.getAction() instanceof RowAction.Write action) {
+      if (action.readsValue()
+          || conflictCount > 0
+          || mutation.getFormat().isReadRequired(getState())) {
         return readAndMergeRow(write, action);
       }
       replaceRow(write, action);
@@ -62,9 +65,9 @@ record RowEncoder(
   }
 
   private CompletableFuture<RowWrite.Builder> readAndMergeRow(
-      RowWrite.Builder write, RowMutation.Write action) {
+      RowWrite.Builder write, RowAction.Write action) {
     GetRowRequest request =
-        createReadRequest(attempt, mutation.format, mutation.key).toBuilder()
+        createReadRequest(attempt, mutation.getFormat(), mutation.getKey()).toBuilder()
             .setSharedReservation(!action.readsValue())
             .build();
     // A write on a known revision would only give the other writers time to replace that revision.
@@ -96,15 +99,15 @@ record RowEncoder(
         });
   }
 
-  private RowWrite.Builder replaceRow(RowWrite.Builder write, RowMutation.Write action) {
+  private RowWrite.Builder replaceRow(RowWrite.Builder write, RowAction.Write action) {
     return write
         .setPut(action.encoder().encodeRow(getState(), null, metrics))
         .addAllReplaceableVersions(getReplaceableVersions())
-        .setKeepResidualsAboveVersion(mutation.format.getNewestVersion());
+        .setKeepResidualsAboveVersion(mutation.getFormat().getNewestVersion());
   }
 
   private RowWrite.Builder mergeRow(
-      RowWrite.Builder write, RowMutation.Write action, GetRowResponse row) {
+      RowWrite.Builder write, RowAction.Write action, GetRowResponse row) {
     boolean hasHiddenFields = row.hasEnvelope() && !isReplaceable(row.getEnvelope());
     if (write.hasExpectedRevision()) {
       if (write.getExpectedRevision() != row.getRevision()) {
@@ -128,7 +131,7 @@ record RowEncoder(
   /** Returns no bytes, which match no row, if a converter fails on {@code record}. */
   private ByteString computeDigest(Envelope record) {
     try {
-      return mutation.format.computeHiddenFieldsDigest(record, getState());
+      return mutation.getFormat().computeHiddenFieldsDigest(record, getState());
     } catch (PhasegateException conversionFailure) {
       return ByteString.EMPTY;
     }
@@ -143,13 +146,13 @@ record RowEncoder(
 
   /** Returns the versions that have no live field which this build's type cannot represent. */
   private List<Integer> getReplaceableVersions() {
-    Format<?> format = mutation.format;
+    Format<?> format = mutation.getFormat();
     return format.isReadRequired(getState())
         ? List.of(format.getNewestVersion())
         : format.getVersions();
   }
 
   private FormatState getState() {
-    return attempt.getFormatState(mutation.format.getName());
+    return attempt.getFormatState(mutation.getFormat().getName());
   }
 }

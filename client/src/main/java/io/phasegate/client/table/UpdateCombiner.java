@@ -1,10 +1,11 @@
 package io.phasegate.client.table;
 
-import io.phasegate.client.operation.ClientMetrics;
 import io.phasegate.client.operation.Deadline;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
+import io.phasegate.internal.format.ConversionMonitor;
+import io.phasegate.internal.format.RowAction;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatState;
@@ -44,7 +45,7 @@ final class UpdateCombiner {
   }
 
   CompletableFuture<WriteResult> submitUpdate(
-      String key, RowMutation.Encoder encoder, Deadline deadline) {
+      String key, RowAction.Encoder encoder, Deadline deadline) {
 
     Update update = new Update(encoder, deadline);
     synchronized (this) {
@@ -77,7 +78,7 @@ final class UpdateCombiner {
     return update;
   }
 
-  private final class Batch implements RowMutation.Encoder {
+  private final class Batch implements RowAction.Encoder {
     private final String key;
     private final List<Update> updates = new ArrayList<>();
     private @Nullable Update lastApplied;
@@ -91,7 +92,7 @@ final class UpdateCombiner {
       addWaitingUpdates();
       committer
           .commitRows(
-              List.of(new RowMutation(format, key, new RowMutation.Write(this, readsValue))),
+              List.of(new RowMutation(format, key, new RowAction.Write(this, readsValue))),
               () -> {})
           .thenAccept(this::completeUpdates);
     }
@@ -108,14 +109,14 @@ final class UpdateCombiner {
      */
     @Override
     public Envelope encodeRow(
-        FormatState state, @Nullable Envelope previous, ClientMetrics metrics) {
+        FormatState state, @Nullable Envelope previous, ConversionMonitor monitor) {
       addWaitingUpdates();
       Envelope updated = null;
       for (Update update : updates) {
         try {
           update.refusal = null;
           update.deadline.recordSend();
-          updated = update.encoder.encodeRow(state, updated == null ? previous : updated, metrics);
+          updated = update.encoder.encodeRow(state, updated == null ? previous : updated, monitor);
           lastApplied = update;
         } catch (PhasegateException refusal) {
           update.refusal = refusal;
@@ -155,12 +156,12 @@ final class UpdateCombiner {
   }
 
   private static final class Update {
-    final RowMutation.Encoder encoder;
+    final RowAction.Encoder encoder;
     final Deadline deadline;
     final CompletableFuture<WriteResult> result = new CompletableFuture<>();
     @Nullable PhasegateException refusal;
 
-    Update(RowMutation.Encoder encoder, Deadline deadline) {
+    Update(RowAction.Encoder encoder, Deadline deadline) {
       this.encoder = encoder;
       this.deadline = deadline;
     }

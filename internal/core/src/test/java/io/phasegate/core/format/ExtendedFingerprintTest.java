@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.util.StdConverter;
+import io.phasegate.core.store.LayoutComparison;
 import io.phasegate.protocol.VersionLayout;
 import java.math.BigDecimal;
 import java.util.Date;
@@ -182,9 +183,12 @@ class ExtendedFingerprintTest {
       Codec<?> registeredCodec, Codec<?> offeredCodec, String expectedText) {
     VersionLayout registered = Layouts.createLayout(1, registeredCodec);
     VersionLayout offered = Layouts.createLayout(1, offeredCodec);
-    assertThat(Layouts.findDifference(registered, offered)).get().asString().contains(expectedText);
+    assertThat(LayoutComparison.findDifference(registered, offered))
+        .get()
+        .asString()
+        .contains(expectedText);
     assertThat(
-            Layouts.findDifference(
+            LayoutComparison.findDifference(
                 registered.toBuilder().clearExtendedFingerprint().clearEncodings().build(),
                 offered))
         .isEmpty();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.phasegate.core.Limits;
 import io.phasegate.core.format.Orders.Contact;
+import io.phasegate.core.store.LayoutComparison;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ResidualData;
 import io.phasegate.protocol.VersionLayout;
@@ -44,11 +45,11 @@ class FormatTest {
   @Test
   void namesFieldAddedWithoutANewVersion() {
     assertThat(
-            Layouts.findDifference(
+            LayoutComparison.findDifference(
                 getLayout(JsonCodec.of(Email.class)), getLayout(JsonCodec.of(Contact.class))))
         .hasValue("field=phone is absent in the registered layout and String in this build");
     assertThat(
-            Layouts.findDifference(
+            LayoutComparison.findDifference(
                 getLayout(ProtobufCodec.of(OrderMessages.V1.Item.getDefaultInstance())),
                 getLayout(ProtobufCodec.of(OrderMessages.Item.getDefaultInstance()))))
         .hasValue("field=note is absent in the registered layout and #3 string in this build");

@@ -3,8 +3,8 @@ package io.phasegate.coordinator.state;
 import io.phasegate.coordinator.log.Operation;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
-import io.phasegate.core.format.Layouts;
 import io.phasegate.core.store.FenceRules;
+import io.phasegate.core.store.LayoutComparison;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
@@ -135,7 +135,7 @@ public final class Admission {
                 .findRecord(capability.getFormat(), layout.getVersion())
                 // A version that was restored from a fence of release 0.1 has no layout.
                 .filter(record -> record.getLayout().getFingerprint() != 0)
-                .flatMap(record -> Layouts.findDifference(record.getLayout(), layout));
+                .flatMap(record -> LayoutComparison.findDifference(record.getLayout(), layout));
         if (difference.isPresent()) {
           return Optional.of(
               "build=%s changes the layout of version=%d of format=%s: %s"

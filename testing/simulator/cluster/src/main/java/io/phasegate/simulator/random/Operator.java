@@ -1,6 +1,6 @@
 package io.phasegate.simulator.random;
 
-import io.phasegate.client.queue.DeadLetters;
+import io.phasegate.client.queue.DefaultDeadLetters;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ContractChange;
@@ -90,7 +90,7 @@ record Operator(RunContext run, SimulatedCluster cluster, FleetObserver fleet) {
 
   void replayDeadLetters() {
     for (String queue : List.of("orders", "receipts")) {
-      new DeadLetters(cluster.getStores().getQueue(), Build.ORDER, queue).replayAllAsync();
+      new DefaultDeadLetters(cluster.getStores().getQueue(), Build.ORDER, queue).replayAllAsync();
     }
   }
 

@@ -16,31 +16,29 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/**
- * Lists and replays the dead letters of one queue, without a codec. Thread-safe. Blocking methods
- * throw, and futures fail with, a {@code PhasegateException}.
- */
-public final class DeadLetters {
+/** Pages through the dead letters of each shard of the queue store. */
+public final class DefaultDeadLetters extends DeadLetters {
   private final QueueStore store;
   private final QueuePartition firstPartition;
   private final Executor applicationExecutor;
 
-  public DeadLetters(QueueStore store, String format, String queue) {
+  public DefaultDeadLetters(QueueStore store, String format, String queue) {
     this(store, format, queue, Runnable::run);
   }
 
-  DeadLetters(QueueStore store, String format, String queue, Executor applicationExecutor) {
+  DefaultDeadLetters(QueueStore store, String format, String queue, Executor applicationExecutor) {
     this.applicationExecutor = applicationExecutor;
     QueueRules.checkName("queue", queue);
     this.store = store;
     this.firstPartition = QueuePartition.newBuilder().setFormat(format).setQueue(queue).build();
   }
 
-  /** Returns up to {@code maxCount} dead letters, ordered by shard and sequence. */
+  @Override
   public List<DeadLetter> list(int maxCount) {
     return BlockingCalls.awaitResult(() -> listAsync(maxCount));
   }
 
+  @Override
   public CompletableFuture<List<DeadLetter>> listAsync(int maxCount) {
     QueueRules.checkRange("maxCount", maxCount, 1, Integer.MAX_VALUE);
     List<DeadLetter> listed = new ArrayList<>();
@@ -55,14 +53,12 @@ public final class DeadLetters {
         .whenCompleteAsync((result, error) -> {}, applicationExecutor);
   }
 
-  /**
-   * Makes the dead letters that match {@code filter} ready again, and returns their number. A
-   * replayed message keeps its ID, so the steps that it has completed do not run again.
-   */
+  @Override
   public long replay(Predicate<DeadLetter> filter) {
     return BlockingCalls.awaitResult(() -> replayAsync(filter));
   }
 
+  @Override
   public CompletableFuture<Long> replayAsync(Predicate<DeadLetter> filter) {
     AtomicLong replayedCount = new AtomicLong();
     return visitPages(
@@ -87,10 +83,12 @@ public final class DeadLetters {
         .whenCompleteAsync((result, error) -> {}, applicationExecutor);
   }
 
+  @Override
   public long replayAll() {
     return BlockingCalls.awaitResult(this::replayAllAsync);
   }
 
+  @Override
   public CompletableFuture<Long> replayAllAsync() {
     return replayAsync(deadLetter -> true);
   }

@@ -7,20 +7,23 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** A running consumer of one queue. Thread-safe. */
-public final class QueueConsumer implements AutoCloseable {
+/** Polls the partitions of one queue, within the consumer's concurrency limit. */
+final class DefaultQueueConsumer extends QueueConsumer {
   /** The limit of partitions that one consumer waits on or receives from at once. */
   private static final int MAX_POLLER_COUNT = 8;
 
   private final Permits permits;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
-  private QueueConsumer(Permits permits) {
+  private DefaultQueueConsumer(Permits permits) {
     this.permits = permits;
   }
 
-  static <T> QueueConsumer start(
-      QueueClient client, Queue<T> queue, ConsumerOptions options, AsyncMessageHandler<T> handler) {
+  static <T> DefaultQueueConsumer start(
+      QueueClient client,
+      DefaultQueue<T> queue,
+      ConsumerOptions options,
+      AsyncMessageHandler<T> handler) {
     int shardCount = client.getStore().getShardCount();
     int pollerCount = Math.min(shardCount, MAX_POLLER_COUNT);
     // A receive from an unavailable shard holds its permits until it times out, so none gets all.
@@ -39,10 +42,10 @@ public final class QueueConsumer implements AutoCloseable {
       new PartitionPoller(client.getRunner(), client.getStore(), partitions, permits, receiver)
           .visitNextPartition();
     }
-    return new QueueConsumer(permits);
+    return new DefaultQueueConsumer(permits);
   }
 
-  /** Stops receiving. The future completes when the running handlers have ended and are settled. */
+  @Override
   public CompletableFuture<Void> closeAsync() {
     return permits.close().thenAccept(closed::complete);
   }
@@ -51,7 +54,6 @@ public final class QueueConsumer implements AutoCloseable {
     closed.thenRun(listener);
   }
 
-  /** Stops receiving and waits for the running handlers, so a handler must not call it. */
   @Override
   public void close() {
     BlockingCalls.awaitUninterruptibly(this::closeAsync);

@@ -7,10 +7,10 @@ import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.queue.MessageIdAllocator.IdRange;
 import io.phasegate.client.result.WriteResult;
-import io.phasegate.client.table.ValueSnapshot;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.core.store.QueueStore;
+import io.phasegate.internal.format.ValueSnapshot;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
@@ -21,12 +21,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Messages that are enqueued atomically and at most once, however often the batch is sent. Sending
- * it again resolves an unknown outcome. Thread-safe.
- */
-public final class MessageBatch<T> {
-  private final Queue<T> queue;
+/** Allocates its message IDs once, so that the store deduplicates every later send. */
+final class DefaultMessageBatch<T> extends MessageBatch<T> {
+  private final DefaultQueue<T> queue;
   private final OperationRunner runner;
   private final QueueStore store;
   private final MessageIdAllocator allocator;
@@ -38,8 +35,8 @@ public final class MessageBatch<T> {
   /** The sends that are in progress or were not refused. */
   private final AtomicInteger unrefusedSendCount = new AtomicInteger();
 
-  MessageBatch(
-      Queue<T> queue,
+  DefaultMessageBatch(
+      DefaultQueue<T> queue,
       QueueClient client,
       MessageIdAllocator allocator,
       List<T> values,
@@ -49,15 +46,15 @@ public final class MessageBatch<T> {
     this.store = client.getStore();
     this.allocator = allocator;
     this.values = values.stream().map(queue::captureValue).toList();
-    this.delayMillis = Queue.toDelayMillis(delay);
+    this.delayMillis = DefaultQueue.toDelayMillis(delay);
   }
 
-  /** Enqueues the messages, unless an earlier call did. */
+  @Override
   public WriteResult send() {
     return BlockingCalls.awaitResult(this::startSend, WriteResult::fromError);
   }
 
-  /** The asynchronous form of {@link #send}. The future never fails. */
+  @Override
   public CompletableFuture<WriteResult> sendAsync() {
     return runner.completeOnApplicationThread(startSend());
   }
@@ -75,7 +72,7 @@ public final class MessageBatch<T> {
     return sent.exceptionally(this::toResult);
   }
 
-  /** Returns the IDs that consumers will see; empty until a send has reached the store. */
+  @Override
   public List<String> getMessageIds() {
     IdRange range = ids;
     if (range == null) {

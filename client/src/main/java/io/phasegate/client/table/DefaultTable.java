@@ -10,6 +10,8 @@ import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.store.TableStore;
+import io.phasegate.internal.format.RowAction;
+import io.phasegate.internal.format.ValueSnapshot;
 import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.GetRowResponse;
 import java.util.List;
@@ -19,15 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/**
- * The rows of one format, in the application's type whatever version is stored. Thread-safe.
- *
- * <p>Reads are linearizable. An acknowledged write is durable, and no cache read returns the value
- * that it replaced. Each operation has a blocking and an asynchronous form. A future reports every
- * outcome as a result and never fails. It completes on an application thread, so its callbacks may
- * block.
- */
-public final class Table<T> {
+/** Runs the operations of a {@link Table} on the session's table store. */
+public final class DefaultTable<T> extends Table<T> {
   private final OperationRunner runner;
   private final TableStore store;
   private final RowCommitter committer;
@@ -35,8 +30,8 @@ public final class Table<T> {
   private final UpdateCombiner updates;
   private final UpdateCombiner puts;
 
-  /** Applications get an instance from {@code Phasegate.getTable}. */
-  public Table(OperationRunner runner, TableStore store, RowCommitter committer, Format<T> format) {
+  public DefaultTable(
+      OperationRunner runner, TableStore store, RowCommitter committer, Format<T> format) {
     this.runner = runner;
     this.store = store;
     this.committer = committer;
@@ -49,15 +44,17 @@ public final class Table<T> {
             committer, runner.getApplicationExecutor(), format, /* readsValue= */ false);
   }
 
+  @Override
   public Format<T> getFormat() {
     return format;
   }
 
-  /** Returns the row's value and revision, or a miss if it does not exist. */
+  @Override
   public ReadResult<T> get(String key) {
     return PendingRead.awaitResult(() -> startRead(key, store::getRow), ReadResult::fromError);
   }
 
+  @Override
   public CompletableFuture<ReadResult<T>> getAsync(String key) {
     return startRead(key, store::getRow).decodeAsync(runner.getApplicationExecutor());
   }
@@ -82,11 +79,12 @@ public final class Table<T> {
     return new ReadResult.Value<>(value, row.getRevision(), row.getEnvelope().getVersion());
   }
 
-  /** Stores {@code value}, and keeps the stored fields that {@code T} cannot represent. */
+  @Override
   public WriteResult put(String key, T value) {
     return awaitResult(() -> startPut(key, value), WriteResult::fromError);
   }
 
+  @Override
   public CompletableFuture<WriteResult> putAsync(String key, T value) {
     return runner.completeOnApplicationThread(startPut(key, value));
   }
@@ -96,54 +94,49 @@ public final class Table<T> {
         puts, key, ValueSnapshot.capture(format, value, runner.getState())::encodeRecord);
   }
 
-  /**
-   * Like {@link #put}, but refused with CONFLICT unless the row has {@code expectedRevision}, or is
-   * absent if that is 0. A conversion by the backfill does not change the revision.
-   */
+  @Override
   public WriteResult putIfRevision(String key, T value, long expectedRevision) {
     return awaitResult(
         () -> writeRow(RowMutation.put(format, key, value).ifRevision(expectedRevision)),
         WriteResult::fromError);
   }
 
+  @Override
   public CompletableFuture<WriteResult> putIfRevisionAsync(
       String key, T value, long expectedRevision) {
     return runner.completeOnApplicationThread(
         writeRow(RowMutation.put(format, key, value).ifRevision(expectedRevision)));
   }
 
-  /**
-   * Atomically stores {@code function} of the current value, which is empty for an absent row. The
-   * function can run several times, on another thread, so it must have no side effects. If it
-   * throws, the update is refused. Concurrent updates of one key through this table are applied in
-   * order and may commit together, as may concurrent puts.
-   */
+  @Override
   public WriteResult update(String key, Function<Optional<T>, T> function) {
     return awaitResult(() -> startUpdate(key, function), WriteResult::fromError);
   }
 
+  @Override
   public CompletableFuture<WriteResult> updateAsync(String key, Function<Optional<T>, T> function) {
     return runner.completeOnApplicationThread(startUpdate(key, function));
   }
 
   private CompletableFuture<WriteResult> startUpdate(
       String key, Function<Optional<T>, T> function) {
-    return submitWrite(updates, key, RowMutation.createUpdateEncoder(format, function));
+    return submitWrite(updates, key, RowAction.createUpdateEncoder(format, function));
   }
 
   private CompletableFuture<WriteResult> submitWrite(
-      UpdateCombiner combiner, String key, RowMutation.Encoder encoder) {
+      UpdateCombiner combiner, String key, RowAction.Encoder encoder) {
     Objects.requireNonNull(key, "key is null");
     return committer.runForegroundWrite(
         Destination.forKey(OperationType.TABLE_WRITE, format, key, store.getShardCount()),
         deadline -> combiner.submitUpdate(key, encoder, deadline));
   }
 
-  /** Removes the row with the fields of all versions. An absent row is not an error. */
+  @Override
   public WriteResult delete(String key) {
     return awaitResult(() -> writeRow(RowMutation.delete(format, key)), WriteResult::fromError);
   }
 
+  @Override
   public CompletableFuture<WriteResult> deleteAsync(String key) {
     return runner.completeOnApplicationThread(writeRow(RowMutation.delete(format, key)));
   }

@@ -1,6 +1,5 @@
-package io.phasegate.client.table;
+package io.phasegate.internal.format;
 
-import io.phasegate.client.operation.ClientMetrics;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.protocol.Envelope;
@@ -11,8 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A value as it was when the application passed it, which later changes of the object do not
- * affect. It holds the encoded record, so the common write encodes only once. Not for applications.
- * Immutable.
+ * affect. It holds the encoded record, so the common write encodes only once. Immutable.
  */
 public final class ValueSnapshot<T> {
   private final Format<T> format;
@@ -79,9 +77,9 @@ public final class ValueSnapshot<T> {
     return isMessage ? format.encodeMessage(value, state) : format.encode(value, state, previous);
   }
 
-  /** Encodes the value, and counts a failure in {@code metrics}. */
+  /** Encodes the value, and counts a failure in {@code monitor}. */
   public Envelope encodeRecord(
-      FormatState state, @Nullable Envelope previous, ClientMetrics metrics) {
-    return metrics.runConversion(format, () -> encodeRecord(state, previous));
+      FormatState state, @Nullable Envelope previous, ConversionMonitor monitor) {
+    return monitor.runConversion(format, () -> encodeRecord(state, previous));
   }
 }

@@ -8,9 +8,9 @@ import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.operation.PendingRead;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
-import io.phasegate.client.table.ValueSnapshot;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
+import io.phasegate.internal.format.ValueSnapshot;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.ErrorCode;
@@ -19,14 +19,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/**
- * Entries of one format that have no table behind them, such as logins. Thread-safe.
- *
- * <p>An entry can be evicted at any time. A read never returns a value that an acknowledged {@code
- * set} or {@code delete} has replaced. The futures of the asynchronous methods never fail, and
- * complete on an application thread, so their callbacks may block.
- */
-public final class Cache<T> {
+/** Runs the operations of a {@link Cache} on a majority of its replicas. */
+public final class DefaultCache<T> extends Cache<T> {
 
   private static final Duration MAX_TTL = Duration.ofDays(3650);
 
@@ -36,8 +30,7 @@ public final class Cache<T> {
   private final List<CacheBinding> declaredBindings;
   private final HitDecoder<T> decoder;
 
-  /** Applications get an instance from {@code Phasegate.getCache}. */
-  public Cache(
+  public DefaultCache(
       OperationRunner runner,
       CacheQuorum quorum,
       Format<T> format,
@@ -49,10 +42,12 @@ public final class Cache<T> {
     this.decoder = new HitDecoder<>(runner, format, quorum.conversionLimiter);
   }
 
+  @Override
   public ReadResult<T> get(String key) {
     return PendingRead.awaitResult(() -> startRead(key), ReadResult::fromError);
   }
 
+  @Override
   public CompletableFuture<ReadResult<T>> getAsync(String key) {
     return startRead(key).decodeAsync(runner.getApplicationExecutor());
   }
@@ -66,21 +61,23 @@ public final class Cache<T> {
         ReadResult::fromError);
   }
 
-  /** Stores {@code value} with no expiry. */
+  @Override
   public WriteResult set(String key, T value) {
     return BlockingCalls.awaitResult(() -> writeEntry(key, value, 0), WriteResult::fromError);
   }
 
-  /** Stores {@code value} until {@code ttl} has passed. */
+  @Override
   public WriteResult set(String key, T value, Duration ttl) {
     return BlockingCalls.awaitResult(
         () -> writeExpiringEntry(key, value, ttl), WriteResult::fromError);
   }
 
+  @Override
   public CompletableFuture<WriteResult> setAsync(String key, T value) {
     return runner.completeOnApplicationThread(writeEntry(key, value, 0));
   }
 
+  @Override
   public CompletableFuture<WriteResult> setAsync(String key, T value, Duration ttl) {
     return runner.completeOnApplicationThread(writeExpiringEntry(key, value, ttl));
   }
@@ -95,10 +92,12 @@ public final class Cache<T> {
     return writeEntry(key, value, ttl.toMillis());
   }
 
+  @Override
   public WriteResult delete(String key) {
     return BlockingCalls.awaitResult(() -> deleteEntry(key), WriteResult::fromError);
   }
 
+  @Override
   public CompletableFuture<WriteResult> deleteAsync(String key) {
     return runner.completeOnApplicationThread(deleteEntry(key));
   }

@@ -1,48 +1,34 @@
 package io.phasegate.client.table;
 
-import io.phasegate.client.operation.ClientMetrics;
-import io.phasegate.core.PhasegateException;
+import io.phasegate.core.Internal;
 import io.phasegate.core.format.Format;
-import io.phasegate.protocol.Envelope;
-import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.Failure;
-import io.phasegate.protocol.FormatState;
+import io.phasegate.internal.format.RowAction;
+import io.phasegate.internal.format.RowAction.Check;
+import io.phasegate.internal.format.RowAction.Delete;
+import io.phasegate.internal.format.RowAction.Write;
+import io.phasegate.internal.format.ValueSnapshot;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The change of one row in an atomic batch. Immutable. */
 public final class RowMutation {
-  final Format<?> format;
-  final String key;
-  final Action action;
-  final OptionalLong expectedRevision;
+  private final Format<?> format;
+  private final String key;
+  private final RowAction action;
+  private final OptionalLong expectedRevision;
 
-  sealed interface Action {}
-
-  /** Stores what {@code encoder} returns, which needs the stored value if {@code readsValue}. */
-  record Write(Encoder encoder, boolean readsValue) implements Action {}
-
-  record Delete() implements Action {}
-
-  record Check() implements Action {}
-
-  /** Computes the record that replaces {@code previous}, or throws a {@code PhasegateException}. */
-  @FunctionalInterface
-  interface Encoder {
-    Envelope encodeRow(FormatState state, @Nullable Envelope previous, ClientMetrics metrics);
-  }
-
-  private RowMutation(Format<?> format, String key, Action action, OptionalLong expectedRevision) {
+  private RowMutation(
+      Format<?> format, String key, RowAction action, OptionalLong expectedRevision) {
     this.format = Objects.requireNonNull(format, "format is null");
     this.key = Objects.requireNonNull(key, "key is null");
     this.action = action;
     this.expectedRevision = expectedRevision;
   }
 
-  RowMutation(Format<?> format, String key, Action action) {
+  @Internal
+  public RowMutation(Format<?> format, String key, RowAction action) {
     this(format, key, action, OptionalLong.empty());
   }
 
@@ -61,7 +47,9 @@ public final class RowMutation {
   public static <T> RowMutation update(
       Format<T> format, String key, Function<Optional<T>, T> function) {
     return new RowMutation(
-        format, key, new Write(createUpdateEncoder(format, function), /* readsValue= */ true));
+        format,
+        key,
+        new Write(RowAction.createUpdateEncoder(format, function), /* readsValue= */ true));
   }
 
   /** Removes the row with the fields of all versions. An absent row is not an error. */
@@ -90,36 +78,24 @@ public final class RowMutation {
   }
 
   /** Returns whether the mutation computes the row's value from the stored one. */
+  @Internal
   public boolean isUpdate() {
     return action instanceof Write write && write.readsValue();
   }
 
   /** Returns whether the mutation is only a condition. */
+  @Internal
   public boolean isCheck() {
     return action instanceof Check;
   }
 
-  static <T> Encoder createUpdateEncoder(Format<T> format, Function<Optional<T>, T> function) {
-    Objects.requireNonNull(function, "function is null");
-    return (state, previous, metrics) -> {
-      Optional<T> current =
-          Optional.ofNullable(previous).map(row -> metrics.decodeRecord(format, row));
-      return metrics.encodeRecord(format, applyFunction(function, current), state, previous);
-    };
+  @Internal
+  public RowAction getAction() {
+    return action;
   }
 
-  private static <T> T applyFunction(Function<Optional<T>, T> function, Optional<T> current) {
-    try {
-      return Objects.requireNonNull(function.apply(current), "its result is null");
-    } catch (PhasegateException refusal) {
-      throw refusal;
-    } catch (RuntimeException e) {
-      throw new PhasegateException(
-          Failure.newBuilder()
-              .setCode(ErrorCode.INVALID_ARGUMENT)
-              .setMessage("the update function failed: " + e)
-              .build(),
-          e);
-    }
+  /** Returns the revision that {@link #ifRevision} set. */
+  public OptionalLong getExpectedRevision() {
+    return expectedRevision;
   }
 }

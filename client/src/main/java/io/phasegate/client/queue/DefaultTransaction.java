@@ -18,12 +18,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/**
- * The reads, writes and follow-up messages of one step. They commit atomically, on condition that
- * no row that was read has changed. Every key must be in the shard of the step's key, which a
- * common tag in braces ensures. A row can be written once, and not read afterwards. Thread-safe.
- */
-public final class Transaction {
+/** Collects the reads, writes and follow-up messages that a {@link Step} commits. */
+final class DefaultTransaction extends Transaction {
   private static final int MAX_FOLLOW_UP_COUNT = 1_000;
 
   private record RowRead(Format<?> format, long revision) {}
@@ -35,16 +31,17 @@ public final class Transaction {
   private final List<FollowUp<?>> followUps = new ArrayList<>();
   private boolean sealed;
 
-  Transaction(RowCommitter committer, StepLocks locks) {
+  DefaultTransaction(RowCommitter committer, StepLocks locks) {
     this.committer = committer;
     this.locks = locks;
   }
 
-  /** Returns the row's value, or empty if it is absent. */
+  @Override
   public <T> Optional<T> get(Table<T> table, String key) {
     return BlockingCalls.awaitResult(() -> getAsync(table, key));
   }
 
+  @Override
   public <T> CompletableFuture<Optional<T>> getAsync(Table<T> table, String key) {
     RowId row = checkUnwritten(table.getFormat(), key);
     return lockForFirstRead(row)
@@ -58,28 +55,33 @@ public final class Transaction {
             });
   }
 
+  @Override
   public <T> void put(Table<T> table, String key, T value) {
     addWrite(RowMutation.put(table.getFormat(), key, value));
   }
 
-  /** Stores {@code function} of the value at commit time, like {@link Table#update}. */
+  @Override
   public <T> void update(Table<T> table, String key, Function<Optional<T>, T> function) {
     addWrite(RowMutation.update(table.getFormat(), key, function));
   }
 
+  @Override
   public void delete(Table<?> table, String key) {
     addWrite(RowMutation.delete(table.getFormat(), key));
   }
 
-  /** Enqueues {@code value} exactly once if the transaction commits. */
+  @Override
   public <T> void enqueue(Queue<T> queue, T value) {
     enqueue(queue, value, Duration.ZERO);
   }
 
+  @Override
   public synchronized <T> void enqueue(Queue<T> queue, T value, Duration delay) {
     checkOpen();
     Limits.checkSize("followUpCount", followUps.size() + 1, MAX_FOLLOW_UP_COUNT);
-    followUps.add(new FollowUp<>(queue, queue.captureValue(value), Queue.toDelayMillis(delay)));
+    DefaultQueue<T> target = (DefaultQueue<T>) queue;
+    followUps.add(
+        new FollowUp<>(target, target.captureValue(value), DefaultQueue.toDelayMillis(delay)));
   }
 
   /** Ends the transaction, and returns its writes with a revision condition for each read. */

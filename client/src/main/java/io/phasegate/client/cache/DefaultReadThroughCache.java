@@ -25,13 +25,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Reads rows, or values derived from rows, through the cache. Thread-safe.
- *
- * <p>A read never returns a value that an acknowledged table write has replaced. A miss means that
- * the row does not exist. Without a cache majority, reads go to the table.
- */
-public final class ReadThroughCache<T> {
+/** Reads an entry from a majority of its replicas, and fills it from the table after a miss. */
+public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReadThroughCache.class);
   private static final int MAX_READ_COUNT = 5;
   private static final int ABSENT_ROW_SLOT_COUNT = 64;
@@ -46,11 +41,7 @@ public final class ReadThroughCache<T> {
   /** The hashes of keys that recently had no row. No fill would end a wait for them. */
   private final AtomicIntegerArray absentRowHashes = new AtomicIntegerArray(ABSENT_ROW_SLOT_COUNT);
 
-  /** A read's result, and whether the cache served it. */
-  public record Lookup<T>(ReadResult<T> result, boolean cacheHit) {}
-
-  /** Applications get an instance from {@code Phasegate.getReadThroughCache}. */
-  public ReadThroughCache(
+  public DefaultReadThroughCache(
       OperationRunner runner, CacheQuorum quorum, RowSource<T> source, String keyPrefix) {
     this.runner = runner;
     this.quorum = quorum;
@@ -59,16 +50,17 @@ public final class ReadThroughCache<T> {
     this.decoder = new HitDecoder<>(runner, source.cacheFormat, quorum.conversionLimiter);
   }
 
+  @Override
   public ReadResult<T> get(String rowKey) {
     return PendingRead.awaitResult(() -> startRead(rowKey), this::toFailedLookup).result();
   }
 
-  /** The future never fails, and completes on an application thread, so its callbacks may block. */
+  @Override
   public CompletableFuture<ReadResult<T>> getAsync(String rowKey) {
     return lookUpAsync(rowKey).thenApply(Lookup::result);
   }
 
-  /** Like {@link #getAsync}, and also reports whether the read was a cache hit. */
+  @Override
   public CompletableFuture<Lookup<T>> lookUpAsync(String rowKey) {
     return startRead(rowKey).decodeAsync(runner.getApplicationExecutor());
   }

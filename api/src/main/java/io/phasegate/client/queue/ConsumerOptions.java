@@ -1,5 +1,6 @@
 package io.phasegate.client.queue;
 
+import io.phasegate.core.Internal;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.QueueRules;
 import java.time.Duration;
@@ -132,7 +133,8 @@ public record ConsumerOptions(
         value);
   }
 
-  long computeRetryDelayMillis(int attemptCount) {
+  @Internal
+  public long computeRetryDelayMillis(int attemptCount) {
     return Math.min(
         QueueRules.MAX_DELAY_MILLIS,
         retryDelay.toMillis() << Math.min(attemptCount - 1, MAX_RETRY_DOUBLINGS));

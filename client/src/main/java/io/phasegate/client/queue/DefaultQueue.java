@@ -2,10 +2,10 @@ package io.phasegate.client.queue;
 
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.result.WriteResult;
-import io.phasegate.client.table.ValueSnapshot;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.core.store.QueueRules;
+import io.phasegate.internal.format.ValueSnapshot;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.QueueName;
 import io.phasegate.protocol.QueuePartition;
@@ -14,20 +14,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/**
- * A durable named queue of one format, in the application's type whatever version is stored.
- * Thread-safe. Messages are spread over partitions, so they have no total order.
- *
- * <p>An enqueue's future reports every outcome as a result and never fails. It completes on an
- * application thread, so its callbacks may block.
- */
-public final class Queue<T> {
+/** Runs the operations of a {@link Queue} on the session's queue store. */
+final class DefaultQueue<T> extends Queue<T> {
   private final QueueClient client;
   private final Format<T> format;
   private final String name;
   private final MessageIdAllocator allocator;
 
-  Queue(QueueClient client, Format<T> format, String name) {
+  DefaultQueue(QueueClient client, Format<T> format, String name) {
     QueueRules.checkName("queue", name);
     this.client = client;
     this.format = format;
@@ -35,39 +29,39 @@ public final class Queue<T> {
     this.allocator = new MessageIdAllocator(client.getRunner().getEnvironment(), client.getStore());
   }
 
-  /**
-   * Adds one message. To be able to repeat it after an unknown outcome, use {@link #createBatch}.
-   */
+  @Override
   public WriteResult enqueue(T value) {
     return enqueue(value, Duration.ZERO);
   }
 
-  /** Adds one message that is delivered after {@code delay}, or at once if that is negative. */
+  @Override
   public WriteResult enqueue(T value, Duration delay) {
     return createBatch(List.of(value), delay).send();
   }
 
+  @Override
   public CompletableFuture<WriteResult> enqueueAsync(T value) {
     return enqueueAsync(value, Duration.ZERO);
   }
 
+  @Override
   public CompletableFuture<WriteResult> enqueueAsync(T value, Duration delay) {
     return createBatch(List.of(value), delay).sendAsync();
   }
 
-  /** Returns an unsent batch of up to 10,000 messages that are delivered after {@code delay}. */
+  @Override
   public MessageBatch<T> createBatch(List<T> values, Duration delay) {
-    return new MessageBatch<>(this, client, allocator, values, delay);
+    return new DefaultMessageBatch<>(this, client, allocator, values, delay);
   }
 
-  /** Starts a consumer that runs {@code handler} on up to {@code options.concurrency()} threads. */
+  @Override
   public QueueConsumer consume(ConsumerOptions options, MessageHandler<T> handler) {
     WorkerPool pool =
         client
             .getRunner()
             .getEnvironment()
             .createWorkerPool("consumer-" + name, options.concurrency());
-    QueueConsumer consumer =
+    DefaultQueueConsumer consumer =
         consumeAsync(
             options,
             message ->
@@ -81,9 +75,10 @@ public final class Queue<T> {
     return consumer;
   }
 
-  /** Starts a consumer that calls {@code handler} on the shared application threads. */
-  public QueueConsumer consumeAsync(ConsumerOptions options, AsyncMessageHandler<T> handler) {
-    QueueConsumer consumer = QueueConsumer.start(client, this, options, handler);
+  @Override
+  public DefaultQueueConsumer consumeAsync(
+      ConsumerOptions options, AsyncMessageHandler<T> handler) {
+    DefaultQueueConsumer consumer = DefaultQueueConsumer.start(client, this, options, handler);
     client.addConsumer(consumer);
     consumer.addCloseListener(
         client
@@ -94,15 +89,18 @@ public final class Queue<T> {
     return consumer;
   }
 
+  @Override
   public DeadLetters getDeadLetters() {
-    return new DeadLetters(
+    return new DefaultDeadLetters(
         client.getStore(), format.getName(), name, client.getRunner().getApplicationExecutor());
   }
 
+  @Override
   public Format<T> getFormat() {
     return format;
   }
 
+  @Override
   public String getName() {
     return name;
   }
