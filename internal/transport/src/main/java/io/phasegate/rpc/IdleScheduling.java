@@ -57,7 +57,7 @@ public final class IdleScheduling {
     }
   }
 
-  static void applyToJvmThreads() {
+  public static void applyToJvmThreads() {
     applyToThreads(Pattern.compile(ALL_THREADS ? ".+" : "C[12] Compiler.*"));
   }
 

@@ -96,7 +96,8 @@ public final class BuildCompatibility {
    * verify. Its residuals would be unreadable for a build that registers the same number with
    * another layout.
    */
-  static Optional<Integer> findUnregisteredVersion(FormatState state, FormatCapability capability) {
+  public static Optional<Integer> findUnregisteredVersion(
+      FormatState state, FormatCapability capability) {
     if (capability.getIdentityScheme() == 0) {
       return Optional.empty();
     }
