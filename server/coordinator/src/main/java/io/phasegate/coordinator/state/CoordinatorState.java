@@ -174,8 +174,6 @@ public final class CoordinatorState {
         transitions.commitProposal(command.getCommitProposalId(), timeMillis);
         transitions.proposeOverlappingStep(timeMillis);
       }
-      case LEGACY_COMMIT_PROPOSAL_ID ->
-          transitions.commitProposal(command.getLegacyCommitProposalId(), timeMillis);
       case FENCE_EPOCH -> steps.recordFence(command.getFenceEpoch());
       case COMPLETE -> transitions.completeStep(command.getComplete(), timeMillis);
       case CANCEL_PROPOSAL_ID -> {

@@ -9,7 +9,6 @@ import static io.phasegate.coordinator.TestRequests.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.phasegate.coordinator.log.LogCommand;
 import io.phasegate.coordinator.log.Operation;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.AuditEntry;
@@ -78,20 +77,6 @@ class ChangeLifecycleTest extends StateFixture {
 
     completeStep(/* includesForward= */ true);
     commitProposal();
-    assertThat(steps.getFormatState("cart").getWriteVersion()).isEqualTo(2);
-  }
-
-  @Test
-  void logOfEarlierReleaseKeepsItsProposalIds() {
-    executeCommand(createStart("cart", 2));
-    long expandProposalId = steps.getProposalId();
-    applyCommand(LogCommand.newBuilder().setLegacyCommitProposalId(expandProposalId));
-    // A new format would cancel an overlapping proposal, which takes another ID.
-    registerSession(createBuild("search", "listing", 1));
-    completeStep(/* includesForward= */ true);
-
-    applyCommand(LogCommand.newBuilder().setLegacyCommitProposalId(expandProposalId + 1));
-
     assertThat(steps.getFormatState("cart").getWriteVersion()).isEqualTo(2);
   }
 

@@ -8,7 +8,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.phasegate.protocol.RecordPage;
 import io.phasegate.protocol.ScannedRecord;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -16,12 +15,9 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
  * The stored value of a page: a Zstandard frame of a {@link RecordPage}. After a bulk load, the
- * 8-byte revision of all its records follows. A page of layout version 1 is an LZ4 block, and an
- * empty value is a page with no record. Thread-safe.
+ * 8-byte revision of all its records follows. An empty value is a page with no record. Thread-safe.
  */
 final class PageFormat {
-  private static final int FRAME_MAGIC_NUMBER = 0xFD2FB528;
-
   // Pooled because a context holds native memory, which a thread that exits would not release.
   private static final Deque<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedDeque<>();
   private static final Deque<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedDeque<>();
@@ -57,10 +53,6 @@ final class PageFormat {
   static List<ScannedRecord> decodeRecords(byte[] value) {
     if (value.length == 0) {
       return List.of();
-    }
-    // An LZ4 block starts with its length, which is positive, unlike the magic number.
-    if (ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN).getInt() != FRAME_MAGIC_NUMBER) {
-      return new SerializedRecords(Compression.decompressBytes(value), 0);
     }
     int frameBytes = (int) Zstd.findFrameCompressedSize(value);
     byte[] page = new byte[(int) Zstd.getFrameContentSize(value)];

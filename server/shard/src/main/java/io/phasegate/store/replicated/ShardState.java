@@ -20,7 +20,7 @@ final class ShardState {
    */
   static final int LAYOUT_VERSION = 3;
 
-  private static final int MIN_LAYOUT_VERSION = 1;
+  private static final int MIN_LAYOUT_VERSION = 2;
 
   private static final byte[] CONTROL_KEY = Keys.createKey(Keys.CONTROL);
   private static final byte[] PROGRESS_KEY = Keys.createKey(Keys.PROGRESS);

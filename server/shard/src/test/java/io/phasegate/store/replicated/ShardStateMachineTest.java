@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardStateMachineTest {
   private static final byte[] COUNTER_KEY = Keys.createKey('c');
@@ -144,15 +146,16 @@ class ShardStateMachineTest {
     }
   }
 
-  @Test
-  void refusesStorageOfUnknownLayoutVersion() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 99})
+  void refusesStorageOfUnknownLayoutVersion(int layoutVersion) {
     storage.write(
         List.of(
             new Mutation.Put(
                 Keys.createKey(Keys.PROGRESS),
-                ShardProgress.newBuilder().setLayoutVersion(99).build().toByteArray())));
+                ShardProgress.newBuilder().setLayoutVersion(layoutVersion).build().toByteArray())));
     assertThatThrownBy(() -> new ShardStateMachine(storage, Map.of()))
-        .hasMessageContaining("layoutVersion=99");
+        .hasMessageContaining("layoutVersion=" + layoutVersion);
   }
 
   private ShardStateMachine createStateMachine(ShardStateMachine.CommandHandler handler) {

@@ -26,11 +26,10 @@ final class RowLoads {
   }
 
   static LoadRowsResponse applyLoad(ShardTransaction transaction, PackedLoad load) {
-    List<PackedRecords> groups =
-        load.getRowsCount() > 0 ? packRows(load.getRowsList()) : load.getGroupsList();
     return LoadRowsResponse.newBuilder()
         .setInsertedCount(
-            BulkLoads.insertAbsentRecords(transaction, load.getHeader(), load.getFormat(), groups))
+            BulkLoads.insertAbsentRecords(
+                transaction, load.getHeader(), load.getFormat(), load.getGroupsList()))
         .setRevision(transaction.getCommandSequence())
         .build();
   }
