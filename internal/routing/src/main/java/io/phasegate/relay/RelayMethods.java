@@ -40,7 +40,8 @@ public final class RelayMethods {
   }
 
   /** Returns the method that forwards {@code method} and parses its response. */
-  static <R extends MessageLite> RpcMethod<ForwardRequest, R> wrapMethod(RpcMethod<?, R> method) {
+  public static <R extends MessageLite> RpcMethod<ForwardRequest, R> wrapMethod(
+      RpcMethod<?, R> method) {
     RpcMethod<ForwardRequest, Empty> forward =
         switch (method.priority()) {
           case CONTROL -> FORWARD_CONTROL;
