@@ -17,7 +17,11 @@
         <include>docs/**</include>
         <include>scenarios/**</include>
         <include>examples/monitoring/**</include>
-        <include>internal/core/src/main/protobuf/**</include>
+        <!-- The docs link to these. -->
+        <include>journal/**</include>
+        <include>**/src/main/protobuf/phasegate/**</include>
+        <include>internal/core/src/main/java/io/phasegate/core/store/**</include>
+        <include>examples/*/src/**</include>
         <include>examples/marketplace/target/releases/*.jar</include>
       </includes>
     </fileSet>
