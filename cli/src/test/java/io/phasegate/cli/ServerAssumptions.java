@@ -2,6 +2,7 @@ package io.phasegate.cli;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.phasegate.harness.servers.PgBouncer;
 import io.phasegate.harness.servers.PostgresInstallation;
 import io.phasegate.harness.servers.RedisServer;
 
@@ -15,5 +16,11 @@ final class ServerAssumptions {
           PostgresInstallation.findInstallation().isPresent(), PostgresInstallation.INSTALL_HINT);
       assumeTrue(RedisServer.findExecutable().isPresent(), RedisServer.INSTALL_HINT);
     }
+  }
+
+  static void assumePgBouncerInstalled() {
+    assumeTrue(
+        Boolean.parseBoolean(System.getenv("CI")) || PgBouncer.findExecutable().isPresent(),
+        PgBouncer.INSTALL_HINT);
   }
 }

@@ -7,6 +7,7 @@ import io.phasegate.core.store.Stores;
 import io.phasegate.membership.TrackingTransport;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.relay.RelayTransport;
+import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.Transport;
@@ -15,6 +16,7 @@ import io.phasegate.store.driver.StoreConnector;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
+import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +37,8 @@ final class ClientResources implements AutoCloseable {
       ClusterConfig cluster,
       @Nullable Environment sharedEnvironment,
       @Nullable Transport sharedTransport,
-      @Nullable Stores sharedStores) {
+      @Nullable Stores sharedStores,
+      @Nullable DataSource dataSource) {
     try {
       environment =
           sharedEnvironment != null ? sharedEnvironment : addOwnedResource(new SystemEnvironment());
@@ -54,7 +57,9 @@ final class ClientResources implements AutoCloseable {
       stores =
           sharedStores != null
               ? sharedStores
-              : addOwnedResource(StoreConnector.openStores(cluster, environment, transport));
+              : addOwnedResource(
+                  StoreConnector.openStores(
+                      cluster, environment, new ChannelPool(transport), dataSource));
       cacheQuorum = findCacheQuorum(sharedEnvironment != null);
     } catch (RuntimeException e) {
       close();

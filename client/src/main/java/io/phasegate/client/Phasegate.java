@@ -16,6 +16,8 @@ import io.phasegate.client.cache.DefaultCache;
 import io.phasegate.client.cache.DefaultReadThroughCache;
 import io.phasegate.client.cache.ReadThroughCache;
 import io.phasegate.client.cache.RowSource;
+import io.phasegate.client.internal.sql.FencedDataSource;
+import io.phasegate.client.internal.sql.JoinedTransactions;
 import io.phasegate.client.operation.BlockingCalls;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.queue.Queue;
@@ -47,6 +49,7 @@ import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.Transport;
 import io.phasegate.rpc.config.ClusterFile;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -59,6 +62,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,9 +89,16 @@ public final class Phasegate implements AutoCloseable {
   private final @Nullable CacheQuorum cacheQuorum;
   private final @Nullable RowCommitter rowCommitter;
   private final QueueClient queues;
+  private final JoinedTransactions transactions;
+  private final @Nullable FencedDataSource dataSource;
 
   private Phasegate(
-      ClientSession session, RegisterRequest registration, ClientResources resources) {
+      ClientSession session,
+      RegisterRequest registration,
+      ClientResources resources,
+      @Nullable DataSource pool,
+      JoinedTransactions transactions) {
+    this.transactions = transactions;
     this.session = session;
     this.registration = registration;
     this.stores = resources.stores;
@@ -100,7 +112,17 @@ public final class Phasegate implements AutoCloseable {
                 stores.getTable(),
                 new CacheInvalidator(environment, stores.getTable(), this::invalidateEntries))
             : null;
-    queues = new QueueClient(runner, stores, this::getRowCommitter, this::checkDeclared);
+    queues =
+        new QueueClient(runner, stores, this::getRowCommitter, this::checkDeclared, transactions);
+    dataSource =
+        pool == null
+            ? null
+            : new FencedDataSource(
+                pool,
+                stores.getTable(),
+                runner,
+                getRowCommitter(),
+                registration.getCapabilitiesList());
     session.addCloseListener(queues::stopConsumers);
   }
 
@@ -110,7 +132,8 @@ public final class Phasegate implements AutoCloseable {
 
   /** Returns the rows of {@code format}. Keep the instance: it combines concurrent updates. */
   public <T> Table<T> getTable(Format<T> format) {
-    return new DefaultTable<>(runner, stores.getTable(), getRowCommitter(), checkDeclared(format));
+    return new DefaultTable<>(
+        runner, stores.getTable(), getRowCommitter(), checkDeclared(format), transactions);
   }
 
   /**
@@ -158,7 +181,7 @@ public final class Phasegate implements AutoCloseable {
             checkDeclared(cacheFormat),
             derive,
             copiesRows);
-    return new DefaultReadThroughCache<>(runner, getCacheQuorum(), source, keyPrefix);
+    return new DefaultReadThroughCache<>(runner, getCacheQuorum(), source, keyPrefix, transactions);
   }
 
   /**
@@ -171,7 +194,29 @@ public final class Phasegate implements AutoCloseable {
 
   public CompletableFuture<WriteResult> writeBatchAsync(List<RowMutation> mutations) {
     mutations.forEach(mutation -> checkDeclared(mutation.getFormat()));
-    return runner.completeOnApplicationThread(getRowCommitter().writeRows(mutations));
+    return runner.completeOnApplicationThread(transactions.writeRows(getRowCommitter(), mutations));
+  }
+
+  /**
+   * Returns the wrapper of {@link Builder#dataSource} through which the application runs its SQL.
+   * Each commit is fenced, and invalidates the cache entries of its rows before it returns.
+   */
+  public DataSource getDataSource() {
+    if (dataSource == null) {
+      throw new PhasegateException(ErrorCode.FAILED_PRECONDITION, "the builder has no dataSource");
+    }
+    return dataSource;
+  }
+
+  /**
+   * Makes this thread's table calls, read-through cache reads and enqueues part of the transaction
+   * of {@code connection}, until that ends. An acknowledged write then takes effect with the
+   * commit.
+   *
+   * @param connection from {@link #getDataSource}, not in autocommit mode
+   */
+  public void joinTransaction(Connection connection) {
+    transactions.joinTransaction(connection);
   }
 
   /**
@@ -263,6 +308,8 @@ public final class Phasegate implements AutoCloseable {
     private @Nullable Environment environment;
     private @Nullable Transport transport;
     private @Nullable Stores stores;
+    private @Nullable DataSource dataSource;
+    private Supplier<Optional<Connection>> transactionLookup = Optional::empty;
     private MeterRegistry meterRegistry = new CompositeMeterRegistry();
     private Consumer<FleetState> stateListener = state -> {};
     private Duration connectTimeout = Duration.ofMinutes(1);
@@ -302,6 +349,24 @@ public final class Phasegate implements AutoCloseable {
           !type.equals(StoreConfig.BUILT_IN), "type=" + type + " is not that of an adapter");
       clusterSource.externalStores.put(
           kind, new StoreConfig(type, 1, 1, List.of(), new ObjectMapper().valueToTree(options)));
+      return this;
+    }
+
+    /**
+     * Sets the application's pool of connections to the table's database. The session borrows from
+     * it instead of opening connections, and wraps it as {@link Phasegate#getDataSource}.
+     */
+    public Builder dataSource(DataSource dataSource) {
+      this.dataSource = requireNonNull(dataSource);
+      return this;
+    }
+
+    /**
+     * Makes calls {@linkplain Phasegate#joinTransaction join} the transactions of a framework.
+     * {@code lookup} returns the connection of the calling thread's transaction, if it has one.
+     */
+    public Builder transactionLookup(Supplier<Optional<Connection>> lookup) {
+      transactionLookup = requireNonNull(lookup);
       return this;
     }
 
@@ -456,12 +521,19 @@ public final class Phasegate implements AutoCloseable {
           clusterSource.needsDiscovery() && stores == null
               ? clusterSource.discoverConfig(connectTimeout)
               : clusterSource.getLocalConfig();
-      ClientResources resources = new ClientResources(config, environment, transport, stores);
+      ClientResources resources =
+          new ClientResources(config, environment, transport, stores, dataSource);
       try {
         RegisterRequest registration = createRegistration(config, resources.environment);
         ClientSession session =
             new ClientSession(config, resources, registration, meterRegistry, stateListener);
-        Phasegate client = new Phasegate(session, registration, resources);
+        Phasegate client =
+            new Phasegate(
+                session,
+                registration,
+                resources,
+                dataSource,
+                new JoinedTransactions(transactionLookup));
         if (backfill) {
           int defaultThreadCount = (resources.environment.getProcessorCount() + 1) / 2;
           session.addBackfillWorker(

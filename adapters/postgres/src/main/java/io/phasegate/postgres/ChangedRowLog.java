@@ -23,6 +23,10 @@ final class ChangedRowLog {
 
   /** Fires the deferred triggers, so add it last. The commit fills the result. */
   static List<Entry> addTransactionQuery(Pipeline pipeline) {
+    if (pipeline.isNested()) {
+      // The application's constraints stay deferred, and its commit reports the rows.
+      return List.of();
+    }
     pipeline.addStatement(Sql.of("SET CONSTRAINTS ALL IMMEDIATE"));
     return addQuery(
         pipeline, Sql.of("id = nullif(current_setting('phasegate.change_id', true), '')::bigint"));

@@ -21,13 +21,33 @@ import java.util.List;
 record FencedSession(Pipeline pipeline, Catalog catalog, RequestHeader header) {
   static FencedSession open(Connection connection, Catalog catalog, RequestHeader header)
       throws SQLException {
+    checkHeader(catalog, header);
+    Sql check =
+        new EpochFence(catalog.kind())
+            .createCheck(header.getEpoch(), catalog.getFence().getEpoch());
+    return new FencedSession(new Pipeline(connection, List.of(check)), catalog, header);
+  }
+
+  /** Opens a session in an application's transaction, whose commit checks the fence again. */
+  static FencedSession openNested(Connection connection, Catalog catalog, RequestHeader header)
+      throws SQLException {
+    checkHeader(catalog, header);
+    Sql check =
+        Sql.of(
+            "SELECT phasegate.check_epoch($1, $2), set_config('phasegate.epoch', $3::text, true)",
+            catalog.getFence().getEpoch(),
+            header.getClusterId(),
+            header.getEpoch());
+    return new FencedSession(
+        Pipeline.createNested(connection).withPreamble(check), catalog, header);
+  }
+
+  private static void checkHeader(Catalog catalog, RequestHeader header) throws SQLException {
     FenceRules.checkEpoch(catalog.getFence(), header);
     long fenceEpoch = catalog.getFence().getEpoch();
     if (Generations.getGeneration(header.getEpoch()) > Generations.getGeneration(fenceEpoch)) {
       throw SqlErrors.createGenerationError(fenceEpoch, header.getEpoch());
     }
-    Sql check = new EpochFence(catalog.kind()).createCheck(header.getEpoch(), fenceEpoch);
-    return new FencedSession(new Pipeline(connection, List.of(check)), catalog, header);
   }
 
   void checkWrite(String format, Envelope envelope) {

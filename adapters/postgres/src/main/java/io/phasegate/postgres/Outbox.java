@@ -26,14 +26,18 @@ final class Outbox {
    * sequence of the first message.
    */
   static List<Long> addMessages(Pipeline pipeline, List<OutboxMessage> messages) {
+    return pipeline.addQuery(createInsertion(messages), row -> row.getLong(1));
+  }
+
+  /** Returns the statement of {@link #addMessages}. */
+  static Sql createInsertion(List<OutboxMessage> messages) {
     InputRows<OutboxMessage> input =
         new InputRows<>(messages, OutboxMessage::getEnvelope)
             .addTexts("format", OutboxMessage::getFormat)
             .addTexts("queue", OutboxMessage::getQueue)
             .addLongs("delay_millis", OutboxMessage::getDelayMillis);
-    return pipeline.addQuery(
-        Sql.of(
-            """
+    return Sql.of(
+        """
         WITH counter AS (
           UPDATE phasegate.outbox_counter SET last_sequence = last_sequence + $1 WHERE id = 0
           RETURNING last_sequence - $1 AS previous_sequence),
@@ -43,11 +47,10 @@ final class Outbox {
           FROM counter, $4)
         SELECT previous_sequence + 1 FROM counter
         """,
-            messages.size(),
-            InputRows.METADATA_NAMES,
-            InputRows.METADATA_VALUES,
-            input.toRelation()),
-        row -> row.getLong(1));
+        messages.size(),
+        InputRows.METADATA_NAMES,
+        InputRows.METADATA_VALUES,
+        input.toRelation());
   }
 
   static ListOutboxResponse listEntries(Pipeline pipeline, ListOutboxRequest request)

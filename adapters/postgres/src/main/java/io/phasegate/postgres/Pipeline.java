@@ -17,6 +17,13 @@ import java.util.stream.Stream;
  * paused. After {@link #commit}, further statements form another transaction.
  */
 final class Pipeline {
+  private static final Sql OUTPUT_SETTINGS =
+      Sql.of(
+          """
+      set_config('extra_float_digits', '3', true), set_config('IntervalStyle', 'iso_8601', true),
+        set_config('bytea_output', 'hex', true)
+      """);
+
   /**
    * Every statement has one intended plan, by index or tuple ID. The planner settings keep that
    * plan when a table's statistics are out of date, as those of a queue usually are. The lock
@@ -33,9 +40,9 @@ final class Pipeline {
         set_config('enable_seqscan', 'off', true), set_config('enable_bitmapscan', 'off', true),
         set_config('enable_hashjoin', 'off', true), set_config('enable_mergejoin', 'off', true),
         set_config('statement_timeout', '0', true), set_config('client_min_messages', 'warning', true),
-        set_config('extra_float_digits', '3', true), set_config('IntervalStyle', 'iso_8601', true),
-        set_config('bytea_output', 'hex', true)
-      """);
+        $1
+      """,
+          OUTPUT_SETTINGS);
 
   /** Maps the current row of a result. */
   @FunctionalInterface
@@ -51,35 +58,56 @@ final class Pipeline {
     }
   }
 
-  private static final Sql CHECKED_BEGIN = Sql.of("$1, phasegate.check_server()", BEGIN);
+  /** The statements that make the others atomic. */
+  private record Boundaries(Sql begin, String commit, String rollback) {}
+
+  private static final Boundaries UNCHECKED_TRANSACTION =
+      new Boundaries(BEGIN, "COMMIT", "ROLLBACK");
+  private static final Boundaries TRANSACTION =
+      new Boundaries(Sql.of("$1, phasegate.check_server()", BEGIN), "COMMIT", "ROLLBACK");
+  private static final Boundaries SAVEPOINT =
+      new Boundaries(
+          Sql.of(
+              "SAVEPOINT phasegate; SELECT $1 FROM phasegate.start_library_call()",
+              OUTPUT_SETTINGS),
+          "SELECT phasegate.finish_library_call(); RELEASE phasegate",
+          "ROLLBACK TO phasegate; RELEASE phasegate");
   private static final int BEGIN_STATEMENT_COUNT = 2;
 
   private final Connection connection;
-  private final Sql begin;
+  private final Boundaries boundaries;
   private final List<Sql> preamble;
   private final List<Sql> statements = new ArrayList<>();
   private final Map<Integer, Query<?>> queriesByResultIndex = new HashMap<>();
 
   /** Creates a pipeline that starts each transaction with the statements of {@code preamble}. */
   Pipeline(Connection connection, List<Sql> preamble) {
-    this(connection, CHECKED_BEGIN, preamble);
+    this(connection, TRANSACTION, preamble);
   }
 
-  private Pipeline(Connection connection, Sql begin, List<Sql> preamble) {
+  private Pipeline(Connection connection, Boundaries boundaries, List<Sql> preamble) {
     this.connection = connection;
-    this.begin = begin;
+    this.boundaries = boundaries;
     this.preamble = preamble;
   }
 
   /** Returns an empty pipeline whose transactions also start with {@code statement}. */
   Pipeline withPreamble(Sql statement) {
     return new Pipeline(
-        connection, begin, Stream.concat(preamble.stream(), Stream.of(statement)).toList());
+        connection, boundaries, Stream.concat(preamble.stream(), Stream.of(statement)).toList());
   }
 
   /** Creates a pipeline that needs nothing of the schema {@code phasegate}. */
   static Pipeline createUnchecked(Connection connection) {
-    return new Pipeline(connection, BEGIN, List.of());
+    return new Pipeline(connection, UNCHECKED_TRANSACTION, List.of());
+  }
+
+  /**
+   * Creates a pipeline whose transactions are savepoints in an application's transaction. They use
+   * its timeouts, and leave its settings unchanged.
+   */
+  static Pipeline createNested(Connection connection) {
+    return new Pipeline(connection, SAVEPOINT, List.of());
   }
 
   /**
@@ -90,6 +118,10 @@ final class Pipeline {
     // A row lock is written to the log, and this mode blocks no other caller.
     addStatement(Sql.of("SELECT FROM phasegate.schema_version FOR KEY SHARE"));
     commit();
+  }
+
+  boolean isNested() {
+    return boundaries.equals(SAVEPOINT);
   }
 
   /** Adds one statement, and ignores its result. */
@@ -133,13 +165,12 @@ final class Pipeline {
   void commit() throws SQLException {
     Sql transaction =
         Sql.of(
-            "$1; $2; COMMIT",
-            begin,
-            Sql.join(";", Stream.concat(preamble.stream(), statements.stream())));
+            "$1; $2; $3",
+            boundaries.begin(),
+            Sql.join(";", Stream.concat(preamble.stream(), statements.stream())),
+            Sql.of(boundaries.commit()));
     try (PreparedStatement prepared = connection.prepareStatement(transaction.text())) {
-      for (int index = 0; index < transaction.parameters().size(); index++) {
-        prepared.setObject(index + 1, transaction.parameters().get(index));
-      }
+      transaction.bindParameters(prepared);
       prepared.execute();
       SqlErrors.checkReplicated(prepared.getWarnings());
       for (int index = 0; !queriesByResultIndex.isEmpty(); index++) {
@@ -151,7 +182,7 @@ final class Pipeline {
       }
     } catch (SQLException e) {
       try (Statement rollback = connection.createStatement()) {
-        rollback.execute("ROLLBACK");
+        rollback.execute(boundaries.rollback());
       } catch (SQLException rollbackError) {
         e.addSuppressed(rollbackError);
       }

@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param connections the limit of concurrent foreground calls, and that of background calls
  */
-record PostgresOptions(JdbcUrl url, int connections) {
+record PostgresOptions(String url, int connections) {
   private static final int DEFAULT_CONNECTION_COUNT = 8;
   private static final int MAX_CONNECTION_COUNT = 1_000;
   private static final List<String> NAMES = List.of("url", "connections");
@@ -21,7 +21,7 @@ record PostgresOptions(JdbcUrl url, int connections) {
         .forEachRemaining(
             name ->
                 checkOption(NAMES.contains(name), name + " is unknown; expected one of " + NAMES));
-    JdbcUrl url = new JdbcUrl(options.path("url").asText());
+
     JsonNode connections = options.path("connections");
     int connectionCount = connections.asInt(DEFAULT_CONNECTION_COUNT);
     checkOption(
@@ -29,7 +29,7 @@ record PostgresOptions(JdbcUrl url, int connections) {
             && connectionCount >= 1
             && connectionCount <= MAX_CONNECTION_COUNT,
         "connections=" + connections + " must be between 1 and " + MAX_CONNECTION_COUNT);
-    return new PostgresOptions(url, connectionCount);
+    return new PostgresOptions(options.path("url").asText(), connectionCount);
   }
 
   private static void checkOption(boolean valid, String problem) {

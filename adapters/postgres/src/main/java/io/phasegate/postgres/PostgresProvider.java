@@ -7,6 +7,8 @@ import io.phasegate.core.store.FencedStore;
 import io.phasegate.core.store.StoreProvider;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
+import java.util.function.Function;
+import javax.sql.DataSource;
 
 /** Opens a table or a queue of {@code type: postgres}. docs/postgresql.md lists the options. */
 public final class PostgresProvider implements StoreProvider {
@@ -17,6 +19,21 @@ public final class PostgresProvider implements StoreProvider {
 
   @Override
   public FencedStore openStore(StoreKind kind, StoreConfig config, Environment environment) {
+    return openStore(
+        kind, config, environment, options -> new ConnectionPool(new JdbcUrl(options.url())));
+  }
+
+  @Override
+  public FencedStore openStore(
+      StoreKind kind, StoreConfig config, Environment environment, DataSource dataSource) {
+    return openStore(kind, config, environment, options -> new ApplicationConnections(dataSource));
+  }
+
+  private static FencedStore openStore(
+      StoreKind kind,
+      StoreConfig config,
+      Environment environment,
+      Function<PostgresOptions, ConnectionSource> connectionFactory) {
     if (kind != StoreKind.TABLE && kind != StoreKind.QUEUE) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT,
@@ -29,7 +46,7 @@ public final class PostgresProvider implements StoreProvider {
     }
     PostgresOptions options = PostgresOptions.parse(config.options());
     Database database =
-        new Database(new ConnectionPool(options.url()), options.connections(), environment);
+        new Database(connectionFactory.apply(options), options.connections(), environment);
     return kind == StoreKind.TABLE
         ? new PostgresTable(database)
         : new PostgresQueue(database, environment);

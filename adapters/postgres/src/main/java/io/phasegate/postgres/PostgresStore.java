@@ -263,11 +263,15 @@ abstract class PostgresStore implements FencedStore {
         }
       }
     }
-    catalog =
-        Catalog.load(
-            new Pipeline(connection, List.of(recovery.createServingCheck())), control.kind());
-    cachedCatalog = catalog;
+    catalog = refreshCatalog(new Pipeline(connection, List.of()));
     return work.run(FencedSession.open(connection, catalog, header));
+  }
+
+  final Catalog refreshCatalog(Pipeline pipeline) throws SQLException {
+    Catalog catalog =
+        Catalog.load(pipeline.withPreamble(recovery.createServingCheck()), control.kind());
+    cachedCatalog = catalog;
+    return catalog;
   }
 
   private List<RecordTable> loadRecordTables(Pipeline pipeline, String format) throws SQLException {

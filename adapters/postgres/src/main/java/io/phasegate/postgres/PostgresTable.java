@@ -2,7 +2,8 @@ package io.phasegate.postgres;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.core.store.SchemaStore;
-import io.phasegate.core.store.TableStore;
+import io.phasegate.core.store.SqlSession;
+import io.phasegate.core.store.SqlStore;
 import io.phasegate.postgres.Database.CallClass;
 import io.phasegate.postgres.Database.Repetition;
 import io.phasegate.protocol.AdvanceWatermarksRequest;
@@ -27,16 +28,19 @@ import io.phasegate.protocol.LoadRowsRequest;
 import io.phasegate.protocol.LoadRowsResponse;
 import io.phasegate.protocol.Row;
 import io.phasegate.protocol.StoreKind;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The table store on one PostgreSQL database, and the adoption of its existing tables. */
-public final class PostgresTable extends PostgresStore implements TableStore, SchemaStore {
+public final class PostgresTable extends PostgresStore implements SqlStore, SchemaStore {
   /** The index of a format's rows in {@link #listRecordTables}. */
   private static final int ROW_TABLE_INDEX = 2;
 
@@ -149,6 +153,12 @@ public final class PostgresTable extends PostgresStore implements TableStore, Sc
   }
 
   @Override
+  public SqlSession openSqlSession(Connection connection, SortedMap<String, Integer> versions)
+      throws SQLException {
+    return new ApplicationSession(this, connection, versions);
+  }
+
+  @Override
   public CompletableFuture<GetRowResponse> getRow(GetRowRequest request) {
     return callFenced(
         CallClass.FOREGROUND, request.getHeader(), session -> RowReads.getRow(session, request));
@@ -157,15 +167,16 @@ public final class PostgresTable extends PostgresStore implements TableStore, Sc
   @Override
   public CompletableFuture<CommitResponse> commit(CommitRequest request) {
     return callFencedAtMostOnce(
-        CallClass.FOREGROUND,
-        request.getHeader(),
-        session -> {
-          CommitResponse response = new RowWrites(session).commit(request);
-          if (response.hasStoredMarker()) {
-            session.pipeline().awaitReplication();
-          }
-          return response;
-        });
+        CallClass.FOREGROUND, request.getHeader(), session -> commitRequest(session, request));
+  }
+
+  static CommitResponse commitRequest(FencedSession session, CommitRequest request)
+      throws SQLException {
+    CommitResponse response = new RowWrites(session).commit(request);
+    if (response.hasStoredMarker()) {
+      session.pipeline().awaitReplication();
+    }
+    return response;
   }
 
   @Override

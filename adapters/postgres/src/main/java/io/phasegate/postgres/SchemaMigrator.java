@@ -31,7 +31,8 @@ record SchemaMigrator(List<String> scripts) {
                   "announced-sessions.sql",
                   "deliveries.sql",
                   "removed-queues.sql",
-                  "recovery.sql")
+                  "recovery.sql",
+                  "sql-commits.sql")
               .map(SchemaMigrator::readScript)
               .toList());
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -86,6 +88,12 @@ record Sql(String text, List<Object> parameters) {
 
   static Sql bindLongs(Collection<Long> values) {
     return of("$1::bigint[]", (Object) values.stream().mapToLong(Long::longValue).toArray());
+  }
+
+  void bindParameters(PreparedStatement statement) throws SQLException {
+    for (int index = 0; index < parameters.size(); index++) {
+      statement.setObject(index + 1, parameters.get(index));
+    }
   }
 
   static Sql join(String separator, Stream<Sql> parts) {

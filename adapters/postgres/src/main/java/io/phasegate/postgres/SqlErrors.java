@@ -75,6 +75,12 @@ final class SqlErrors {
     }
   }
 
+  /** Returns whether a newer epoch, or the coordinator's next step, can end {@code error}. */
+  static boolean isFenceRefusal(SQLException error) {
+    return List.of(FENCE_RAISED, SUSPENDED, UNCHECKED_SERVER, OLDER_GENERATION)
+        .contains(getState(error));
+  }
+
   static boolean isLockTimeout(SQLException error) {
     return getState(error).equals(LOCK_NOT_AVAILABLE);
   }
@@ -155,7 +161,7 @@ final class SqlErrors {
   }
 
   /** Omits the server's detail, which can contain a whole row. */
-  private static String getMessage(SQLException error) {
+  static String getMessage(SQLException error) {
     ServerErrorMessage serverMessage =
         error instanceof PSQLException driverError ? driverError.getServerErrorMessage() : null;
     return String.valueOf(serverMessage == null ? error.getMessage() : serverMessage.getMessage());

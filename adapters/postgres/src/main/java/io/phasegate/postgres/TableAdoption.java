@@ -54,6 +54,10 @@ final class TableAdoption {
 
   static FleetState enforceTable(Pipeline pipeline, String format) throws SQLException {
     Catalog catalog = Catalog.load(pipeline, StoreKind.TABLE);
+    if (catalog.findDefinition(format).isEmpty()
+        && SqlTableEnforcement.enforceTable(pipeline, format)) {
+      return catalog.getFence();
+    }
     TableDefinition stored =
         catalog
             .findDefinition(format)

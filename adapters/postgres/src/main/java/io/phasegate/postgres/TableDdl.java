@@ -16,10 +16,13 @@ final class TableDdl {
    * long enough for the server to cancel an autovacuum.
    */
   static void addTableLock(Pipeline pipeline, TableMapping mapping) {
-    pipeline.addStatement(
-        Sql.of("LOCK $1 IN SHARE UPDATE EXCLUSIVE MODE", mapping.quoteTableName()));
+    addTableLock(pipeline, mapping.quoteTableName());
+  }
+
+  static void addTableLock(Pipeline pipeline, Sql tableName) {
+    pipeline.addStatement(Sql.of("LOCK $1 IN SHARE UPDATE EXCLUSIVE MODE", tableName));
     pipeline.addSetting("lock_timeout", LOCK_TIMEOUT);
-    pipeline.addStatement(Sql.of("LOCK $1 IN ACCESS EXCLUSIVE MODE", mapping.quoteTableName()));
+    pipeline.addStatement(Sql.of("LOCK $1 IN ACCESS EXCLUSIVE MODE", tableName));
   }
 
   /** Adds one ALTER TABLE statement, unless {@code actions} is empty. */

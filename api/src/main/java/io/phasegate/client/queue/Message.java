@@ -53,6 +53,20 @@ public abstract class Message<T> {
   public abstract CompletableFuture<Void> runOnceAsync(
       String key, Function<Transaction, CompletableFuture<?>> body);
 
+  /** Claims the step {@link ConsumerOptions#MAIN_STEP}, for a handler that has only one. */
+  public final boolean claimOnce() {
+    return claimStep(ConsumerOptions.MAIN_STEP);
+  }
+
+  /**
+   * Makes the SQL transaction that this thread has joined the step {@code name}. It must commit
+   * before the handler returns.
+   *
+   * @return false if a delivery has committed the step, so the transaction must not repeat its
+   *     writes
+   */
+  public abstract boolean claimStep(String name);
+
   /** Runs and commits {@code body}, unless a delivery has committed the step {@code name}. */
   public abstract void runStep(String name, String key, StepAction body) throws Exception;
 

@@ -1,5 +1,7 @@
 package io.phasegate.client.cache;
 
+import io.phasegate.client.internal.sql.JoinedTransactions;
+import io.phasegate.client.internal.sql.SqlTransaction;
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.operation.Destination;
 import io.phasegate.client.operation.OperationRunner;
@@ -37,12 +39,18 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
   private final RowSource<T> source;
   private final String keyPrefix;
   private final HitDecoder<T> decoder;
+  private final JoinedTransactions transactions;
 
   /** The hashes of keys that recently had no row. No fill would end a wait for them. */
   private final AtomicIntegerArray absentRowHashes = new AtomicIntegerArray(ABSENT_ROW_SLOT_COUNT);
 
   public DefaultReadThroughCache(
-      OperationRunner runner, CacheQuorum quorum, RowSource<T> source, String keyPrefix) {
+      OperationRunner runner,
+      CacheQuorum quorum,
+      RowSource<T> source,
+      String keyPrefix,
+      JoinedTransactions transactions) {
+    this.transactions = transactions;
     this.runner = runner;
     this.quorum = quorum;
     this.source = source;
@@ -52,7 +60,12 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
 
   @Override
   public ReadResult<T> get(String rowKey) {
-    return PendingRead.awaitResult(() -> startRead(rowKey), this::toFailedLookup).result();
+    return lookUp(rowKey).result();
+  }
+
+  private Lookup<T> lookUp(String rowKey) {
+    SqlTransaction transaction = transactions.findTransaction().orElse(null);
+    return PendingRead.awaitResult(() -> startRead(rowKey, transaction), this::toFailedLookup);
   }
 
   @Override
@@ -62,27 +75,32 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
 
   @Override
   public CompletableFuture<Lookup<T>> lookUpAsync(String rowKey) {
-    return startRead(rowKey).decodeAsync(runner.getApplicationExecutor());
+    return transactions.findTransaction().isPresent()
+        ? CompletableFuture.completedFuture(lookUp(rowKey))
+        : startRead(rowKey, null).decodeAsync(runner.getApplicationExecutor());
   }
 
-  private PendingRead<Lookup<T>> startRead(String rowKey) {
-    return new PendingRead<>(fetchRow(rowKey), this::toFailedLookup);
+  private PendingRead<Lookup<T>> startRead(String rowKey, @Nullable SqlTransaction transaction) {
+    return new PendingRead<>(fetchRow(rowKey, transaction), this::toFailedLookup);
   }
 
   private Lookup<T> toFailedLookup(Throwable error) {
     return new Lookup<>(ReadResult.fromError(error), false);
   }
 
-  private CompletableFuture<Supplier<Lookup<T>>> fetchRow(String rowKey) {
+  private CompletableFuture<Supplier<Lookup<T>>> fetchRow(
+      String rowKey, @Nullable SqlTransaction transaction) {
+    boolean mayHaveWritten = transaction != null && transaction.mayHaveWritten();
     return runner.run(
         // A read falls back from the cache to the table, so only the table shard can stall it.
         Destination.forKey(
             OperationType.CACHE_READ, source.tableFormat, rowKey, source.getShardCount()),
         attempt ->
-            isBindingComplete(attempt.state())
+            !mayHaveWritten
+                    && isBindingComplete(attempt.state())
                     && Limits.isWithinKeyLimit(createCacheKey(attempt, rowKey))
-                ? readEntry(attempt, rowKey, 1)
-                : readRow(attempt, rowKey, null),
+                ? readEntry(attempt, rowKey, 1, transaction)
+                : readRow(attempt, rowKey, null, transaction),
         error -> () -> toFailedLookup(error));
   }
 
@@ -102,21 +120,25 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
   }
 
   private CompletableFuture<Supplier<Lookup<T>>> readEntry(
-      Attempt attempt, String rowKey, int readCount) {
+      Attempt attempt, String rowKey, int readCount, @Nullable SqlTransaction transaction) {
     return quorum.readEntry(
         attempt,
         source.cacheFormat,
         createCacheKey(attempt, rowKey),
         ReadRules::isRowReadDecided,
-        replies -> handleReplies(attempt, rowKey, replies, readCount),
-        failure -> readRow(attempt, rowKey, null));
+        replies -> handleReplies(attempt, rowKey, replies, readCount, transaction),
+        failure -> readRow(attempt, rowKey, null, transaction));
   }
 
   private CompletableFuture<Supplier<Lookup<T>>> handleReplies(
-      Attempt attempt, String rowKey, Replies replies, int readCount) {
+      Attempt attempt,
+      String rowKey,
+      Replies replies,
+      int readCount,
+      @Nullable SqlTransaction transaction) {
     EntryReply hit = ReadRules.findRowEntry(replies);
     if (hit != null && !source.isComplete(hit)) {
-      return readRow(attempt, rowKey, replies);
+      return readRow(attempt, rowKey, replies, transaction);
     }
     if (hit != null) {
       replies.handleAllReplies(all -> refillReplicas(attempt, rowKey, all));
@@ -132,9 +154,9 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
         && !isFillNeeded(replies)) {
       return Futures.createDelay(
               runner.getEnvironment(), FIRST_FILL_WAIT.multipliedBy(1L << (readCount - 1)))
-          .thenCompose(unused -> readEntry(attempt, rowKey, readCount + 1));
+          .thenCompose(unused -> readEntry(attempt, rowKey, readCount + 1, transaction));
     }
-    return readRow(attempt, rowKey, replies);
+    return readRow(attempt, rowKey, replies, transaction);
   }
 
   /** Returns whether a replica lacks the entry and expects no other reader to fill it. */
@@ -149,7 +171,7 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
   private boolean refillReplicas(Attempt attempt, String rowKey, Replies replies) {
     boolean isDue = isFillNeeded(replies) && quorum.refillLimiter.tryAcquire();
     if (isDue) {
-      readRow(attempt, rowKey, replies)
+      readRow(attempt, rowKey, replies, /* transaction= */ null)
           .thenApplyAsync(Supplier::get, runner.getApplicationExecutor());
     }
     return isDue;
@@ -160,10 +182,24 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
    * null.
    */
   private CompletableFuture<Supplier<Lookup<T>>> readRow(
-      Attempt attempt, String rowKey, @Nullable Replies replies) {
+      Attempt attempt,
+      String rowKey,
+      @Nullable Replies replies,
+      @Nullable SqlTransaction transaction) {
     // The tokens are taken first, so an invalidation either precedes the table read or revokes
     // them.
     List<FillToken> tokens = replies == null ? List.of() : replies.getGroup().listTokens();
+    if (transaction != null) {
+      // The supplier runs on the calling thread, which owns the transaction's connection.
+      return CompletableFuture.completedFuture(
+          () ->
+              decodeAndFill(
+                  attempt,
+                  rowKey,
+                  transaction.readRow(source.tableFormat, rowKey),
+                  replies,
+                  tokens));
+    }
     return source
         .readRow(attempt, rowKey)
         .thenApply(row -> () -> decodeAndFill(attempt, rowKey, row, replies, tokens));

@@ -98,7 +98,7 @@ public final class ClientMetrics implements ConversionMonitor {
     return report.build();
   }
 
-  void recordLatency(OperationType type, long latencyNanos) {
+  public void recordLatency(OperationType type, long latencyNanos) {
     LatencyMeter meter = latencies.computeIfAbsent(type, LatencyMeter::new);
     meter.recorder.recordValue(Math.min(latencyNanos / 1000, MAX_LATENCY_MICROS));
     meter.timer.record(latencyNanos, TimeUnit.NANOSECONDS);

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,40 @@ public final class OperationRunner {
       Function<Throwable, R> errorMapper) {
     return new Execution<>(operation, destination.type(), errorMapper)
         .startWithRetries(destination);
+  }
+
+  /** One blocking attempt of {@link #runBlocking}. */
+  @FunctionalInterface
+  public interface BlockingOperation<R, E extends Exception> {
+    R run(Attempt attempt) throws E;
+  }
+
+  /**
+   * Like {@link #run(Function)}, with every attempt on the calling thread, and also repeats an
+   * attempt that fails with LAGGING. An interrupt does not end the bounded wait for a newer state.
+   */
+  public <R, E extends Exception> R runBlocking(BlockingOperation<R, E> operation) throws E {
+    BlockingCalls.checkBlockingAllowed();
+    for (int attemptCount = 1; ; attemptCount++) {
+      Epoch epoch = epochs.acquireEpoch();
+      FleetState fence;
+      try {
+        return operation.run(epoch.attempt());
+      } catch (PhasegateException e) {
+        if ((e.getCode() != ErrorCode.STALE_EPOCH && e.getCode() != ErrorCode.LAGGING)
+            || attemptCount == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+        fence = e.getFailure().getFence();
+      } finally {
+        epoch.references().release();
+      }
+      if (fence.getEpoch() > getState().getEpoch()) {
+        fenceHandler.handleFence(fence).join();
+      } else if (getState().getEpoch() == epoch.attempt().state().getEpoch()) {
+        LockSupport.parkNanos(UNCHANGED_STATE_BACKOFF.toNanos());
+      }
+    }
   }
 
   /** Starts {@code operation}, which must not throw, and makes {@link #closeAsync} wait for it. */

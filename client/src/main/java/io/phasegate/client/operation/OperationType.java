@@ -9,7 +9,8 @@ public enum OperationType {
   CACHE_READ,
   CACHE_WRITE,
   QUEUE_ENQUEUE,
-  HANDLER_STEP;
+  HANDLER_STEP,
+  SQL_COMMIT;
 
   /** Returns the name in metrics and heartbeats, such as {@code table-read}. */
   public String getLabel() {

@@ -1,8 +1,12 @@
 package io.phasegate.client.queue;
 
+import io.phasegate.client.internal.sql.SqlTransaction;
+import io.phasegate.client.operation.BlockingCalls;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
+import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.InboxMarkerId;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -49,6 +53,25 @@ final class DefaultMessage<T> extends Message<T> {
   public CompletableFuture<Void> runOnceAsync(
       String key, Function<Transaction, CompletableFuture<?>> body) {
     return runStepAsync(ConsumerOptions.MAIN_STEP, key, body);
+  }
+
+  @Override
+  public boolean claimStep(String name) {
+    SqlTransaction transaction =
+        client
+            .findTransaction()
+            .orElseThrow(
+                () ->
+                    new PhasegateException(
+                        ErrorCode.FAILED_PRECONDITION,
+                        "step=" + name + " can be claimed only in a joined SQL transaction"));
+    InboxMarkerId markerId = delivery.startStep(name, getId());
+    BlockingCalls.awaitResult(() -> delivery.recordStepShard(/* shard= */ 0));
+    CommitResponse.Outcome outcome = transaction.addMarker(markerId, delivery.getDeliveryCount());
+    if (outcome == CommitResponse.Outcome.SETTLED) {
+      throw new MessageSettledException(getId());
+    }
+    return outcome == CommitResponse.Outcome.COMMITTED;
   }
 
   @Override

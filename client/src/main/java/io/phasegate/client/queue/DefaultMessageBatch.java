@@ -26,6 +26,7 @@ final class DefaultMessageBatch<T> extends MessageBatch<T> {
   private final DefaultQueue<T> queue;
   private final OperationRunner runner;
   private final QueueStore store;
+  private final QueueClient client;
   private final MessageIdAllocator allocator;
   private final List<ValueSnapshot<T>> values;
   private final long delayMillis;
@@ -44,6 +45,7 @@ final class DefaultMessageBatch<T> extends MessageBatch<T> {
     this.queue = queue;
     this.runner = client.getRunner();
     this.store = client.getStore();
+    this.client = client;
     this.allocator = allocator;
     this.values = values.stream().map(queue::captureValue).toList();
     this.delayMillis = DefaultQueue.toDelayMillis(delay);
@@ -60,6 +62,12 @@ final class DefaultMessageBatch<T> extends MessageBatch<T> {
   }
 
   private CompletableFuture<WriteResult> startSend() {
+    if (client.findTransaction().isPresent()) {
+      return CompletableFuture.completedFuture(
+          new WriteResult.Refused(
+              ErrorCode.FAILED_PRECONDITION,
+              "a MessageBatch cannot join a SQL transaction; call Queue.enqueue for each message"));
+    }
     unrefusedSendCount.incrementAndGet();
     // The shard is chosen later, with the message IDs.
     Destination destination =

@@ -2,6 +2,7 @@ package io.phasegate.client.queue;
 
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.core.store.QueueRules;
@@ -11,6 +12,7 @@ import io.phasegate.protocol.QueueName;
 import io.phasegate.protocol.QueuePartition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -36,7 +38,8 @@ final class DefaultQueue<T> extends Queue<T> {
 
   @Override
   public WriteResult enqueue(T value, Duration delay) {
-    return createBatch(List.of(value), delay).send();
+    return enqueueInTransaction(value, delay)
+        .orElseGet(() -> createBatch(List.of(value), delay).send());
   }
 
   @Override
@@ -46,7 +49,27 @@ final class DefaultQueue<T> extends Queue<T> {
 
   @Override
   public CompletableFuture<WriteResult> enqueueAsync(T value, Duration delay) {
-    return createBatch(List.of(value), delay).sendAsync();
+    return enqueueInTransaction(value, delay)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> createBatch(List.of(value), delay).sendAsync());
+  }
+
+  private Optional<WriteResult> enqueueInTransaction(T value, Duration delay) {
+    return client
+        .findTransaction()
+        .map(
+            transaction -> {
+              try {
+                FollowUp<T> message =
+                    new FollowUp<>(this, captureValue(value), toDelayMillis(delay));
+                OutboxRelay relay =
+                    new OutboxRelay(client.getRunner(), client.getStores(), /* shard= */ 0);
+                return transaction.addMessage(
+                    message::encodeMessage, sequence -> relay.relayFollowUp(sequence, message));
+              } catch (PhasegateException e) {
+                return WriteResult.fromError(e);
+              }
+            });
   }
 
   @Override

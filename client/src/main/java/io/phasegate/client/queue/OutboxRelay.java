@@ -49,8 +49,19 @@ public final class OutboxRelay {
     return relayPages(format, 0);
   }
 
-  /** Enqueues the entry with {@code sequence}. */
-  CompletableFuture<Empty> enqueueEntry(Attempt attempt, long sequence, OutboxMessage message) {
+  /**
+   * Relays an entry that this process has committed. Never fails, because the store maintenance
+   * relays each entry that remains in the outbox.
+   */
+  CompletableFuture<?> relayFollowUp(long sequence, FollowUp<?> followUp) {
+    return runner
+        .run(attempt -> enqueueEntry(attempt, sequence, followUp.encodeMessage(attempt)))
+        .thenCompose(unused -> removeEntry(followUp.queue().getFormat().getName(), sequence))
+        .exceptionally(error -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<Empty> enqueueEntry(
+      Attempt attempt, long sequence, OutboxMessage message) {
     return queue.enqueueMessages(
         EnqueueRequest.newBuilder()
             .setHeader(attempt.header())
@@ -67,7 +78,7 @@ public final class OutboxRelay {
   }
 
   /** Removes an entry that the queue has accepted. */
-  CompletableFuture<Empty> removeEntry(String format, long sequence) {
+  private CompletableFuture<Empty> removeEntry(String format, long sequence) {
     return table.completePendingWork(
         CompletePendingWorkRequest.newBuilder()
             .setShard(shard)

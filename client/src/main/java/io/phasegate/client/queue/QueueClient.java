@@ -1,5 +1,7 @@
 package io.phasegate.client.queue;
 
+import io.phasegate.client.internal.sql.JoinedTransactions;
+import io.phasegate.client.internal.sql.SqlTransaction;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.table.RowCommitter;
 import io.phasegate.core.format.Format;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,6 +33,7 @@ public final class QueueClient {
   private final RowLocks rowLocks;
   private final AtomicBoolean suspectRunning = new AtomicBoolean();
   private final Stores stores;
+  private final JoinedTransactions transactions;
   private final Supplier<RowCommitter> committer;
   private final Consumer<Format<?>> formatCheck;
   private final Set<QueueConsumer> consumers = Collections.synchronizedSet(new LinkedHashSet<>());
@@ -45,7 +49,9 @@ public final class QueueClient {
       OperationRunner runner,
       Stores stores,
       Supplier<RowCommitter> committer,
-      Consumer<Format<?>> formatCheck) {
+      Consumer<Format<?>> formatCheck,
+      JoinedTransactions transactions) {
+    this.transactions = transactions;
     this.runner = runner;
     this.fenceLimiter =
         new ConcurrencyLimiter(
@@ -83,6 +89,10 @@ public final class QueueClient {
 
   OperationRunner getRunner() {
     return runner;
+  }
+
+  Optional<SqlTransaction> findTransaction() {
+    return transactions.findTransaction();
   }
 
   Stores getStores() {

@@ -9,7 +9,6 @@ import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Futures;
 import io.phasegate.internal.format.ValueSnapshot;
 import io.phasegate.protocol.CommitResponse;
-import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FormatState;
@@ -166,20 +165,13 @@ final class Step<R> {
     return Optional.of(runner.getMetrics().decodeRecord(resultFormat, marker.getResult()));
   }
 
-  /** Never fails, because the store maintenance relays each entry that remains in the outbox. */
   private CompletableFuture<Void> relayFollowUps(
       DefaultTransaction transaction, long firstSequence) {
     List<CompletableFuture<?>> relays = new ArrayList<>();
     for (FollowUp<?> followUp : transaction.getFollowUps()) {
-      long sequence = firstSequence + relays.size();
-      OutboxRelay relay = new OutboxRelay(runner, client.getStores(), shard);
       relays.add(
-          runner
-              .run(
-                  attempt -> relay.enqueueEntry(attempt, sequence, followUp.encodeMessage(attempt)))
-              .thenCompose(
-                  unused -> relay.removeEntry(followUp.queue().getFormat().getName(), sequence))
-              .exceptionally(error -> Empty.getDefaultInstance()));
+          new OutboxRelay(runner, client.getStores(), shard)
+              .relayFollowUp(firstSequence + relays.size(), followUp));
     }
     return runner.completeOnApplicationThread(Futures.whenAllComplete(relays));
   }

@@ -91,11 +91,16 @@ public final class CacheInvalidator {
 
   /** Like {@link #invalidateCommit}, for the rows that the store itself changed in a commit. */
   CompletableFuture<?> invalidateChangedRows(FleetState state, int shard, ChangedRows rows) {
-    CompletableFuture<?> invalidated = CompletableFuture.allOf();
     if (rows.getRowsCount() == 0) {
-      return invalidated;
+      return CompletableFuture.allOf();
     }
-    List<CacheKey> keys = TableRules.listCacheKeys(state, rows);
+    return invalidateKeys(TableRules.listCacheKeys(state, rows))
+        .thenRun(() -> addCompletion(shard, rows.getInvalidationId()));
+  }
+
+  /** Drops the entries of {@code keys}. A failure has an unknown outcome. */
+  public CompletableFuture<?> invalidateKeys(List<CacheKey> keys) {
+    CompletableFuture<?> invalidated = CompletableFuture.allOf();
     for (int start = 0; start < keys.size(); start += MAX_BATCH_KEY_COUNT) {
       List<CacheKey> batch =
           keys.subList(start, Math.min(keys.size(), start + MAX_BATCH_KEY_COUNT));
@@ -107,12 +112,12 @@ public final class CacheInvalidator {
           if (error != null) {
             throw PhasegateException.from(error).withUnknownOutcome();
           }
-          addCompletion(shard, rows.getInvalidationId());
-          return rows;
+          return keys;
         });
   }
 
-  private synchronized void addCompletion(int shard, long invalidationId) {
+  /** Removes the pending invalidation with the next batch. */
+  public synchronized void addCompletion(int shard, long invalidationId) {
     if (completionsByShard.isEmpty()) {
       environment.schedule(BATCH_DELAY, this::sendCompletions);
     }

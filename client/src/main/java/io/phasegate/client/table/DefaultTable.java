@@ -2,12 +2,14 @@ package io.phasegate.client.table;
 
 import static io.phasegate.client.operation.BlockingCalls.awaitResult;
 
+import io.phasegate.client.internal.sql.JoinedTransactions;
 import io.phasegate.client.operation.Destination;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
 import io.phasegate.client.operation.PendingRead;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.internal.format.RowAction;
@@ -29,9 +31,15 @@ public final class DefaultTable<T> extends Table<T> {
   private final Format<T> format;
   private final UpdateCombiner updates;
   private final UpdateCombiner puts;
+  private final JoinedTransactions transactions;
 
   public DefaultTable(
-      OperationRunner runner, TableStore store, RowCommitter committer, Format<T> format) {
+      OperationRunner runner,
+      TableStore store,
+      RowCommitter committer,
+      Format<T> format,
+      JoinedTransactions transactions) {
+    this.transactions = transactions;
     this.runner = runner;
     this.store = store;
     this.committer = committer;
@@ -51,12 +59,32 @@ public final class DefaultTable<T> extends Table<T> {
 
   @Override
   public ReadResult<T> get(String key) {
-    return PendingRead.awaitResult(() -> startRead(key, store::getRow), ReadResult::fromError);
+    return readInTransaction(key)
+        .orElseGet(
+            () ->
+                PendingRead.awaitResult(
+                    () -> startRead(key, store::getRow), ReadResult::fromError));
   }
 
   @Override
   public CompletableFuture<ReadResult<T>> getAsync(String key) {
-    return startRead(key, store::getRow).decodeAsync(runner.getApplicationExecutor());
+    return readInTransaction(key)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(
+            () -> startRead(key, store::getRow).decodeAsync(runner.getApplicationExecutor()));
+  }
+
+  private Optional<ReadResult<T>> readInTransaction(String key) {
+    return transactions
+        .findTransaction()
+        .map(
+            transaction -> {
+              try {
+                return decodeRow(transaction.readRow(format, key));
+              } catch (PhasegateException e) {
+                return ReadResult.fromError(e);
+              }
+            });
   }
 
   PendingRead<ReadResult<T>> startRead(
@@ -126,6 +154,10 @@ public final class DefaultTable<T> extends Table<T> {
   private CompletableFuture<WriteResult> submitWrite(
       UpdateCombiner combiner, String key, RowAction.Encoder encoder) {
     Objects.requireNonNull(key, "key is null");
+    if (transactions.findTransaction().isPresent()) {
+      return writeRow(
+          new RowMutation(format, key, new RowAction.Write(encoder, combiner.equals(updates))));
+    }
     return committer.runForegroundWrite(
         Destination.forKey(OperationType.TABLE_WRITE, format, key, store.getShardCount()),
         deadline -> combiner.submitUpdate(key, encoder, deadline));
@@ -142,6 +174,6 @@ public final class DefaultTable<T> extends Table<T> {
   }
 
   private CompletableFuture<WriteResult> writeRow(RowMutation mutation) {
-    return committer.writeRows(List.of(mutation));
+    return transactions.writeRows(committer, List.of(mutation));
   }
 }

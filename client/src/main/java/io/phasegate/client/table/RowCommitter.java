@@ -1,6 +1,7 @@
 package io.phasegate.client.table;
 
 import io.phasegate.client.operation.Attempt;
+import io.phasegate.client.operation.BlockingCalls;
 import io.phasegate.client.operation.Deadline;
 import io.phasegate.client.operation.Destination;
 import io.phasegate.client.operation.OperationRunner;
@@ -11,6 +12,8 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.Futures;
+import io.phasegate.core.store.RowReader;
+import io.phasegate.core.store.SqlSession;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
@@ -20,6 +23,7 @@ import io.phasegate.protocol.RowWrite;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -93,6 +97,31 @@ public final class RowCommitter {
                 invalidator
                     .invalidateCommit(exchange.request(), exchange.response())
                     .thenApply(unused -> exchange.response()));
+  }
+
+  public CacheInvalidator getInvalidator() {
+    return invalidator;
+  }
+
+  /** Like {@link #commit}, in the open transaction of {@code session}. It invalidates nothing. */
+  public Exchange writeInTransaction(
+      SqlSession session,
+      List<RowMutation> mutations,
+      BiConsumer<Attempt, CommitRequest.Builder> extension) {
+    Commit commit = new Commit(/* shard= */ 0, mutations, extension);
+    RowReader reader = request -> CompletableFuture.completedFuture(session.getRow(request));
+    Exchange exchange;
+    do {
+      exchange =
+          runner.runBlocking(
+              attempt -> {
+                CommitRequest request =
+                    BlockingCalls.awaitResult(
+                        () -> commit.createRequest(attempt, reader, Runnable::run));
+                return new Exchange(request, session.writeRows(request));
+              });
+    } while (commit.isRetryableConflict(exchange) && ++commit.conflictCount < MAX_CONFLICT_COUNT);
+    return exchange;
   }
 
   /** Like {@link Table#getAsync}, and delays other writers of the row until the next commit. */
@@ -191,7 +220,10 @@ public final class RowCommitter {
     private void runExchange() {
       long startNanos = environment.getMonotonicNanos();
       runner
-          .run(attempt -> createRequest(attempt).thenCompose(this::sendRequest))
+          .run(
+              attempt ->
+                  createRequest(attempt, table, runner.getApplicationExecutor())
+                      .thenCompose(this::sendRequest))
           .whenComplete(
               (exchange, error) -> {
                 if (error != null) {
@@ -205,16 +237,17 @@ public final class RowCommitter {
               });
     }
 
-    private CompletableFuture<CommitRequest> createRequest(Attempt attempt) {
+    private CompletableFuture<CommitRequest> createRequest(
+        Attempt attempt, RowReader reader, Executor executor) {
       mutations.forEach(this::checkShard);
       List<CompletableFuture<RowWrite.Builder>> writes =
           IntStream.range(0, mutations.size())
               .mapToObj(
                   index ->
                       new RowEncoder(
-                          table,
+                          reader,
                           runner.getMetrics(),
-                          runner.getApplicationExecutor(),
+                          executor,
                           attempt,
                           mutations.get(index),
                           mutations.size() == 1 || index == conflictIndex))
@@ -282,8 +315,9 @@ public final class RowCommitter {
     }
   }
 
-  private record Exchange(CommitRequest request, CommitResponse response) {
-    WriteResult toResult() {
+  /** A request and the table's decision. */
+  public record Exchange(CommitRequest request, CommitResponse response) {
+    public WriteResult toResult() {
       if (response.getOutcome() == CommitResponse.Outcome.COMMITTED) {
         return new WriteResult.Acknowledged(
             response.getRevision(),

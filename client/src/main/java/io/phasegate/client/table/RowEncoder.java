@@ -6,7 +6,7 @@ import io.phasegate.client.operation.ClientMetrics;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
-import io.phasegate.core.store.TableStore;
+import io.phasegate.core.store.RowReader;
 import io.phasegate.internal.format.RowAction;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.Envelope;
@@ -27,7 +27,7 @@ import java.util.concurrent.Executor;
  *     commits could otherwise wait for each other's.
  */
 record RowEncoder(
-    TableStore table,
+    RowReader table,
     ClientMetrics metrics,
     Executor applicationExecutor,
     Attempt attempt,

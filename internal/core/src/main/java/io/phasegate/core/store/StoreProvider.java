@@ -1,8 +1,11 @@
 package io.phasegate.core.store;
 
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
+import javax.sql.DataSource;
 
 /** An adapter for an external store, found through {@link java.util.ServiceLoader}. */
 public interface StoreProvider {
@@ -14,4 +17,11 @@ public interface StoreProvider {
    * kind}. Throws INVALID_ARGUMENT for a kind that the adapter lacks, or for invalid options.
    */
   FencedStore openStore(StoreKind kind, StoreConfig config, Environment environment);
+
+  /** Opens a store that borrows its connections from an application's {@code dataSource}. */
+  default FencedStore openStore(
+      StoreKind kind, StoreConfig config, Environment environment, DataSource dataSource) {
+    throw new PhasegateException(
+        ErrorCode.INVALID_ARGUMENT, "type=" + getType() + " cannot use a dataSource");
+  }
 }

@@ -8,8 +8,6 @@ import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FenceDeliveriesRequest;
 import io.phasegate.protocol.FenceDeliveriesResponse;
-import io.phasegate.protocol.GetRowRequest;
-import io.phasegate.protocol.GetRowResponse;
 import io.phasegate.protocol.ListOutboxRequest;
 import io.phasegate.protocol.ListOutboxResponse;
 import io.phasegate.protocol.ListPendingWorkRequest;
@@ -28,27 +26,11 @@ import java.util.concurrent.CompletableFuture;
  * request does not list as readable. Rows, stored results and outbox messages are all counted,
  * scanned and converted as records of their formats.
  */
-public interface TableStore extends FencedStore {
+public interface TableStore extends FencedStore, RowReader {
   /** Returns the shard that holds {@code key} in every format. */
   default int getShard(String key) {
     return Sharding.getShard(key, getShardCount());
   }
-
-  CompletableFuture<GetRowResponse> getRow(GetRowRequest request);
-
-  /**
-   * Reads a row that the caller is about to write. A store may delay the read until the row's
-   * earlier writes have ended, and delay later ones until a commit, {@link #releaseRow} or a
-   * timeout. This only avoids conflicts: the write still needs its condition.
-   */
-  default CompletableFuture<GetRowResponse> reserveRow(GetRowRequest request) {
-    return getRow(request);
-  }
-
-  /**
-   * Ends the reservation that {@code request} made, if no commit will follow. May have no effect.
-   */
-  default void releaseRow(GetRowRequest request) {}
 
   /**
    * Applies all parts of the request, or none. The marker is checked before the rows' conditions.

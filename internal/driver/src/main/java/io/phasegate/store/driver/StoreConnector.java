@@ -16,6 +16,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the stores of a cluster with the built-in drivers or the adapters on the class path. */
 public final class StoreConnector {
@@ -29,18 +31,40 @@ public final class StoreConnector {
   /** Opens the stores over {@code channelPool}, which closes with them. */
   public static Stores openStores(
       ClusterConfig cluster, Environment environment, ChannelPool channelPool) {
+    return openStores(cluster, environment, channelPool, /* dataSource= */ null);
+  }
+
+  /** With a {@code dataSource}, the stores in the table's database open no connections. */
+  public static Stores openStores(
+      ClusterConfig cluster,
+      Environment environment,
+      ChannelPool channelPool,
+      @Nullable DataSource dataSource) {
     Map<StoreKind, FencedStore> stores = new EnumMap<>(StoreKind.class);
     try {
       cluster
           .stores()
           .forEach(
               (kind, config) ->
-                  stores.put(kind, openStore(kind, config, environment, channelPool)));
+                  stores.put(
+                      kind,
+                      dataSource != null && isInTableDatabase(cluster, config)
+                          ? findProvider(config.type())
+                              .openStore(kind, config, environment, dataSource)
+                          : openStore(kind, config, environment, channelPool)));
     } catch (RuntimeException e) {
       new Stores(stores, channelPool::close).close();
       throw e;
     }
     return new Stores(stores, channelPool::close);
+  }
+
+  private static boolean isInTableDatabase(ClusterConfig cluster, StoreConfig config) {
+    StoreConfig table = cluster.stores().get(StoreKind.TABLE);
+    return table != null
+        && !table.type().equals(StoreConfig.BUILT_IN)
+        && config.type().equals(table.type())
+        && config.options().path("url").equals(table.options().path("url"));
   }
 
   private static FencedStore openStore(

@@ -81,6 +81,16 @@ public record PostgresInstallation(Path binaryDirectory) {
 
   /** Returns the command that runs {@code program} on {@code dataDirectory}. */
   ProcessBuilder createCommand(String program, Path dataDirectory, List<String> arguments) {
+    return createUnprivilegedCommand(
+        dataDirectory,
+        Stream.concat(
+                Stream.of(
+                    binaryDirectory.resolve(program).toString(), "-D", dataDirectory.toString()),
+                arguments.stream())
+            .toList());
+  }
+
+  static ProcessBuilder createUnprivilegedCommand(Path dataDirectory, List<String> arguments) {
     List<String> command = new ArrayList<>();
     if (RUNS_AS_ROOT) {
       command.addAll(
@@ -92,8 +102,7 @@ public record PostgresInstallation(Path binaryDirectory) {
               UNPRIVILEGED_GROUP_ID,
               "--clear-groups"));
     }
-    command.addAll(
-        List.of(binaryDirectory.resolve(program).toString(), "-D", dataDirectory.toString()));
+
     command.addAll(arguments);
     return new ProcessBuilder(command)
         .directory(dataDirectory.toFile())

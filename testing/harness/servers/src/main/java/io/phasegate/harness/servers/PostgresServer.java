@@ -115,6 +115,10 @@ public final class PostgresServer implements StoreServer {
     restart();
   }
 
+  int getPort() {
+    return port;
+  }
+
   @Override
   public String getUri() {
     return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=" + USER;

@@ -1,0 +1,88 @@
+package io.phasegate.core.store;
+
+import io.phasegate.protocol.ChangedRows;
+import io.phasegate.protocol.CommitRequest;
+import io.phasegate.protocol.CommitResponse;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.GetRowRequest;
+import io.phasegate.protocol.GetRowResponse;
+import io.phasegate.protocol.OutboxMessage;
+import io.phasegate.protocol.RequestHeader;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The database's side of one application connection. Each call blocks. Not thread-safe.
+ *
+ * <p>A call that the fence refuses throws a {@code PhasegateException} with STALE_EPOCH, and leaves
+ * the transaction as it was, so it can be repeated with another epoch.
+ */
+public interface SqlSession {
+  /** The state of the connection, as the server last reported it. */
+  enum TransactionState {
+    IDLE,
+    OPEN,
+    FAILED
+  }
+
+  /** What the wrapper must know about the statements of one SQL string. */
+  enum Property {
+    /** A statement is not a plain query. */
+    MAY_WRITE,
+    /** A result has all columns of a table, so a new column changes its type. */
+    SELECTS_ALL_COLUMNS,
+    /** In autocommit mode, a part can commit before the rest fails. */
+    MAY_COMMIT_PARTLY,
+    ROLLS_BACK
+  }
+
+  /** An application's SQL with the version comment in each statement. */
+  record TaggedSql(String text, Set<Property> properties) {}
+
+  /** The result of a commit, whose {@code warnings} are for {@link #readChangedRows}. */
+  record Commit(long firstOutboxSequence, @Nullable SQLWarning warnings) {}
+
+  TransactionState getTransactionState();
+
+  /**
+   * Adds the version comment, and refuses a statement that starts or commits a transaction.
+   *
+   * @param header with which the statement passes the fence in autocommit mode
+   */
+  TaggedSql tagStatements(String sql, @Nullable RequestHeader header) throws SQLException;
+
+  /** Stops the server from keeping the result type of {@code statement}. */
+  void disableServerPreparation(Statement statement) throws SQLException;
+
+  /** Returns whether the fence aborted a statement in autocommit mode with {@code error}. */
+  boolean isFenceRefusal(SQLException error);
+
+  /** Reads in the open transaction. A row that may be uncommitted or outdated is uncacheable. */
+  GetRowResponse getRow(GetRowRequest request);
+
+  /** Applies all writes and the marker of {@code request} in the open transaction, or nothing. */
+  CommitResponse writeRows(CommitRequest request);
+
+  /**
+   * Adds {@code messages} to the outbox, checks the fence and commits, in one round trip.
+   *
+   * @param state that of the epoch of {@code header}
+   */
+  Commit commit(RequestHeader header, FleetState state, List<OutboxMessage> messages)
+      throws SQLException;
+
+  /** Returns whether {@code warning} is for {@link #readChangedRows}, not for the application. */
+  boolean isChangedRowNotice(SQLWarning warning);
+
+  /**
+   * After a commit, passes the rows that it changed to {@code consumer}, in pages with one
+   * invalidation ID. Throws if a warning says that the commit is not durable.
+   */
+  void readChangedRows(List<SQLWarning> warnings, Consumer<ChangedRows> consumer)
+      throws SQLException;
+}
