@@ -11,20 +11,24 @@ import java.util.Optional;
 final class CopyRules {
   private CopyRules() {}
 
-  /** Returns the entry with the highest order, if it has a live version of {@code format}. */
+  /**
+   * Returns the entry with the highest order, if it is a tombstone or has a live version of {@code
+   * format}.
+   */
   static Optional<CopiedEntry> findCurrentEntry(List<CopiedEntry> replies, FormatState format) {
     // An absent entry wins a tie, because it may have been a delete.
     return replies.stream()
         .max(
             Comparator.comparing(CopiedEntry::getOrder, WriteOrders::compareOrders)
                 .thenComparingLong(
-                    entry -> entry.hasEnvelope() ? entry.getRevision() : Long.MAX_VALUE)
+                    entry -> entry.getRevision() != 0 ? entry.getRevision() : Long.MAX_VALUE)
                 .thenComparing(
                     entry -> entry.getEnvelope().getVersion() == format.getWriteVersion()))
         .filter(
             latest ->
-                latest.hasEnvelope()
-                    && format.getLiveVersionsList().contains(latest.getEnvelope().getVersion())
+                latest.getRevision() != 0
+                    && (!latest.hasEnvelope()
+                        || format.getLiveVersionsList().contains(latest.getEnvelope().getVersion()))
                     && isOrdered(latest, replies));
   }
 

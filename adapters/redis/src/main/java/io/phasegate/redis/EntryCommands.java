@@ -10,6 +10,7 @@ import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
+import io.phasegate.protocol.Envelope;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the commands of one batch as pipelined function calls on one server. */
@@ -65,9 +66,7 @@ final class EntryCommands {
       case SET ->
           storeEnvelope(createWrite("write_entry", command), command)
               .thenApply(EntryCommands::parseWrite);
-      case DELETE ->
-          runFenced(createWrite("delete_entry", command), command)
-              .thenApply(EntryCommands::parseWrite);
+      case DELETE -> runFenced(createDelete(command), command).thenApply(EntryCommands::parseWrite);
       case CONVERT ->
           replica
               .storeEnvelope(
@@ -91,7 +90,15 @@ final class EntryCommands {
         .addNumber(WriteOrders.getSequenceAbove(command.getOrder()))
         .addNumber(Integer.toUnsignedLong(command.getWriterVersion()))
         .addNumber(command.getPriority())
-        .addNumber(command.getMergeBelowVersion());
+        .addNumber(command.getMergeBelowVersion())
+        .addNumber(command.getRevokedSequence());
+  }
+
+  private static FunctionCall createDelete(EntryCommand command) {
+    FunctionCall call = createWrite("delete_entry", command);
+    return command.getRevision() == 0
+        ? call
+        : call.addNumber(command.getTtlMillis()).addEnvelope(Envelope.getDefaultInstance());
   }
 
   private static FunctionCall createWrite(String functionName, EntryCommand command) {

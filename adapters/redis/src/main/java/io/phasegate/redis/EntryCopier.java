@@ -4,6 +4,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterIdentities;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.Futures;
+import io.phasegate.core.store.EntryBatches;
 import io.phasegate.protocol.CopiedEntry;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FleetState;
@@ -146,7 +147,7 @@ final class EntryCopier {
     }
     CopiedEntry entry = current.get();
     // Like any write, a copy has the write version. Otherwise it could follow a count of zero.
-    if (entry.getEnvelope().getVersion() != formatState.getWriteVersion()) {
+    if (entry.hasEnvelope() && entry.getEnvelope().getVersion() != formatState.getWriteVersion()) {
       recordUnconvertedEntry();
       return CompletableFuture.completedFuture(false);
     }
@@ -156,21 +157,23 @@ final class EntryCopier {
         entry.getRemainingNanos() == 0
             ? 0
             : Math.max(1, TimeUnit.NANOSECONDS.toMillis(entry.getRemainingNanos() - elapsedNanos));
-    return target
-        .storeEnvelope(
-            new FunctionCall("store_copy")
-                .addAddress(format, key)
-                .addIdentifier(state.incarnation())
-                .addIdentifier(entry.getRevision())
-                .addOrder(entry.getOrder())
-                .addNumber(Integer.toUnsignedLong(entry.getWriterVersion()))
-                .addNumber(ttlMillis),
-            RequestHeader.newBuilder()
-                .setEpoch(fence.getEpoch())
-                .setClusterId(state.fence().getCluster().getId())
-                .build(),
-            format,
-            entry.getEnvelope())
+    FunctionCall call =
+        new FunctionCall("store_copy")
+            .addAddress(format, key)
+            .addIdentifier(state.incarnation())
+            .addIdentifier(entry.getRevision())
+            .addOrder(entry.getOrder())
+            .addNumber(Integer.toUnsignedLong(entry.getWriterVersion()))
+            .addBytes(entry.getMergedWrites())
+            .addNumber(ttlMillis);
+    RequestHeader header =
+        RequestHeader.newBuilder()
+            .setEpoch(fence.getEpoch())
+            .setClusterId(state.fence().getCluster().getId())
+            .build();
+    return (entry.hasEnvelope()
+            ? target.storeEnvelope(call, header, format, entry.getEnvelope())
+            : target.runOperation(call.addEnvelope(Envelope.getDefaultInstance()), unused -> {}))
         .thenApply(reply -> true);
   }
 
@@ -184,8 +187,12 @@ final class EntryCopier {
                 entry
                     .setRevision(reply.readIdentifier())
                     .setWriterVersion((int) reply.readNumber())
-                    .setRemainingNanos(TimeUnit.MILLISECONDS.toNanos(reply.readNumber()))
-                    .setEnvelope(reply.readMessage(Envelope.parser()));
+                    .setRemainingNanos(TimeUnit.MILLISECONDS.toNanos(reply.readNumber()));
+                Envelope envelope = reply.readMessage(Envelope.parser());
+                if (envelope.getVersion() != EntryBatches.TOMBSTONE_VERSION) {
+                  entry.setEnvelope(envelope);
+                }
+                entry.setMergedWrites(reply.readBytes());
               }
               return entry.build();
             });

@@ -23,6 +23,10 @@ local MAX_RECENT_KEY_COUNT = 2 ^ 20
 
 local ZERO = '0000000000000000'
 local NO_ORDER = ZERO .. ZERO .. ZERO
+local TOMBSTONE_VERSION = 0
+
+-- Exceeds the time for which a client retries a write.
+local PINNED_ORDER_TTL_MILLIS = 30000
 
 -- Compares hexadecimal strings of one length. Lua's own string order depends on the server's locale.
 local function is_higher(first, second)
@@ -133,17 +137,37 @@ local function get_slot_order(control, slot)
   return redis.call('HGET', CONTROL, 'order:' .. slot) or get_start_order(control)
 end
 
+-- Also returns whether that is the slot's order, which the writes of other keys raise.
 local function get_key_order(control, key, slot, entry)
   if entry and entry.table_backed == '0' then
     return entry.order
   end
-  local start_order, slot_order = get_start_order(control), get_slot_order(control, slot)
-  return (slot_order == start_order or is_unwritten(key)) and start_order or slot_order
+  local pinned = not entry and redis.call('HGET', key, 'write_order')
+  if pinned and pinned:sub(1, #ZERO) == control.incarnation then
+    return pinned:sub(#ZERO + 1)
+  elseif is_unwritten(key) then
+    return get_start_order(control)
+  end
+  return get_slot_order(control, slot), true
+end
+
+-- Keeps the order of an absent key constant while it is being written. Otherwise a write of another key
+-- could make this server refuse the entry. The order is stored in the entry's hash, so the next entry
+-- overwrites it.
+local function pin_key_order(control, key, slot)
+  local order, is_shared = get_key_order(control, key, slot)
+  if is_shared then
+    redis.call('HSET', key, 'write_order', control.incarnation .. order)
+    redis.call('PEXPIRE', key, PINNED_ORDER_TTL_MILLIS)
+  end
 end
 
 -- A slot remembers which key its last delete removed.
 local function is_deleted(control, key, slot, entry, order)
-  return not entry and order ~= get_start_order(control)
+  if entry then
+    return entry.version == TOMBSTONE_VERSION
+  end
+  return order ~= get_start_order(control)
     and redis.call('HGET', CONTROL, 'deleted:' .. slot) == order .. redis.sha1hex(key)
 end
 
@@ -169,7 +193,8 @@ end
 
 local function fill_entry(control, key, slot, incarnation, counter, revision, derivations, ...)
   local entry = get_entry(control, key)
-  local keeps_entry = entry and (entry.table_backed == '0' or is_higher(entry.revision, revision))
+  local keeps_entry = entry and entry.version ~= TOMBSTONE_VERSION
+    and (entry.table_backed == '0' or is_higher(entry.revision, revision))
   if incarnation == control.incarnation and tonumber(counter) >= get_min_counter(slot)
       and not keeps_entry then
     store_entry(control, key, revision, 1, NO_ORDER, 0, ...)
@@ -198,23 +223,28 @@ local function get_reservation(control, slot)
   return {sequence = sequence, takeover = takeover, writer_version = writer_version, priority = priority}
 end
 
-local function store_reservation(slot, previous, sequence, writer_version, priority)
+local function store_reservation(slot, previous, sequence, writer_version, priority, revoked_sequence)
   local takeover = previous.writer_version == writer_version and previous.takeover or previous.sequence
+  takeover = math.max(takeover, revoked_sequence or 0)
   redis.call('HSET', CONTROL, 'reservation:' .. slot,
     struct.pack('dddd', math.max(previous.sequence, sequence), takeover, writer_version, priority))
 end
 
 local function reserve_order(control, key, slot, order, min_sequence, writer_version, priority,
-                             merge_below_version)
+                             merge_below_version, revoked_sequence)
   writer_version, priority = tonumber(writer_version), tonumber(priority)
   raise_start_number(control, order)
   local reservation = get_reservation(control, slot)
   local sequence = math.max(reservation.sequence + 1, tonumber(min_sequence))
   local granted = reservation.writer_version == writer_version or reservation.priority < priority
   if granted then
-    store_reservation(slot, reservation, sequence, writer_version, math.max(reservation.priority, priority))
+    store_reservation(slot, reservation, sequence, writer_version, math.max(reservation.priority, priority),
+      math.min(tonumber(revoked_sequence), sequence - 1))
   end
   local entry = get_entry(control, key, 'merged_writes')
+  if not entry then
+    pin_key_order(control, key, slot)
+  end
   local reply = {granted and 1 or 0, control.highest_start_number, sequence,
     describe_key(control, key, slot, entry)}
   if entry then
@@ -238,7 +268,7 @@ local function record_write(control, key, slot, previous_entry, order)
   end
 end
 
--- A delete has no ttl_millis and no envelope.
+-- A delete that leaves no tombstone has no ttl_millis and no envelope.
 local function write_entry(control, key, slot, revision, order, writer_version, merged_writes, ttl_millis, ...)
   writer_version = tonumber(writer_version)
   local entry = get_entry(control, key)
@@ -259,14 +289,15 @@ local function write_entry(control, key, slot, revision, order, writer_version, 
     return {1}
   elseif not ttl_millis then
     redis.call('DEL', key)
-    if is_higher(order, get_slot_order(control, slot)) then
-      redis.call('HSET', CONTROL, 'deleted:' .. slot, order .. redis.sha1hex(key))
-    end
-  elseif stored or is_higher(order, get_key_order(control, key, slot)) then
+  elseif stored or is_higher(order, get_key_order(control, key, slot, entry)) then
     store_entry(control, key, revision, 0, order, writer_version, ttl_millis, ...)
     redis.call('HSET', key, 'merged_writes', merged_writes, 'exclusive_count', string.format('%d', exclusive_count))
   else
     return {0}
+  end
+  local is_delete = not ttl_millis or tonumber((...)) == TOMBSTONE_VERSION
+  if is_delete and is_higher(order, get_slot_order(control, slot)) then
+    redis.call('HSET', CONTROL, 'deleted:' .. slot, order .. redis.sha1hex(key))
   end
   record_write(control, key, slot, entry, order)
   return {1}
@@ -293,7 +324,7 @@ end
 
 local function inspect_entry(control, key)
   local entry = get_entry(control, key)
-  return entry and {entry.revision, get_envelope(key)} or {}
+  return entry and entry.version ~= TOMBSTONE_VERSION and {entry.revision, get_envelope(key)} or {}
 end
 
 local function convert_entry(control, key, expected_revision, expected_version, ...)
@@ -327,6 +358,7 @@ local function fetch_entry(control, key, slot, start_number)
   local reply = {get_key_order(control, key, slot, entry)}
   if entry and entry.table_backed == '0' then
     reply[2], reply[3], reply[4], reply[5] = entry.revision, entry.writer_version, get_ttl_millis(key), entry.extra
+    reply[6] = redis.call('HGET', key, 'merged_writes') or ''
   end
   return reply
 end
@@ -343,11 +375,12 @@ local function needs_copy(control, key)
   return {(is_written or get_entry(control, key)) and 0 or 1}
 end
 
-local function store_copy(control, key, slot, incarnation, revision, order, writer_version, ...)
+local function store_copy(control, key, slot, incarnation, revision, order, writer_version, merged_writes, ...)
   if incarnation ~= control.incarnation or needs_copy(control, key)[1] == 0 then
     return {}
   end
   store_entry(control, key, revision, 0, order, writer_version, ...)
+  redis.call('HSET', key, 'merged_writes', merged_writes)
   -- The start order already exceeds the order of an older entry.
   if is_higher(order, get_start_order(control)) then
     local reservation = get_reservation(control, slot)

@@ -7,6 +7,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -85,17 +86,23 @@ final class BatchRound {
       return;
     }
     if (streamSilentLinks(current).allMatch(ReplicaLink::isOverdue)) {
-      completeCalls(current, /* isFinal= */ true);
+      stopWaiting();
     } else {
-      // After a pause of this process, the response may already be in the socket.
-      group.minorityTimer.addTask(() -> group.runAfterReads(0, this::stopWaiting));
+      scheduleEndOfWait();
     }
+  }
+
+  private void scheduleEndOfWait() {
+    // After a pause of this process, the response may already be in the socket.
+    group.minorityTimer.addTask(() -> group.runAfterReads(0, this::stopWaiting));
   }
 
   private void stopWaiting() {
     Progress current = progress;
     streamSilentLinks(current).forEach(link -> link.setOverdue(true));
-    completeCalls(current, /* isFinal= */ true);
+    if (!completeCalls(current, /* isFinal= */ true)) {
+      scheduleEndOfWait();
+    }
   }
 
   private Stream<ReplicaLink> streamSilentLinks(Progress current) {
@@ -145,10 +152,20 @@ final class BatchRound {
   private boolean completeCall(QuorumCall<?> call, int index, Progress current, boolean isFinal) {
     Replies replies = new Replies(this, current, index);
     Failure failure = replies.findDecisiveFailure();
-    if (failure == null
-        && !(replies.hasMajority(reply -> true)
-            && (call.isDecided.test(replies) || (isFinal && !needsEveryReply(current, replies))))) {
+    if (failure == null && !replies.hasMajority(reply -> true)) {
       return false;
+    }
+    if (failure == null && !call.isDecided.test(replies)) {
+      if (!isFinal) {
+        return false;
+      }
+      OptionalInt requiredIndex = findRequiredReplica(replies);
+      if (requiredIndex.isPresent()) {
+        failure = replies.findFailure(requiredIndex.getAsInt());
+        if (failure == null) {
+          return false;
+        }
+      }
     }
     long bit = 1L << index;
     if ((completedCalls.getAndUpdate(bits -> bits | bit) & bit) == 0) {
@@ -161,7 +178,19 @@ final class BatchRound {
     return true;
   }
 
-  private boolean needsEveryReply(Progress current, Replies replies) {
-    return current.responseCount < group.replicaCount && ReadRules.isEntryHiddenByBound(replies);
+  /** Returns a replica that is only slow, and without whose reply a value would become a miss. */
+  private OptionalInt findRequiredReplica(Replies replies) {
+    if (!ReadRules.isValueUnproven(replies)) {
+      return OptionalInt.empty();
+    }
+    boolean isHiddenByBound = ReadRules.isEntryHiddenByBound(replies);
+    return IntStream.range(0, group.replicaCount)
+        .filter(replies::isDelayed)
+        .filter(
+            index ->
+                isHiddenByBound
+                    ? !group.getLink(index).isLost()
+                    : group.getLink(index).hasAnsweredRecently())
+        .findFirst();
   }
 }

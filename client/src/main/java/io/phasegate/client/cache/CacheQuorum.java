@@ -10,6 +10,7 @@ import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.CacheStore;
+import io.phasegate.core.store.EntryBatches;
 import io.phasegate.core.store.Sharding;
 import io.phasegate.internal.format.ValueSnapshot;
 import io.phasegate.protocol.CacheKey;
@@ -41,6 +42,9 @@ public final class CacheQuorum {
 
   private static final Duration REFILL_INTERVAL = Duration.ofMillis(5);
 
+  /** Exceeds the time for which a write that contends with the delete is retried. */
+  private static final Duration TOMBSTONE_TTL = Duration.ofSeconds(30);
+
   final IntervalLimiter conversionLimiter;
   final IntervalLimiter refillLimiter;
   private final Environment environment;
@@ -55,7 +59,7 @@ public final class CacheQuorum {
     MinorityTimer minorityTimer = new MinorityTimer(environment);
     this.groups =
         IntStream.range(0, store.getShardCount() / store.getReplicaCount())
-            .mapToObj(index -> new ReplicaGroup(store, minorityTimer, index))
+            .mapToObj(index -> new ReplicaGroup(environment, store, minorityTimer, index))
             .toList();
     this.lastRevision = new AtomicLong(environment.nextRandomLong() >>> 2);
     this.conversionLimiter = new IntervalLimiter(environment, CONVERSION_INTERVAL);
@@ -118,7 +122,7 @@ public final class CacheQuorum {
         format,
         key,
         createCommand(EntryCommand.Kind.RESERVE, attempt, format, key),
-        previous -> createCommand(EntryCommand.Kind.DELETE, attempt, format, key),
+        previous -> createDelete(attempt, format, key),
         /* version= */ 0);
   }
 
@@ -158,7 +162,6 @@ public final class CacheQuorum {
             createCommand(EntryCommand.Kind.SET, attempt, format, key)
                 .setWriterVersion(format.getNewestVersion())
                 .setTtlMillis(ttlMillis)
-                .setRevision(lastRevision.incrementAndGet())
                 .setEnvelope(
                     previous == null
                         ? unmerged
@@ -177,8 +180,16 @@ public final class CacheQuorum {
         firstCurrent);
   }
 
+  private static EntryCommand.Builder createDelete(Attempt attempt, Format<?> format, String key) {
+    return createCommand(EntryCommand.Kind.DELETE, attempt, format, key)
+        .setTtlMillis(TOMBSTONE_TTL.toMillis());
+  }
+
   private static EntryCommand.Builder createCopy(
       Attempt attempt, Format<?> format, String key, EntryReply entry) {
+    if (entry.getDeleted()) {
+      return createDelete(attempt, format, key);
+    }
     return createCommand(EntryCommand.Kind.SET, attempt, format, key)
         .setTtlMillis(entry.getTtlMillis())
         .setEnvelope(
@@ -221,8 +232,7 @@ public final class CacheQuorum {
             .setMergeBelowVersion(Integer.MAX_VALUE),
         previous ->
             createCopy(attempt, format, key, Objects.requireNonNull(previous))
-                .setWriterVersion(writerVersion)
-                .setRevision(lastRevision.incrementAndGet()),
+                .setWriterVersion(writerVersion),
         /* version= */ 0);
   }
 
@@ -235,7 +245,8 @@ public final class CacheQuorum {
             .setHeader(attempt.header())
             .setGeneration(attempt.state().getCacheReplicaMap().getGeneration())
             .setFormat(format.getName())
-            .setKey(ByteString.copyFromUtf8(key));
+            .setKey(ByteString.copyFromUtf8(key))
+            .addReadableVersions(EntryBatches.TOMBSTONE_VERSION);
     for (int version : format.getVersions()) {
       command.addReadableVersions(version);
     }
@@ -257,12 +268,14 @@ public final class CacheQuorum {
             progress,
             reservation,
             writeFactory,
+            lastRevision::incrementAndGet,
             () -> createSettlement(attempt, format, key, /* firstCurrent= */ null),
             attempt.getFormatState(format.getName()).getLiveVersions(0))
         .start()
         .thenApply(
             revision ->
-                new WriteResult.Acknowledged(revision, attempt.header().getEpoch(), version));
+                new WriteResult.Acknowledged(
+                    version == 0 ? 0 : revision, attempt.header().getEpoch(), version));
   }
 
   int getGroupCount() {

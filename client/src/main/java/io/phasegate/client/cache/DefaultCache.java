@@ -17,6 +17,7 @@ import io.phasegate.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Runs the operations of a {@link Cache} on a majority of its replicas. */
@@ -126,17 +127,17 @@ public final class DefaultCache<T> extends Cache<T> {
     if (current == null || !ReadRules.isEntry(current)) {
       return CompletableFuture.completedFuture(ReadResult.Miss::new);
     }
-    ReplicaGroup group = replies.getGroup();
+    Function<EntryReply, Supplier<ReadResult<T>>> resultFactory =
+        entry ->
+            entry.getDeleted()
+                ? ReadResult.Miss::new
+                : decoder.deferDecoding(attempt, replies.getGroup(), key, entry);
     return ReadRules.isChosen(replies, current)
-        ? CompletableFuture.completedFuture(decoder.deferDecoding(attempt, group, key, current))
+        ? CompletableFuture.completedFuture(resultFactory.apply(current))
         : quorum
             .createSettlement(attempt, format, key, current)
             .readChosenEntry()
-            .thenApply(
-                chosen ->
-                    chosen
-                        .map(entry -> decoder.deferDecoding(attempt, group, key, entry))
-                        .orElse(ReadResult.Miss::new));
+            .thenApply(chosen -> chosen.map(resultFactory).orElse(ReadResult.Miss::new));
   }
 
   private CompletableFuture<WriteResult> writeEntry(String key, T value, long ttlMillis) {

@@ -37,7 +37,8 @@ final class EntrySettlement {
   /**
    * Creates a settlement that uses the READ command {@code read}.
    *
-   * @param copyFactory creates a SET with the content and expiry of an entry; runs converters
+   * @param copyFactory creates a SET or DELETE with the content and expiry of an entry; runs
+   *     converters
    * @param rewriter tries a rewrite with a given priority
    * @param firstCurrent an entry that was current after the caller's operation began, if it has one
    */
@@ -57,7 +58,7 @@ final class EntrySettlement {
     this.backoff = new Backoff(environment);
   }
 
-  /** Completes with a chosen entry, or with none for a miss. */
+  /** Completes with a chosen entry or tombstone, or with none for a miss. */
   CompletableFuture<Optional<EntryReply>> readChosenEntry() {
     if (++roundCount > MAX_ROUND_COUNT) {
       throw new PhasegateException(

@@ -10,6 +10,7 @@ import io.phasegate.protocol.WriteOrder;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class QuorumWrite {
   private final ReplicaGroup group;
   private final EntryCommand.Builder reservation;
   private final Function<@Nullable EntryReply, EntryCommand.Builder> writeFactory;
+  private final LongSupplier revisionFactory;
   private final Supplier<EntrySettlement> settlementFactory;
   private final int oldestLiveVersion;
   private final WriteProgress progress;
@@ -42,8 +44,7 @@ final class QuorumWrite {
   /**
    * Creates a write that starts with the RESERVE command {@code reservation}.
    *
-   * @param writeFactory given the entry to merge, if any, creates the DELETE or a SET with a new
-   *     revision
+   * @param writeFactory given the entry to merge, if any, creates the DELETE or SET
    * @param settlementFactory creates a settlement of the key
    */
   QuorumWrite(
@@ -52,6 +53,7 @@ final class QuorumWrite {
       WriteProgress progress,
       EntryCommand.Builder reservation,
       Function<@Nullable EntryReply, EntryCommand.Builder> writeFactory,
+      LongSupplier revisionFactory,
       Supplier<EntrySettlement> settlementFactory,
       int oldestLiveVersion) {
     this.settlementFactory = settlementFactory;
@@ -61,39 +63,57 @@ final class QuorumWrite {
     this.progress = progress;
     this.reservation = reservation;
     this.writeFactory = writeFactory;
+    this.revisionFactory = revisionFactory;
     this.backoff = new Backoff(environment);
   }
 
-  /** Completes with the revision that a majority has applied, which is 0 for a delete. */
+  /** Completes with the revision that a majority has applied. */
   CompletableFuture<Long> start() {
-    WriteProgress.SentWrite sent = progress.undecidedWrite;
-    return sent != null && sent.mergeBelowVersion() == reservation.getMergeBelowVersion()
+    WriteProgress.SentWrite sent = progress.lastWrite;
+    return sent != null
+            && progress.lastWriteUndecided
+            && sent.mergeBelowVersion() == reservation.getMergeBelowVersion()
         ? writeEntry(sent, sent.order())
         : runRounds();
   }
 
   private CompletableFuture<Long> runRounds() {
-    boolean isFirstRound = progress.minOrder == null;
+    if (progress.lastWrite != null) {
+      // Otherwise a delayed copy could be chosen, and be replaced, before the next send.
+      reservation.setRevokedSequence(progress.lastWrite.order().getSequence());
+      raiseRequestedOrder(progress.lastWrite.order());
+    }
     return group.startCall(
         new QuorumCall<>(
             reservation.setPriority(progress.priority).build(),
-            replies ->
-                isPreviousEntryKnown(replies)
-                    && !isMergeUnsafe(replies, ReadRules.findCurrentReply(replies))
-                    && !(isFirstRound && ReservationRules.isOrderDisputed(replies))
-                    && !isSuccessorDisputed(replies),
+            this::isReservationDecided,
             this::handleReservations,
             this::handleFailure));
   }
 
-  private boolean isSuccessorDisputed(Replies replies) {
-    return progress.writeSent
-        && ReservationRules.isReplacementDisputed(
-            replies, reservation.getWriterVersion(), Objects.requireNonNull(progress.minOrder));
+  private boolean isReservationDecided(Replies replies) {
+    EntryReply current = ReadRules.findCurrentReply(replies);
+    if ((current == null && needsPreviousEntry()) || isMergeUnsafe(replies, current)) {
+      return false;
+    }
+    if (progress.minOrder == null) {
+      return !ReservationRules.isOrderDisputed(replies);
+    }
+    RetryRules retryRules = createRetryRules();
+    return !retryRules.isSuccessorDisputed(replies)
+        && !retryRules.isSuccessorLost(replies, current);
   }
 
-  private boolean isPreviousEntryKnown(Replies replies) {
-    return isDelete() || ReadRules.findCurrentReply(replies) != null;
+  private RetryRules createRetryRules() {
+    return new RetryRules(
+        reservation.getWriterVersion(),
+        Objects.requireNonNull(progress.minOrder),
+        progress.lastWrite);
+  }
+
+  private boolean needsPreviousEntry() {
+    return reservation.getWriterVersion() != MergeHistory.DELETE_WRITER_VERSION
+        || progress.lastWrite != null;
   }
 
   /**
@@ -108,10 +128,6 @@ final class QuorumWrite {
         && !ReadRules.isChosen(replies, previous);
   }
 
-  private boolean isDelete() {
-    return reservation.getWriterVersion() == 0;
-  }
-
   private boolean isRewrite() {
     return reservation.getWriterVersion() < 0;
   }
@@ -122,8 +138,8 @@ final class QuorumWrite {
       progress.minOrder = ReservationRules.getMinOrder(replies);
     }
     WriteOrder minOrder = progress.minOrder;
-    EntryReply successor =
-        ReservationRules.findSuccessor(replies, reservation.getWriterVersion(), minOrder);
+    RetryRules retryRules = createRetryRules();
+    EntryReply successor = retryRules.findSuccessor(replies);
     if (successor != null) {
       return CompletableFuture.completedFuture(successor.getRevision());
     }
@@ -137,7 +153,9 @@ final class QuorumWrite {
     Replies granted = replies.selectReplies(reply -> ReservationRules.isGranted(reply, order));
     EntryReply previous = ReadRules.findCurrentReply(granted);
     if (WriteOrders.compareOrders(order, minOrder) < 0
-        || (previous == null && !isDelete() && isPreviousEntryKnown(replies))) {
+        || (previous == null
+            && needsPreviousEntry()
+            && ReadRules.findCurrentReply(replies) != null)) {
       if (!isFirstRound) {
         return retryReservation(ReservationRules.getHighestOrder(replies));
       }
@@ -148,28 +166,29 @@ final class QuorumWrite {
     if (isRewrite() && (previous == null || !ReadRules.isEntry(previous))) {
       return CompletableFuture.completedFuture(0L);
     }
-    if (isMergeUnsafe(replies, previous)
-        || (previous != null && mayHaveTakenEffect(previous, minOrder))) {
+    // A reader may have seen an earlier send, so another could undo a later write.
+    boolean mayHaveTakenEffect =
+        progress.lastWrite != null
+            && previous != null
+            && ReadRules.isEntry(previous)
+            && retryRules.isSuccessor(previous);
+    if (mayHaveTakenEffect || isMergeUnsafe(replies, previous)) {
       return finishOrRetry(highestOrder);
+    }
+    if (retryRules.isSuccessorLost(replies, previous)) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE,
+          "the cache replicas that answered have lost the entry that shows whether the write took effect");
     }
     return writeEntry(
         new WriteProgress.SentWrite(
             order,
-            previous != null && Replies.hasEnvelope(previous) ? previous : null,
+            revisionFactory.getAsLong(),
+            previous != null && (isRewrite() || Replies.hasEnvelope(previous)) ? previous : null,
             MergeHistory.extendHistory(
                 replies, previous, reservation.getWriterVersion(), oldestLiveVersion),
             reservation.getMergeBelowVersion()),
         highestOrder);
-  }
-
-  /**
-   * Returns whether a reader may have seen an earlier send, so that another could undo a later
-   * write.
-   */
-  private boolean mayHaveTakenEffect(EntryReply previous, WriteOrder minOrder) {
-    return progress.writeSent
-        && ReadRules.isEntry(previous)
-        && ReservationRules.isSuccessor(previous, reservation.getWriterVersion(), minOrder);
   }
 
   /** After a refusal, the next reservation is above {@code highestOrder}. */
@@ -187,16 +206,19 @@ final class QuorumWrite {
   private CompletableFuture<Long> sendWrite(
       EntryCommand.Builder command, WriteProgress.SentWrite sent, WriteOrder highestOrder) {
     EntryCommand write =
-        command.setOrder(sent.order()).setMergedWrites(sent.mergedWrites()).build();
-    progress.writeSent = true;
-
-    progress.undecidedWrite = sent;
+        command
+            .setOrder(sent.order())
+            .setRevision(sent.revision())
+            .setMergedWrites(sent.mergedWrites())
+            .build();
+    progress.lastWrite = sent;
+    progress.lastWriteUndecided = true;
     return group.startCall(
         new QuorumCall<>(
             write,
             QuorumWrite::isWriteDecided,
             outcomes -> {
-              progress.undecidedWrite = null;
+              progress.lastWriteUndecided = false;
               return outcomes.hasMajority(EntryReply::getApplied)
                   ? CompletableFuture.completedFuture(write.getRevision())
                   : retryReservation(highestOrder);
@@ -205,11 +227,10 @@ final class QuorumWrite {
   }
 
   /**
-   * Completes if a chosen entry includes this set. Unlike a reservation, that read preempts no
+   * Completes if a chosen entry includes this write. Unlike a reservation, that read preempts no
    * writer.
    */
   private CompletableFuture<Long> finishOrRetry(WriteOrder highestOrder) {
-    WriteOrder minOrder = Objects.requireNonNull(progress.minOrder);
     return settlementFactory
         .get()
         .readChosenEntry()
@@ -217,10 +238,7 @@ final class QuorumWrite {
         .thenCompose(
             chosen ->
                 chosen
-                    .filter(
-                        entry ->
-                            ReservationRules.isSuccessor(
-                                entry, reservation.getWriterVersion(), minOrder))
+                    .filter(createRetryRules()::isSuccessor)
                     .map(entry -> CompletableFuture.completedFuture(entry.getRevision()))
                     .orElseGet(() -> retryReservation(highestOrder)));
   }
@@ -235,10 +253,8 @@ final class QuorumWrite {
   }
 
   private CompletableFuture<Long> retryReservation(WriteOrder highestOrder) {
-    if (isRewrite()
-        && attemptCount
-            == IMMEDIATE_ATTEMPT_COUNT) { // Rewrites preempt each other. The settlement waits, and
-      // often finds that a competitor has succeeded.
+    if (isRewrite() && attemptCount == IMMEDIATE_ATTEMPT_COUNT) {
+      // Rewrites preempt each other. The settlement waits, and often finds that one has succeeded.
       return CompletableFuture.completedFuture(0L);
     }
     if (attemptCount == MAX_ATTEMPT_COUNT) {
@@ -257,6 +273,6 @@ final class QuorumWrite {
   /** Replicas apply a write independently, so a refusal by some does not exclude an effect. */
   private <R> CompletableFuture<R> handleFailure(PhasegateException failure) {
     return CompletableFuture.failedFuture(
-        progress.writeSent ? failure.withUnknownOutcome() : failure);
+        progress.lastWrite != null ? failure.withUnknownOutcome() : failure);
   }
 }

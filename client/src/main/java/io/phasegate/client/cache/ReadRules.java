@@ -75,9 +75,14 @@ final class ReadRules {
         && otherOrder.getSequence() - order.getSequence() < other.getExclusiveSequenceCount();
   }
 
-  /** Returns whether {@code reply} names a cache-only entry. */
+  /** Returns whether {@code reply} names a cache-only entry, which may be a tombstone. */
   static boolean isEntry(EntryReply reply) {
     return reply.getRevision() != 0 && !reply.getTableBacked();
+  }
+
+  /** Returns whether {@code reply} names a cache-only entry that is not a tombstone. */
+  static boolean hasValue(EntryReply reply) {
+    return isEntry(reply) && !reply.getDeleted();
   }
 
   /**
@@ -97,12 +102,18 @@ final class ReadRules {
   }
 
   /**
+   * Returns whether a replica holds a value that the replies neither prove current nor replaced.
+   */
+  static boolean isValueUnproven(Replies replies) {
+    return findCurrentReply(replies) == null && replies.countReplies(ReadRules::hasValue) > 0;
+  }
+
+  /**
    * Returns whether only a bound that several keys share keeps a stored entry from being current.
    * No replica need have lost anything for that, so a miss would lose an acknowledged write.
    */
   static boolean isEntryHiddenByBound(Replies replies) {
-    return findCurrentReply(replies) == null
-        && replies.countReplies(ReadRules::isEntry) > 0
+    return isValueUnproven(replies)
         && replies.countReplies(
                 reply -> reply.getRevision() == 0 && reply.getOrder().getSequence() != 0)
             > 0;
@@ -123,7 +134,7 @@ final class ReadRules {
     }
     // Concurrent writes can share an order, so a replica without the entry may have lost the
     // winner.
-    return !candidate.getDeleted()
+    return isEntry(candidate)
         && (other.getRevision() == 0 || other.getRevision() > candidate.getRevision());
   }
 }

@@ -1,6 +1,7 @@
 package io.phasegate.client.cache;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.ErrorCode;
@@ -32,7 +33,8 @@ final class ReplicaGroup {
   private final BatchWindow window = new BatchWindow();
   private boolean sendScheduled;
 
-  ReplicaGroup(CacheStore store, MinorityTimer minorityTimer, int groupIndex) {
+  ReplicaGroup(
+      Environment environment, CacheStore store, MinorityTimer minorityTimer, int groupIndex) {
     this.store = store;
     this.minorityTimer = minorityTimer;
     this.replicaCount = store.getReplicaCount();
@@ -40,7 +42,7 @@ final class ReplicaGroup {
     this.firstShard = groupIndex * replicaCount;
     this.links =
         IntStream.range(firstShard, firstShard + replicaCount)
-            .mapToObj(shard -> new ReplicaLink(store, shard))
+            .mapToObj(shard -> new ReplicaLink(environment, store, shard))
             .toList();
   }
 

@@ -1,6 +1,7 @@
 package io.phasegate.client.cache;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryBatchResponse;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaLink {
   private static final int MAX_SILENT_BATCH_COUNT = 1024;
 
+  private final Environment environment;
+  private final ReplicaLiveness liveness;
   private final CacheStore store;
   private final int shard;
   private final AtomicInteger silentBatchCount = new AtomicInteger();
@@ -31,7 +34,9 @@ final class ReplicaLink {
   private final EntryBatch.Builder deferredWrites = EntryBatch.newBuilder();
   private boolean probePending;
 
-  ReplicaLink(CacheStore store, int shard) {
+  ReplicaLink(Environment environment, CacheStore store, int shard) {
+    this.environment = environment;
+    this.liveness = new ReplicaLiveness(environment.getMonotonicNanos());
     this.store = store;
     this.shard = shard;
   }
@@ -45,6 +50,14 @@ final class ReplicaLink {
     if (this.overdue != overdue) {
       this.overdue = overdue;
     }
+  }
+
+  boolean isLost() {
+    return liveness.isLost(environment.getMonotonicNanos());
+  }
+
+  boolean hasAnsweredRecently() {
+    return liveness.hasAnsweredRecently(environment.getMonotonicNanos());
   }
 
   FillToken getLatestToken() {
@@ -67,6 +80,7 @@ final class ReplicaLink {
                   + MAX_SILENT_BATCH_COUNT));
       return;
     }
+    liveness.recordRequest(environment.getMonotonicNanos());
     silentBatchCount.incrementAndGet();
     unansweredBatchCount.incrementAndGet();
     store
@@ -123,7 +137,23 @@ final class ReplicaLink {
             });
   }
 
+  /** An external store reports the failure of its connection in each reply. */
+  private void updateLiveness(@Nullable EntryBatchResponse response, @Nullable Throwable error) {
+    long nowNanos = environment.getMonotonicNanos();
+    if (error != null) {
+      liveness.recordFailure(PhasegateException.from(error).getCode(), nowNanos);
+    } else if (response != null
+        && response.getRepliesCount() > 0
+        && response.getReplies(0).hasFailure()
+        && !response.getReplies(0).getFailure().hasFence()) {
+      liveness.recordFailure(response.getReplies(0).getFailure().getCode(), nowNanos);
+    } else {
+      liveness.recordAnswer(nowNanos);
+    }
+  }
+
   private void recordOutcome(@Nullable EntryBatchResponse response, @Nullable Throwable error) {
+    updateLiveness(response, error);
     if (response != null && response.hasToken()) {
       latestToken = response.getToken();
     }

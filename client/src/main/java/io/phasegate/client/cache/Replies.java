@@ -51,7 +51,15 @@ final class Replies {
         : reply;
   }
 
-  private @Nullable Failure findFailure(int replicaIndex) {
+  /** Returns whether a replica's reply is outstanding, or a failure that load can cause. */
+  boolean isDelayed(int replicaIndex) {
+    Failure failure = findFailure(replicaIndex);
+    return failure == null
+        ? progress.responses[replicaIndex] == null
+        : ReplicaLiveness.isCausedByLoad(failure.getCode());
+  }
+
+  @Nullable Failure findFailure(int replicaIndex) {
     EntryBatchResponse response = progress.responses[replicaIndex];
     EntryReply reply = response == null ? null : response.getReplies(commandIndex);
     return reply != null && reply.hasFailure() ? reply.getFailure() : null;

@@ -5,7 +5,6 @@ import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.WriteOrder;
 import java.util.Comparator;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from a majority's replies to a RESERVE how a write continues. */
@@ -51,38 +50,5 @@ final class ReservationRules {
 
   static boolean isGranted(EntryReply reply, WriteOrder order) {
     return reply.getApplied() && WriteOrders.compareOrders(reply.getReservedOrder(), order) >= 0;
-  }
-
-  /**
-   * Returns a delete, or a chosen entry, that includes a concurrent write of the caller's fields.
-   * The caller's set takes effect just before that write, and so need not be stored.
-   */
-  static @Nullable EntryReply findSuccessor(
-      Replies replies, int writerVersion, WriteOrder minOrder) {
-    Predicate<EntryReply> isSuccessor = reply -> isSuccessor(reply, writerVersion, minOrder);
-    boolean isDeleted = replies.hasMajority(isSuccessor.and(EntryReply::getDeleted));
-    return replies.findHighest(
-        isSuccessor.and(
-            reply -> reply.getDeleted() ? isDeleted : ReadRules.isChosen(replies, reply)),
-        Replies::compareOrders);
-  }
-
-  /** Returns whether another reply could make {@link #findSuccessor} find one. */
-  static boolean isReplacementDisputed(Replies replies, int writerVersion, WriteOrder minOrder) {
-    return replies.countReplies(reply -> isSuccessor(reply, writerVersion, minOrder)) > 0
-        && findSuccessor(replies, writerVersion, minOrder) == null;
-  }
-
-  /**
-   * Returns whether {@code reply} is or has merged a delete, or a write of {@code writerVersion},
-   * from {@code minOrder} on.
-   */
-  static boolean isSuccessor(EntryReply reply, int writerVersion, WriteOrder minOrder) {
-    return writerVersion > 0
-        && MergeHistory.listWrites(reply).stream()
-            .anyMatch(
-                write ->
-                    (write.getWriterVersion() == 0 || write.getWriterVersion() == writerVersion)
-                        && WriteOrders.compareOrders(write.getOrder(), minOrder) >= 0);
   }
 }

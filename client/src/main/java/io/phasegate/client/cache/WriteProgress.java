@@ -12,13 +12,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteProgress {
   /**
-   * A write whose outcome is unknown.
+   * A write that replicas may have applied.
    *
    * @param previous the entry that it merged
    * @param mergeBelowVersion that of its reservation
    */
   record SentWrite(
       WriteOrder order,
+      long revision,
       @Nullable EntryReply previous,
       ByteString mergedWrites,
       int mergeBelowVersion) {}
@@ -29,7 +30,8 @@ final class WriteProgress {
   /** Rises with each refusal, so that it overtakes an abandoned reservation. */
   int priority = 1;
 
-  boolean writeSent;
+  @Nullable SentWrite lastWrite;
 
-  @Nullable SentWrite undecidedWrite;
+  /** Whether no majority has answered {@link #lastWrite}. */
+  boolean lastWriteUndecided;
 }

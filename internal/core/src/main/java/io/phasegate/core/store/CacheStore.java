@@ -93,7 +93,8 @@ public interface CacheStore extends FencedStore {
    *
    * <p>RESERVE returns the key's state and an order above all that were reserved or written for the
    * key. It is granted unless a reservation of another writer version, with at least its priority,
-   * awaits its write. Several keys may share their reservations.
+   * awaits its write. A granted one also acts like a reservation of its revoked sequence by another
+   * writer version. Several keys may share their reservations.
    *
    * <p>For SET and DELETE, the first rule that matches decides:
    *
@@ -101,12 +102,15 @@ public interface CacheStore extends FencedStore {
    *   <li>The stored entry has the same revision: applied.
    *   <li>The replica knows a higher generation or start number than the command's order has, or
    *       another writer version has reserved at least that order: not applied.
-   *   <li>The stored cache-only entry has a higher order, or the same order and a higher revision
-   *       than a SET: applied, and the entry stays.
-   *   <li>DELETE drops the entry; applied.
+   *   <li>The stored cache-only entry has a higher order, or the same order and a higher revision:
+   *       applied, and the entry stays.
+   *   <li>A DELETE without a revision drops the entry; applied.
    *   <li>The key has no cache-only entry, and at least the command's order: not applied.
    *   <li>The entry is stored; applied.
    * </ol>
+   *
+   * <p>The entry of a DELETE is a <em>tombstone</em>. It has no envelope, counts and scans omit it,
+   * and a FILL replaces it.
    */
   CompletableFuture<EntryBatchResponse> runBatch(EntryBatch batch);
 }

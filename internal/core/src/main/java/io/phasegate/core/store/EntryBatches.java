@@ -10,6 +10,9 @@ import io.phasegate.protocol.FillToken;
 
 /** Accessors of a cache batch and its replies. */
 public final class EntryBatches {
+  /** The version of the entry that a DELETE stores, which has no envelope. */
+  public static final int TOMBSTONE_VERSION = 0;
+
   private EntryBatches() {}
 
   /** Returns the token that {@code command} has for the replica that {@code batch} is sent to. */
@@ -19,9 +22,11 @@ public final class EntryBatches {
         : command.getTokens(Integer.remainderUnsigned(batch.getShard(), command.getTokensCount()));
   }
 
-  /** Returns the revision that breaks a tie between equal orders, which a DELETE wins. */
+  /** Returns the revision that breaks a tie between equal orders. A DELETE without one wins. */
   public static long getWriteRevision(EntryCommand command) {
-    return command.getKind() == EntryCommand.Kind.DELETE ? Long.MAX_VALUE : command.getRevision();
+    return command.getKind() == EntryCommand.Kind.DELETE && command.getRevision() == 0
+        ? Long.MAX_VALUE
+        : command.getRevision();
   }
 
   /** Returns the reply to a batch of one command, or throws its failure. */

@@ -67,7 +67,10 @@ final class BackfillOperations {
     Segment segment = memory.getSegment(key);
     synchronized (segment) {
       StoredEntry entry = segment.findEntry(key, memory.getElapsedNanos());
-      return (entry == null ? response : response.setRecord(entry.toScannedRecord())).build();
+      return (entry == null || entry.isTombstone()
+              ? response
+              : response.setRecord(entry.toScannedRecord()))
+          .build();
     }
   }
 

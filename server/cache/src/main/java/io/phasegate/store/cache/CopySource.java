@@ -120,13 +120,14 @@ final class CopySource {
             .build();
       }
       long expiryNanos = entry.getField(Field.EXPIRY_NANOS);
-      return CopiedEntry.newBuilder()
-          .setOrder(entry.getOrder())
-          .setRevision(entry.getField(Field.REVISION))
-          .setWriterVersion((int) entry.getField(Field.WRITER_VERSION))
-          .setEnvelope(entry.getEnvelope())
-          .setRemainingNanos(expiryNanos == Long.MAX_VALUE ? 0 : expiryNanos - nowNanos)
-          .build();
+      CopiedEntry.Builder copy =
+          CopiedEntry.newBuilder()
+              .setOrder(entry.getOrder())
+              .setRevision(entry.getField(Field.REVISION))
+              .setWriterVersion((int) entry.getField(Field.WRITER_VERSION))
+              .setMergedWrites(entry.copyMergedWrites())
+              .setRemainingNanos(expiryNanos == Long.MAX_VALUE ? 0 : expiryNanos - nowNanos);
+      return (entry.isTombstone() ? copy : copy.setEnvelope(entry.getEnvelope())).build();
     }
   }
 }

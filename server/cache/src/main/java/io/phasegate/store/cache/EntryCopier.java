@@ -167,7 +167,7 @@ final class EntryCopier {
                   responses.stream().mapToInt(CopiedEntries::getEntriesCount).min().orElseThrow();
               for (int index = 0; index < entryCount; index++) {
                 CopiedEntry latest = selectLatestEntry(responses, index);
-                if (latest.hasEnvelope()) {
+                if (latest.getRevision() != 0) {
                   storeEntry(EntryKey.of(keys.get(index)), latest, requestNanos);
                 }
               }
@@ -183,7 +183,7 @@ final class EntryCopier {
         .max(
             Comparator.comparing(CopiedEntry::getOrder, WriteOrders::compareOrders)
                 .thenComparingLong(
-                    entry -> entry.hasEnvelope() ? entry.getRevision() : Long.MAX_VALUE))
+                    entry -> entry.getRevision() != 0 ? entry.getRevision() : Long.MAX_VALUE))
         .orElseThrow();
   }
 
@@ -197,7 +197,11 @@ final class EntryCopier {
           segment.storeEntry(
               key,
               null,
-              new EntryContent(copy.getRevision(), copy.getEnvelope(), /* tableBacked= */ false));
+              new EntryContent(
+                  copy.getRevision(),
+                  copy.getEnvelope(),
+                  /* tableBacked= */ false,
+                  copy.getMergedWrites()));
       entry.setOrder(copy.getOrder());
       entry.setField(Field.WRITER_VERSION, copy.getWriterVersion());
       entry.setExpiry(EntryOperations.computeExpiry(requestNanos, copy.getRemainingNanos()));

@@ -94,6 +94,10 @@ final class EntryOperations {
               tableBacked,
               command.getMergedWrites()));
     }
+
+    Target withoutEntry() {
+      return new Target(segment, key, null, nowNanos);
+    }
   }
 
   private EntryReply readEntry(EntryCommand command, Target target) {
@@ -120,9 +124,11 @@ final class EntryOperations {
     StoredEntry entry = target.entry;
     WriteOrder order = getKeyOrder(command, target);
     EntryReply.Builder reply = EntryReply.newBuilder().setOrder(order);
-    if (entry == null) {
-      reply.setDeleted(target.segment.removedOrders.isDeleted(target.key.hash(), order));
-    } else if (isReadable(command, entry)) {
+    reply.setDeleted(
+        entry == null
+            ? target.segment.removedOrders.isDeleted(target.key.hash(), order)
+            : entry.isTombstone());
+    if (entry != null && isReadable(command, entry)) {
       reply
           .setRevision(entry.getField(Field.REVISION))
           .setTableBacked(entry.hasFlag(Flag.TABLE_BACKED))
@@ -134,6 +140,10 @@ final class EntryOperations {
 
   private EntryReply fillEntry(FillToken token, EntryCommand command, Target target) {
     StoredEntry stored = target.entry;
+    if (stored != null && stored.isTombstone()) {
+      target.segment.deleteEntry(stored);
+      return fillEntry(token, command, target.withoutEntry());
+    }
     if ((stored == null
             || (stored.hasFlag(Flag.TABLE_BACKED)
                 && stored.getField(Field.REVISION) <= command.getRevision()))
@@ -184,6 +194,9 @@ final class EntryOperations {
             .setApplied(
                 reservations.tryReserve(
                     keyHash, sequence, command.getWriterVersion(), command.getPriority()));
+    if (reply.getApplied()) {
+      reservations.revokeWrites(keyHash, Math.min(command.getRevokedSequence(), sequence - 1));
+    }
     StoredEntry entry = target.entry;
     if (entry != null && isReadable(command, entry)) {
       reply.setMergedWrites(entry.copyMergedWrites());
@@ -224,23 +237,33 @@ final class EntryOperations {
         && (comparison < 0 || (comparison == 0 && stored.getField(Field.REVISION) > revision))) {
       return true;
     }
-    if (command.getKind() == EntryCommand.Kind.DELETE) {
-      target.segment.invalidateEntry(target.key, memory.getNextCounter());
-      target.segment.removedOrders.recordDeletion(target.key.hash(), order);
-    } else if (stored == null && comparison <= 0) {
+    boolean isDelete = command.getKind() == EntryCommand.Kind.DELETE;
+    boolean storesEntry = !isDelete || command.getRevision() != 0;
+    if (storesEntry && stored == null && comparison <= 0) {
       return false;
+    }
+    if (isDelete) {
+      target.segment.invalidateEntry(target.key, memory.getNextCounter());
+    }
+    if (storesEntry) {
+      storeWrite(command, isDelete ? target.withoutEntry() : target);
     } else {
-      StoredEntry entry = target.storeEntry(command, /* tableBacked= */ false);
-      entry.setOrder(order);
-      entry.setField(Field.WRITER_VERSION, command.getWriterVersion());
-      entry.setField(
-          Field.EXCLUSIVE_SEQUENCE_COUNT,
-          order.getSequence() - target.segment.reservations.getTakeoverSequence(target.key.hash()));
-      entry.setExpiry(
-          computeExpiry(target.nowNanos, TimeUnit.MILLISECONDS.toNanos(command.getTtlMillis())));
-      entry.setFlag(Flag.REFERENCED, stored != null);
+      target.segment.removedOrders.recordDeletion(target.key.hash(), order);
     }
     return true;
+  }
+
+  private static void storeWrite(EntryCommand command, Target target) {
+    StoredEntry entry = target.storeEntry(command, /* tableBacked= */ false);
+    entry.setOrder(command.getOrder());
+    entry.setField(Field.WRITER_VERSION, command.getWriterVersion());
+    entry.setField(
+        Field.EXCLUSIVE_SEQUENCE_COUNT,
+        command.getOrder().getSequence()
+            - target.segment.reservations.getTakeoverSequence(target.key.hash()));
+    entry.setExpiry(
+        computeExpiry(target.nowNanos, TimeUnit.MILLISECONDS.toNanos(command.getTtlMillis())));
+    entry.setFlag(Flag.REFERENCED, target.entry != null);
   }
 
   private static boolean isMergeRequired(EntryCommand command, StoredEntry stored) {

@@ -86,6 +86,7 @@ final class EntryScanner {
         if (entryPosition.isBefore(position)
             || !entryPosition.isBefore(end)
             || entry.getFormatId() != formatId
+            || entry.isTombstone()
             || !isSelected(request, entry)) {
           continue;
         }

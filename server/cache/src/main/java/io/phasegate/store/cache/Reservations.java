@@ -5,7 +5,10 @@ final class Reservations {
   /** The highest sequence that was reserved or written. */
   private static final int SEQUENCE_OFFSET = 0;
 
-  /** The value of that sequence when the current writer version took the slot over. */
+  /**
+   * The value of that sequence when the current writer version took the slot over, or a higher
+   * revoked one.
+   */
   private static final int TAKEOVER_OFFSET = 1;
 
   private static final int WRITER_VERSION_OFFSET = 2;
@@ -46,6 +49,12 @@ final class Reservations {
     raiseSequence(index, sequence, writerVersion);
     slots[index + PRIORITY_OFFSET] = Math.max(slots[index + PRIORITY_OFFSET], priority);
     return true;
+  }
+
+  /** Refuses every later write up to {@code sequence}, which is below a granted reservation. */
+  void revokeWrites(long keyHash, long sequence) {
+    int index = allocateSlot(keyHash);
+    slots[index + TAKEOVER_OFFSET] = Math.max(slots[index + TAKEOVER_OFFSET], sequence);
   }
 
   /** Records a write, unless another writer version has reserved at least {@code sequence}. */

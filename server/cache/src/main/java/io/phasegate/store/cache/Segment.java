@@ -269,7 +269,9 @@ final class Segment {
   }
 
   private void updateCounts(StoredEntry entry, int delta) {
-    countsByFormatId.get(entry.getFormatId()).updateCounts(entry, delta);
+    if (!entry.isTombstone()) {
+      countsByFormatId.get(entry.getFormatId()).updateCounts(entry, delta);
+    }
   }
 
   /** Returns the ID that the entries of {@code format} have, or a negative number. */

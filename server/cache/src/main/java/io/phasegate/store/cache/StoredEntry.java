@@ -2,6 +2,7 @@ package io.phasegate.store.cache;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.phasegate.core.store.EntryBatches;
 import io.phasegate.core.store.WriteOrders;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.Residual;
@@ -140,6 +141,10 @@ final class StoredEntry {
 
   int getVersion() {
     return buffer.getInt(offset + VERSION_OFFSET);
+  }
+
+  boolean isTombstone() {
+    return getVersion() == EntryBatches.TOMBSTONE_VERSION;
   }
 
   int getFormatId() {
