@@ -2,6 +2,7 @@ package io.phasegate.redis;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.core.runtime.Futures;
+import io.phasegate.core.store.EntryBatches;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FleetState;
@@ -77,7 +78,7 @@ final class EntryScans {
     if (entry.tableBacked()) {
       counts.putRecomputableCounts(
           entry.version(), counts.getRecomputableCountsOrDefault(entry.version(), 0) + 1);
-    } else {
+    } else if (entry.version() != EntryBatches.TOMBSTONE_VERSION) {
       counts.putRecordCounts(
           entry.version(), counts.getRecordCountsOrDefault(entry.version(), 0) + 1);
     }

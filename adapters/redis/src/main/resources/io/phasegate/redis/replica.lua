@@ -137,14 +137,14 @@ local function get_slot_order(control, slot)
   return redis.call('HGET', CONTROL, 'order:' .. slot) or get_start_order(control)
 end
 
--- Also returns whether that is the slot's order, which the writes of other keys raise.
+-- Also returns whether the order was taken from the slot, where the writes of other keys raise it.
 local function get_key_order(control, key, slot, entry)
   if entry and entry.table_backed == '0' then
     return entry.order
   end
   local pinned = not entry and redis.call('HGET', key, 'write_order')
   if pinned and pinned:sub(1, #ZERO) == control.incarnation then
-    return pinned:sub(#ZERO + 1)
+    return pinned:sub(#ZERO + 1), true
   elseif is_unwritten(key) then
     return get_start_order(control)
   end

@@ -226,6 +226,27 @@ class RedisCacheTest extends CacheConformance {
   }
 
   @Test
+  void storesEntryOfEvictedKeyAfterLaterWriteOfItsSlot() throws Exception {
+    raiseFence(2, 1, 1);
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
+    assertThat(server.sendCommand("DEL phasegate:v1:entry:cart:key")).isEqualTo(":1");
+    WriteOrder order =
+        awaitResult(sendCommand(createCommand(EntryCommand.Kind.RESERVE))).getReservedOrder();
+    awaitResult(writeRecord(2, "kfZ", createEnvelope(1, "1")));
+    EntryCommand.Builder write =
+        createCommand(EntryCommand.Kind.SET)
+            .setRevision(5)
+            .setOrder(order)
+            .setEnvelope(createEnvelope(1, "2"));
+
+    assertThat(awaitResult(sendCommand(write)).getApplied()).isTrue();
+    assertThat(server.sendCommand("PTTL phasegate:v1:entry:cart:key")).isEqualTo(":-1");
+
+    server.sendCommand("DEL phasegate:v1:entry:cart:key");
+    assertThat(awaitResult(sendCommand(write)).getApplied()).isFalse();
+  }
+
+  @Test
   void invalidatesAndRaisesFenceOnFullServer() throws Exception {
     raiseFence(1, 1, 1);
     awaitResult(writeRecord(1, "key", createEnvelope(1, "1")));

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaLink {
   private static final int MAX_SILENT_BATCH_COUNT = 1024;
 
+  /** A probe that was lost can take seconds to time out, so the next does not wait for it. */
+  private static final long PROBE_INTERVAL_NANOS = 50_000_000;
+
   private final Environment environment;
   private final ReplicaLiveness liveness;
   private final CacheStore store;
@@ -32,13 +35,14 @@ final class ReplicaLink {
   private volatile boolean overdue;
 
   private final EntryBatch.Builder deferredWrites = EntryBatch.newBuilder();
-  private boolean probePending;
+  private long lastProbeNanos;
 
   ReplicaLink(Environment environment, CacheStore store, int shard) {
     this.environment = environment;
     this.liveness = new ReplicaLiveness(environment.getMonotonicNanos());
     this.store = store;
     this.shard = shard;
+    this.lastProbeNanos = environment.getMonotonicNanos();
   }
 
   /** Returns whether a wait for the replica has timed out since it last kept up. */
@@ -99,7 +103,7 @@ final class ReplicaLink {
             });
   }
 
-  /** Returns the batches to send: each full one, and a probe if none is pending. */
+  /** Returns the batches to send: each full one, and a probe if one is due. */
   private synchronized List<EntryBatch> deferWrites(List<EntryCommand> commands) {
     List<EntryBatch> batches = new ArrayList<>();
     for (EntryCommand command : commands) {
@@ -112,8 +116,9 @@ final class ReplicaLink {
         }
       }
     }
-    if (!probePending) {
-      probePending = true;
+    long nowNanos = environment.getMonotonicNanos();
+    if (nowNanos - lastProbeNanos >= PROBE_INTERVAL_NANOS) {
+      lastProbeNanos = nowNanos;
       batches.add(takeDeferredWrites());
     }
     return batches;
@@ -126,15 +131,7 @@ final class ReplicaLink {
   }
 
   private void sendDeferredBatch(EntryBatch batch) {
-    store
-        .runBatch(batch)
-        .whenComplete(
-            (response, error) -> {
-              synchronized (this) {
-                probePending = false;
-              }
-              recordOutcome(response, error);
-            });
+    store.runBatch(batch).whenComplete(this::recordOutcome);
   }
 
   /** An external store reports the failure of its connection in each reply. */

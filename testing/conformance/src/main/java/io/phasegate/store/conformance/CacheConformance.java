@@ -210,6 +210,51 @@ public abstract class CacheConformance extends FencedStoreConformance {
   }
 
   @Test
+  void storesTombstoneThatCountsAndScansOmit() {
+    raiseFence(2, 1, 1, 2);
+    assertThat(applyWrite(createSet(7))).isTrue();
+    ByteString mergedWrites = ByteString.copyFromUtf8("history");
+    EntryCommand.Builder delete =
+        createDelete().setRevision(8).setMergedWrites(mergedWrites).setTtlMillis(1_000_000);
+    assertThat(applyWrite(delete)).isTrue();
+    raiseFence(3, 2, 1, 2);
+
+    assertThat(prepareConversions(3, 2)).isEmpty();
+    assertThat(countRecords()).isEmpty();
+    EntryReply tombstone =
+        awaitResult(
+            sendCommand(
+                createCommand(Kind.RESERVE)
+                    .setHeader(createHeader(3))
+                    .addReadableVersions(EntryBatches.TOMBSTONE_VERSION)));
+    assertThat(tombstone.getDeleted()).isTrue();
+    assertThat(tombstone.getRevision()).isEqualTo(8);
+    assertThat(tombstone.getOrder()).isEqualTo(delete.getOrder());
+    assertThat(tombstone.getMergedWrites()).isEqualTo(mergedWrites);
+    assertThat(awaitResult(sendRead(3, 2)).getRevision()).isZero();
+  }
+
+  @Test
+  void replacesTombstoneByFill() {
+    raiseFence(2, 1, 1);
+    assertThat(applyWrite(createDelete().setRevision(8).setTtlMillis(1_000_000))).isTrue();
+    fillEntry(requestToken(), 7);
+    assertThat(readRevision()).isEqualTo(7);
+  }
+
+  @Test
+  void refusesWriteThatReservationRevoked() {
+    raiseFence(2, 1, 1);
+    EntryCommand.Builder revoked = createSet(7);
+    EntryCommand.Builder later = createSet(8);
+    awaitResult(
+        sendCommand(
+            createCommand(Kind.RESERVE).setRevokedSequence(revoked.getOrder().getSequence())));
+    assertThat(applyWrite(revoked)).isFalse();
+    assertThat(applyWrite(later)).isTrue();
+  }
+
+  @Test
   void reservesOrderAboveEveryReservedOrWrittenOne() {
     raiseFence(2, 1, 1);
     WriteOrder unused = createSet(7).getOrder();

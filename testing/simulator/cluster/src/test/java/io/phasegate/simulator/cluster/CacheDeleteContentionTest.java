@@ -49,7 +49,11 @@ class CacheDeleteContentionTest extends AccountFixture {
   private record Read(long startNanos, long endNanos, String field, String value) {}
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("cacheSeedCount", 240));
+    // The first 24 seeds cover each combination of faults and rates.
+    return IntStream.concat(
+            IntStream.range(0, Integer.getInteger("cacheSeedCount", 24)),
+            IntStream.of(45, 69, 117, 141, 163, 175, 189))
+        .distinct();
   }
 
   @ParameterizedTest

@@ -143,6 +143,66 @@ class CacheReplicaLossTest extends AccountFixture {
   }
 
   @Test
+  void completesDeleteOfCrashedWriterBeforeReturningItsMiss() {
+    Application<AccountV1> crashing = startApplication("crashing", OLD_BUILD);
+    Cache<AccountV1> reader = startCache("reader", OLD_BUILD);
+    Cache<AccountV1> laterReader = startCache("later", OLD_BUILD);
+    setEntry(reader, FIRST);
+    confineNextWriteToFirstReplica("crashing");
+    crashing.client.getCache(OLD_BUILD).deleteAsync("key");
+    simulation.runFor(Duration.ofMillis(50));
+    crashing.process.kill();
+    simulation.getNetwork().dropTraffic("reader", "cache-3");
+    simulation.getNetwork().dropTraffic("later", "cache-1");
+
+    assertThat(getEntry(reader)).isEmpty();
+    assertThat(getEntry(laterReader)).isEmpty();
+  }
+
+  @Test
+  void doesNotRepeatVisibleSetWhoseSuccessorIsLost() {
+    Application<AccountV1> slow = startApplication("slow", OLD_BUILD);
+    Cache<AccountV1> writer = startCache("writer", OLD_BUILD);
+    setEntry(writer, new AccountV1(0, ""));
+    confineNextWriteToFirstReplica("slow");
+    CompletableFuture<WriteResult> slowWrite =
+        slow.client.getCache(OLD_BUILD).setAsync("key", FIRST);
+    simulation.runFor(Duration.ofMillis(50));
+    simulation.getNetwork().dropTraffic("writer", "cache-3");
+    assertThat(getEntry(writer)).contains(FIRST);
+    setEntry(writer, SECOND);
+
+    cluster.getNode("cache-2").getProcess().kill();
+    restartNode("cache-1");
+    simulation.getNetwork().healPartitions();
+
+    assertThat(simulation.awaitResult(slowWrite)).isInstanceOf(WriteResult.Unknown.class);
+    assertThat(getEntry(writer)).isEmpty();
+  }
+
+  /** After many unanswered reads, further ones fail at once, as those of a full connection do. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1100})
+  void waitsForSlowReplicaWhoseReplyProvesEntry(int unansweredReadCount) {
+    Cache<AccountV1> cache = startCache("web", OLD_BUILD);
+    setEntry(cache, FIRST);
+    simulation.getNetwork().partitionHosts(List.of("cache-1"), List.of("cache-2"));
+    cluster.getNode("cache-1").restart();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(getEntry(cache)).contains(FIRST);
+    cluster.getNode("cache-3").getProcess().pause();
+    for (int index = 0; index < unansweredReadCount; index++) {
+      simulation.awaitResult(cache.getAsync("other")).getOrThrow();
+    }
+
+    CompletableFuture<ReadResult<AccountV1>> read = cache.getAsync("key");
+    simulation.runFor(Duration.ofMillis(500));
+    cluster.getNode("cache-3").getProcess().resume();
+
+    assertThat(simulation.awaitResult(read).getOrThrow()).contains(FIRST);
+  }
+
+  @Test
   void keepsEntriesAndTheirTtlsThroughRollingRestart() {
     Cache<AccountV1> cache = startCache("web", OLD_BUILD);
     List<String> keys = IntStream.range(0, 2000).mapToObj(index -> "key-" + index).toList();
