@@ -30,7 +30,10 @@ The alternatives were reasoned, not built. The data path gains two comparisons p
 Replicas that are all restored from images look like a restart. The leader's poll now returns each shard's command sequence, and the leader durably suspends a
 shard that has fallen below the sequence that it remembers. The sequence alone misses a busy shard, which passes it again before the poll. The Raft term does not help, because
 the restored replicas elect the same numbers again. Each command already carries a random ID of its leader's process, so the shard also reports where that
-ID's commands began: in an intact log, never below a sequence that was seen under another ID. This costs one comparison per command, and no log entry.
+ID's commands began: in an intact log, never below a sequence that was seen under another ID. This costs one comparison per command, and no log entry in the shard.
+
+A review found that the usual procedure, which stops every node, escaped this, because only the leader's memory had the positions. The leader now logs
+the changed ones every 10 s, and a new writer at once. They travel beside an existing command, which an earlier coordinator applies without effect.
 
 ## Wrong guesses
 
@@ -48,7 +51,7 @@ an empty coordinator, under one running application. After each: 0 stale reads, 
 
 ## Open
 
-- Replicas that are all restored without `trust-disk` serve until the next poll, and a new coordinator leader notices only a fence that is too low or too high. Closing
+- Replicas that are all restored without `trust-disk` serve until the next poll. Closing
   that would make every restart wait for the coordinator. So the runbook still requires `trust-disk`.
 - If the coordinator, all shards and the cache return to a state from before an earlier recovery, nothing remembers that generation, and it is used again.
 - The coordinator assumes that at most 4,096 leader changes are lost per skipped generation.

@@ -11,9 +11,7 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.StoreKind;
-import io.phasegate.protocol.WritePosition;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,17 +43,19 @@ public final class RecoveryMonitor {
   private final LeaderTerm term;
   private final Steps steps;
   private final Map<Shard, Recovery> recoveries = new LinkedHashMap<>();
-  private final Map<Shard, WritePosition> positions = new HashMap<>();
+  private final WritePositions positions;
   private boolean generationRequested;
 
   private RecoveryMonitor(LeaderTerm term) {
     this.term = term;
     this.steps = term.getState().getSteps();
+    this.positions = new WritePositions(term);
   }
 
   /** Polls until {@code term} ends. */
   public static void start(LeaderTerm term, Map<StoreKind, FencedStore> stores) {
     RecoveryMonitor monitor = new RecoveryMonitor(term);
+    monitor.positions.logPeriodically();
     stores.forEach(
         (kind, store) -> {
           for (int index = 0; kind != StoreKind.CACHE && index < store.getShardCount(); index++) {
@@ -84,11 +84,13 @@ public final class RecoveryMonitor {
     if (fence.getEpoch() > steps.getCommittedEpoch()) {
       return term.appendCommand(LogCommand.newBuilder().setObservedFenceEpoch(fence.getEpoch()));
     }
-    WritePosition earlier = positions.getOrDefault(shard, WritePosition.getDefaultInstance());
-    if (!state.getSuspended() && WritePositions.hasLostWrites(earlier, state.getPosition())) {
-      return shard.store().suspendShard(shard.index());
+    if (state.hasPosition()) {
+      String shardKey = shard.kind() + "/" + shard.index();
+      if (!state.getSuspended() && positions.hasLostWrites(shardKey, state.getPosition())) {
+        return shard.store().suspendShard(shard.index());
+      }
+      positions.recordPosition(shardKey, state.getPosition());
     }
-    positions.put(shard, state.getPosition());
     Recovery recovery = recoveries.get(shard);
     if (recovery == null || recovery.id != state.getRecoveryId()) {
       recoveries.remove(shard);

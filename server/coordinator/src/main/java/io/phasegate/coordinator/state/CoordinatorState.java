@@ -13,7 +13,10 @@ import io.phasegate.protocol.BackfillCommand;
 import io.phasegate.protocol.MemberKind;
 import io.phasegate.protocol.MemberStatus.Verdict;
 import io.phasegate.protocol.RecordPass;
+import io.phasegate.protocol.WritePosition;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Everything that the coordinator replicates. Confined to the coordinator's loop; only {@link
@@ -42,6 +45,7 @@ public final class CoordinatorState {
   private final Releases releases;
   private final BackfillState backfill = new BackfillState();
   private final RecoveryCommands recoveryCommands;
+  private final Map<String, WritePosition> writePositions = new TreeMap<>();
   private long termCount;
   private int recoveryId;
   private boolean behindStores;
@@ -61,6 +65,7 @@ public final class CoordinatorState {
     termCount = snapshot.getTermCount();
     recoveryId = snapshot.getRecoveryId();
     behindStores = snapshot.getBehindStores();
+    writePositions.putAll(snapshot.getWritePositionsMap());
     steps = new Steps(snapshot.getSteps());
     members = new MemberRegistry(snapshot.getMembers());
     versions = new VersionRegistry(snapshot.getVersionsList());
@@ -124,6 +129,11 @@ public final class CoordinatorState {
     return behindStores;
   }
 
+  /** Returns the latest logged position of a shard, or the default instance. */
+  public WritePosition getWritePosition(String shardKey) {
+    return writePositions.getOrDefault(shardKey, WritePosition.getDefaultInstance());
+  }
+
   /** Returns a number that rises each time that a leader begins to serve. */
   public long getTermCount() {
     return termCount;
@@ -185,8 +195,10 @@ public final class CoordinatorState {
       case BACKFILL -> applyBackfillCommand(command.getBackfill(), timeMillis);
       case WINDOW_PROGRESS -> releases.recordProgress(command.getWindowProgress());
       case NEW_GENERATION -> recoveryCommands.recoverShards(command.getNewGeneration(), timeMillis);
-      case OBSERVED_FENCE_EPOCH ->
-          behindStores |= command.getObservedFenceEpoch() > steps.getCommittedEpoch();
+      case OBSERVED_FENCE_EPOCH -> {
+        behindStores |= command.getObservedFenceEpoch() > steps.getCommittedEpoch();
+        writePositions.putAll(command.getWritePositionsMap());
+      }
       case RECOVERY -> recoverState(command.getRecovery(), timeMillis);
       case ADMIN -> result = applyAdminCommand(command);
       case ACTION_NOT_SET ->
@@ -204,6 +216,7 @@ public final class CoordinatorState {
         .setTermCount(termCount)
         .setRecoveryId(recoveryId)
         .setBehindStores(behindStores)
+        .putAllWritePositions(writePositions)
         .setSteps(steps.toSnapshot())
         .setMembers(members.toSnapshot())
         .addAllVersions(versions.getRecords())

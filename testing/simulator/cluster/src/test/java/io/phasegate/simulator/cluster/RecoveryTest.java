@@ -191,6 +191,34 @@ class RecoveryTest extends RecoveryFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"table", "queue"})
+  void findsRestoreThatRestartsTheCoordinatorToo(String group) {
+    checkMessages(worker);
+    Map<String, SimulatedDisk> images = createAllImages(group);
+    checkCachedRows(worker);
+    checkMessages(worker);
+
+    cluster.getCoordinatorNodes().forEach(SimulatedNode::restart);
+    images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
+    awaitRecovery();
+
+    assertThat(Generations.getGeneration(getFenceEpoch())).isPositive();
+    checkMessages(worker);
+    checkCachedRows(worker);
+  }
+
+  @Test
+  void restartOfEveryNodeKeepsTheGeneration() {
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      checkMessages(worker);
+      cluster.getNodes().forEach(SimulatedNode::restart);
+      awaitRecovery();
+    }
+
+    assertThat(Generations.getGeneration(getFenceEpoch())).isZero();
+  }
+
   @Test
   void findsRestoreAfterNewWritesHavePassedTheLostOnes() {
     // The other worker remembers a lost history position, so the shards refuse its writes.
