@@ -51,6 +51,16 @@ cases of `PostgresQueueRestoreTest` fail. These alternatives were reasoned, not 
 | Use `insertion_index` as the sequence | It needs no lock, but the watermark needs a bound on uncommitted indexes, and 0.1.0's sequences overlap them |
 | Make such messages dead letters | A restart during a leader change counts as a restore, and would stop the whole backlog |
 
+A message of 0.1.0 has no sequence, and nothing links it to a lost delivery. Only those become dead letters, each when it is due.
+
+**A crash starts a generation.** A snapshot from after the last heartbeat has the same files as a crash at that time, so its revisions and
+outbox sequences repeated, and later follow-ups would vanish as duplicates. Only a clean stop now keeps the generation: a later run serves only after
+a heartbeat, so a copy from that stop is exact or is found. The reset time of `pg_stat_bgwriter` tells the two apart. The cache is kept,
+because later writes have higher revisions and so keep P5, and a cold cache after each crash could overload the database.
+
+**A failover keeps the cache only if every standby was synchronous.** `synchronous_standby_names` alone also passed the promotion of an asynchronous
+standby beside a synchronous one.
+
 ## Cost
 
 Each transaction reads one more row, which was not measured. A server that restarts while no coordinator runs serves nothing until one does. Letting
@@ -58,7 +68,7 @@ applications vouch for it was rejected: an idle or new process knows nothing of 
 
 ## Not covered
 
-- A snapshot from after the last heartbeat: less than a second of writes, or more if the leader alone was cut off from the server.
+- After a snapshot from after the last heartbeat, the cache can hold lost rows: less than a second of writes, or more if the leader alone was cut off from the server.
 - An asynchronous old primary that a new leader reaches before the new generation is committed. The new primary has then accepted no write.
-- A message that 0.1.0 enqueued and that had no delivery in the backup of a queue that is restored without its table.
+- A message that 0.1.0 enqueued and that had no delivery in such a snapshot of a queue that is restored without its table.
 - The throughput of enqueues that assign sequences was not measured.

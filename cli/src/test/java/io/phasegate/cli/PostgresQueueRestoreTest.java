@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -90,6 +91,30 @@ class PostgresQueueRestoreTest {
     assertThat(cluster.executeSql("TABLE phasegate.rows_payments")).hasSize(1);
     queue.enqueue(new Payment(2)).getOrThrow();
     consumeAllMessages(this::insertPaymentRow);
+    assertThat(cluster.executeSql("TABLE phasegate.rows_payments")).hasSize(2);
+  }
+
+  @Test
+  void deadLettersMessageOfFirstReleaseThatALostDeliveryMayHaveHandled() throws Exception {
+    queue.enqueue(new Payment(1)).getOrThrow();
+    queue.enqueue(new Payment(2), Duration.ofDays(1)).getOrThrow();
+    // Release 0.1.0 leaves the sequence to the first delivery.
+    queryQueue("UPDATE phasegate.messages SET sequence = NULL");
+    waitForHeartbeat();
+    Path backup = queueServer.createBackup(directory);
+    String noneIsDue =
+        "NOT EXISTS (SELECT FROM phasegate.messages WHERE ready_at < now() + interval '1 hour')";
+    consumeUntil(noneIsDue, ConsumerOptions.DEFAULT, this::insertPaymentRow);
+    waitForHeartbeat();
+
+    queueServer.restoreBackup(backup);
+    consumeUntil(noneIsDue, ConsumerOptions.DEFAULT, this::insertPaymentRow);
+
+    assertThat(cluster.executeSql("TABLE phasegate.rows_payments")).hasSize(1);
+    assertThat(cluster.nodes.runSuccessfully("dead-letters list payments jobs"))
+        .containsOnlyOnce("the queue was restored without its table");
+    cluster.nodes.runSuccessfully("dead-letters replay payments jobs --all");
+    consumeUntil(noneIsDue, ConsumerOptions.DEFAULT, this::insertPaymentRow);
     assertThat(cluster.executeSql("TABLE phasegate.rows_payments")).hasSize(2);
   }
 

@@ -193,6 +193,7 @@ class PostgresRecoveryTest {
     try (Phasegate client = connectClient()) {
       writeAndCacheRow(client, "first");
       waitForHeartbeat();
+      cluster.server.stopCleanly();
       cluster.server.restart();
       assertThat(client.getTable(ACCOUNTS).get("a").getOrThrow()).contains(new Account("first"));
       client.getTable(ACCOUNTS).put("a", new Account("second")).getOrThrow();
@@ -221,6 +222,22 @@ class PostgresRecoveryTest {
                   "SELECT recovery_id FROM phasegate.heartbeats WHERE store = 'TABLE'"))
           .containsExactly(Long.toString(client.getState().getRecoveryIdsOrThrow("TABLE")));
       assertThat(client.getState().getCacheSuspended()).isFalse();
+      assertThat(client.getState().getCacheKeyEpoch()).isZero();
+    }
+  }
+
+  @Test
+  void keepsCacheAndRepeatsNoCounterAfterCrash() throws Exception {
+    try (Phasegate client = connectClient()) {
+      writeAndCacheRow(client, "first");
+      waitForHeartbeat();
+
+      cluster.server.restart();
+
+      assertThat(client.getTable(ACCOUNTS).get("a").getOrThrow()).contains(new Account("first"));
+      assertThat(writeAndCacheRow(client, "second"))
+          .isGreaterThan(Generations.getSequenceFloor(Generations.getFirstEpoch(1)));
+      handleMessage(client, "after");
       assertThat(client.getState().getCacheKeyEpoch()).isZero();
     }
   }

@@ -30,7 +30,8 @@ final class DatabaseRecovery {
   /** After a longer interval without a poll, another leader may have committed heartbeats. */
   private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(5);
 
-  private record Snapshot(Heartbeat stored, ServerRun currentRun, FleetState fence) {}
+  private record Snapshot(
+      Heartbeat stored, ServerRun currentRun, FleetState fence, boolean followsCleanStop) {}
 
   private final StoreKind kind;
   private final Environment environment;
@@ -83,7 +84,10 @@ final class DatabaseRecovery {
         snapshot
             .stored()
             .createSuccessor(
-                snapshot.currentRun(), previousHeartbeat, environment.nextRandomLong() | 1);
+                snapshot.currentRun(),
+                snapshot.followsCleanStop(),
+                previousHeartbeat,
+                environment.nextRandomLong() | 1);
     addUnchangedCondition(pipeline, snapshot.stored(), snapshot.currentRun());
     pipeline.addStatement(
         Sql.of(
@@ -130,6 +134,11 @@ final class DatabaseRecovery {
       long sequenceFloor = Generations.getSequenceFloor(request.getFence().getEpoch());
       pipeline.addStatement(
           Sql.of("SELECT phasegate.raise_counters($1, $2)", kind.name(), sequenceFloor));
+      if (kind == StoreKind.QUEUE
+          && snapshot.stored().suspension() == Heartbeat.Suspension.DATA_LOSS) {
+        Producers.exhaustUnsequencedMessages(pipeline, request.getFence());
+        addUnchangedCondition(pipeline, snapshot.stored(), snapshot.currentRun());
+      }
       pipeline.addStatement(
           Sql.of(
               """
@@ -160,6 +169,7 @@ final class DatabaseRecovery {
   private Snapshot loadCheckedSnapshot(Pipeline pipeline) throws SQLException {
     long minEpoch = storedEpoch.get();
     Heartbeat previous = previousHeartbeat;
+    // Crash recovery resets the statistics, and a clean stop saves them.
     Sql query =
         Sql.of(
             """
@@ -167,7 +177,9 @@ final class DatabaseRecovery {
               phasegate.get_run_id(),
               (SELECT system_identifier FROM pg_control_system()) || '/' || phasegate.get_copy_id(),
               left(pg_walfile_name(pg_current_wal_lsn()), 8),
-              current_setting('synchronous_standby_names') <> '', state
+              current_setting('synchronous_standby_names') <> ''
+                AND NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IS DISTINCT FROM 'sync'),
+              state, (SELECT stats_reset < pg_postmaster_start_time() FROM pg_stat_bgwriter)
             FROM phasegate.heartbeats JOIN phasegate.control USING (store) WHERE store = $1
             """,
             kind.name());
@@ -211,7 +223,8 @@ final class DatabaseRecovery {
             Heartbeat.Suspension.valueOf(row.getString(2)),
             row.getLong(3)),
         readRun(row, 8),
-        ResultColumns.readMessage(row, 12, ShardControlState.parser()).getFence());
+        ResultColumns.readMessage(row, 12, ShardControlState.parser()).getFence(),
+        row.getBoolean(13));
   }
 
   private static ServerRun readRun(ResultSet row, int firstIndex) throws SQLException {

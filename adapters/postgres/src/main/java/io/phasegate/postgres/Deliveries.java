@@ -35,11 +35,12 @@ final class Deliveries {
           greatest(delivery_count, (SELECT delivery_count_floor FROM phasegate.heartbeats
             WHERE store = 'QUEUE' AND sequence < sequence_floor)) AS earlier_delivery_count,
           delivery_count = 0 AS is_first_delivery,
-          unsettled_delivery_count >= CASE WHEN attempt_count + 1 < $4 THEN 2 ELSE 1 END AS suspect
+          unsettled_delivery_count >= CASE WHEN attempt_count < $4 - 1 THEN 2 ELSE 1 END AS suspect
         FROM phasegate.messages WHERE $1 AND ready_at <= now() AND $2
         ORDER BY ready_at, insertion_index LIMIT $3 FOR UPDATE SKIP LOCKED),
       dead_letters AS (
-        UPDATE phasegate.messages t SET ready_at = NULL, lease = NULL, reason = $5 FROM ready r
+        UPDATE phasegate.messages t SET ready_at = NULL, lease = NULL, reason = coalesce(reason, $5)
+        FROM ready r
         WHERE r.exhausted AND r.version_requirement IS NULL
           AND (t.producer_id, t.producer_sequence) = (r.producer_id, r.producer_sequence)),
       unreadable AS (

@@ -11,7 +11,10 @@ record Heartbeat(long count, ServerRun run, Suspension suspension, long recovery
   /** Why a store waits for a new generation. */
   enum Suspension {
     NONE,
-    /** No acknowledged write is lost, but the old primary may still answer reads. */
+    /**
+     * The server has every heartbeat. But an old primary may still answer reads, or the server may
+     * have started from a snapshot that followed the last heartbeat.
+     */
     FAILOVER,
     DATA_LOSS
   }
@@ -34,11 +37,15 @@ record Heartbeat(long count, ServerRun run, Suspension suspension, long recovery
    *
    * @param previous the last heartbeat that the caller committed; null if it cannot exclude a later
    *     one, which makes every restart count as a restore
+   * @param followsCleanStop whether {@code currentRun} began without crash recovery
    */
   Heartbeat createSuccessor(
-      ServerRun currentRun, @Nullable Heartbeat previous, long newRecoveryId) {
+      ServerRun currentRun,
+      boolean followsCleanStop,
+      @Nullable Heartbeat previous,
+      long newRecoveryId) {
     long nextCount = Math.max(count, previous == null ? 0 : previous.count) + 1;
-    Suspension cause = findSuspensionCause(currentRun, previous);
+    Suspension cause = findSuspensionCause(currentRun, followsCleanStop, previous);
     if (cause == Suspension.NONE) {
       return new Heartbeat(nextCount, currentRun, suspension, recoveryId);
     }
@@ -49,7 +56,8 @@ record Heartbeat(long count, ServerRun run, Suspension suspension, long recovery
         newRecoveryId);
   }
 
-  private Suspension findSuspensionCause(ServerRun currentRun, @Nullable Heartbeat previous) {
+  private Suspension findSuspensionCause(
+      ServerRun currentRun, boolean followsCleanStop, @Nullable Heartbeat previous) {
     if (previous != null && count < previous.count) {
       return Suspension.DATA_LOSS;
     }
@@ -62,7 +70,8 @@ record Heartbeat(long count, ServerRun run, Suspension suspension, long recovery
       return Suspension.DATA_LOSS;
     }
     if (run.timeline().equals(currentRun.timeline())) {
-      return Suspension.NONE;
+      // A snapshot of a running server has the same files as a crash at that time.
+      return followsCleanStop ? Suspension.NONE : Suspension.FAILOVER;
     }
     return run.synchronous() ? Suspension.FAILOVER : Suspension.DATA_LOSS;
   }

@@ -115,6 +115,42 @@ final class Producers {
     return Empty.getDefaultInstance();
   }
 
+  /**
+   * Makes each message without a sequence a dead letter at its due time, if the inbox is outside
+   * this restored database. Release 0.1.0 enqueued it, and a lost delivery may have committed its
+   * steps under a sequence that nothing links to it.
+   */
+  static void exhaustUnsequencedMessages(Pipeline pipeline, FleetState fence) throws SQLException {
+    Sql update =
+        Sql.of(
+            """
+        WITH batch AS (
+          SELECT *, row_number() OVER (PARTITION BY format, queue) AS sequence_offset FROM (
+            SELECT producer_id, producer_sequence, format, queue FROM phasegate.messages
+            WHERE sequence IS NULL AND $1
+              AND NOT EXISTS (SELECT FROM phasegate.control WHERE store = 'TABLE' AND drained_fence <> '')
+            LIMIT 50000) unsequenced),
+        counters AS (
+          UPDATE phasegate.partitions p SET last_sequence = last_sequence + message_count
+          FROM (SELECT format, queue, count(*) AS message_count FROM batch GROUP BY 1, 2) counted
+          WHERE (p.format, p.queue) = (counted.format, counted.queue)
+          RETURNING p.format, p.queue, last_sequence - message_count AS previous_sequence),
+        exhausted AS (
+          UPDATE phasegate.messages t
+          SET sequence = previous_sequence + sequence_offset, attempt_count = $2, reason = $3
+          FROM batch JOIN counters USING (format, queue)
+          WHERE (t.producer_id, t.producer_sequence) = (batch.producer_id, batch.producer_sequence))
+        SELECT EXISTS (TABLE batch)
+        """,
+            ClusterLayouts.containsStore(fence.getCluster().getLayoutMap(), StoreKind.TABLE),
+            Integer.MAX_VALUE,
+            "the queue was restored without its table, and release 0.1.0 enqueued this message; replay it only if its steps have not run");
+    boolean hasMore = true;
+    while (hasMore) {
+      hasMore = pipeline.commitQuery(update, row -> row.getBoolean(1)).get(0);
+    }
+  }
+
   /** The coordinator's heartbeats show whether the table store shares this database. */
   private static Sql createExternalInboxCondition(FleetState fence) {
     return Sql.of(

@@ -59,6 +59,44 @@ class DatabaseRecoveryTest extends TableFixture {
   }
 
   @Test
+  void repeatsNoRevisionAfterRestoreOfBackupThatHasLastHeartbeat() throws Exception {
+    raiseFence(1, 1, 1);
+    pollStore(getStore());
+    Path backup = POSTGRES.database.server.createBackup(directory);
+    long lostRevision = commitRow(1);
+
+    POSTGRES.database.server.restoreBackup(backup);
+    RecoveryState state = pollStore(getStore());
+
+    assertThat(state.getSuspended()).isTrue();
+    resumeStore(getStore(), state);
+    assertThat(commitRow(NEXT_EPOCH))
+        .isGreaterThan(Math.max(lostRevision, Generations.getSequenceFloor(NEXT_EPOCH)));
+  }
+
+  @Test
+  void expectsNoIntactFailoverWhileOneStandbyIsAsynchronous() throws Exception {
+    raiseFence(1, 1, 1);
+    PostgresServer first =
+        POSTGRES.database.server.startStandby(directory, List.of("cluster_name=near"));
+    PostgresServer second = POSTGRES.database.server.startStandby(directory, List.of());
+    try (first;
+        second) {
+      executeSql("ALTER SYSTEM SET synchronous_standby_names = 'near'");
+      executeSql("SELECT pg_reload_conf()");
+      TestDatabase.waitUntil(
+          () -> executeSql("SELECT sync_state FROM pg_stat_replication").contains("sync"));
+      assertThat(pollSynchronous()).isFalse();
+
+      second.close();
+      TestDatabase.waitUntil(this::pollSynchronous);
+    } finally {
+      executeSql("ALTER SYSTEM RESET synchronous_standby_names");
+      executeSql("SELECT pg_reload_conf()");
+    }
+  }
+
+  @Test
   void shutsOutOldPrimaryAfterPromotion() throws Exception {
     raiseFence(1, 1, 1);
     pollStore(getStore());
@@ -167,6 +205,17 @@ class DatabaseRecoveryTest extends TableFixture {
       assertThat(paused.isValid(10)).isFalse();
     }
     assertThat(getRow(epoch + 2, "a").hasEnvelope()).isFalse();
+  }
+
+  private long commitRow(long epoch) {
+    return awaitResult(
+            getStore().commit(createCommit(getStore(), epoch, createPut("a", OLD_RECORD)).build()))
+        .getRevision();
+  }
+
+  private boolean pollSynchronous() throws Exception {
+    pollStore(getStore());
+    return executeSql("SELECT synchronous FROM phasegate.heartbeats").contains("t");
   }
 
   private static RecoveryState pollStore(FencedStore store) throws Exception {

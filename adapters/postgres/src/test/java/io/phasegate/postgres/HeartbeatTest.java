@@ -39,7 +39,11 @@ class HeartbeatTest {
 
     Heartbeat next =
         new Heartbeat(storedCount, firstRun, Suspension.NONE, 0)
-            .createSuccessor(new ServerRun(runId, databaseId, timeline, false), previous, 5);
+            .createSuccessor(
+                new ServerRun(runId, databaseId, timeline, false),
+                /* followsCleanStop= */ true,
+                previous,
+                5);
 
     assertThat(next.suspension()).isEqualTo(expected);
     assertThat(next.recoveryId()).isEqualTo(expected == Suspension.NONE ? 0 : 5);
@@ -50,7 +54,12 @@ class HeartbeatTest {
   void keepsDataLossThroughLaterFailover() {
     Heartbeat stored = new Heartbeat(7, FIRST_RUN, Suspension.DATA_LOSS, 3);
 
-    assertThat(stored.createSuccessor(new ServerRun("second", "original", "2", true), stored, 5))
+    assertThat(
+            stored.createSuccessor(
+                new ServerRun("second", "original", "2", true),
+                /* followsCleanStop= */ false,
+                stored,
+                5))
         .extracting(Heartbeat::suspension, Heartbeat::recoveryId)
         .containsExactly(Suspension.DATA_LOSS, 5L);
   }

@@ -108,9 +108,14 @@ public final class PostgresServer implements StoreServer {
     restart();
   }
 
+  /** Stops the server with a checkpoint, so that its next start needs no crash recovery. */
+  public void stopCleanly() throws IOException {
+    installation.runProgram("pg_ctl", dataDirectory, "--mode=fast", "stop");
+  }
+
   /** Restarts this server as a standby without a primary. */
   public void restartAsStandby() throws IOException, InterruptedException {
-    installation.runProgram("pg_ctl", dataDirectory, "--mode=fast", "stop");
+    stopCleanly();
     Files.createFile(dataDirectory.resolve("standby.signal"));
     restart();
   }
