@@ -45,7 +45,17 @@ merge after an arbitrary edit, so the rule no longer tries to.
 The trace costs up to three more converter calls for a record with a split text, and one for each list with hidden fields.
 A residual with dependencies is exempt from the store's carry-over in a put without a read, which costs that put a conflict and a read.
 
+## Null sources
+
+A review found that this rule kept the birth date 19800517 after old code had cleared the year 1980. It also refuted that no read returns
+such bytes: after old code cleared an address and later stored another, the merge gave it the erased street.
+
+So a write now clears each candidate source of its record, and runs `up` and the merge. If both leave null, the residual names that source.
+Old code removes the fields when the source is null and each of its texts occurs less often than before, which excludes a move. It
+renews those counts in each write, and they are keyed by hashes, so the residual holds no copy of a shared text. The sources have
+their own field, because an earlier build would take them for list dependencies. A candidate costs one conversion, and a merge if it passes. The time was not measured.
+
 ## Not covered
 
-Further digits of a number and the hidden fields of an object that is set to null, both of which the inference removed; merge
+Further digits of a number that is overwritten, such as by 0, which no rule can tell from an edit; null sources within a list or map; merge
 functions; renamed lists; and a residual that is two versions above the writer's. They stay until a merge or a purge.

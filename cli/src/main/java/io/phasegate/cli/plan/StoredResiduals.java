@@ -180,10 +180,14 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
                 .toList();
         if (!kept.isEmpty()) {
           ResidualData.Builder remaining = data.toBuilder().clearFields().clearDependencies();
-          remaining.addAllFields(kept).addAllDependencies(dependencies);
+          remaining.addAllFields(kept).addAllDependencies(dependencies).clearNullableSources();
+          data.getNullableSourcesList().stream()
+              .filter(source -> !fields.contains(getFieldName(source.getPathList())))
+              .forEach(remaining::addNullableSources);
           purged.addResiduals(
               residual.toBuilder()
-                  .setHasDependencies(!dependencies.isEmpty())
+                  .setHasDependencies(
+                      !dependencies.isEmpty() || remaining.getNullableSourcesCount() > 0)
                   .setData(remaining.build().toByteString()));
         }
       }

@@ -1,6 +1,7 @@
 package io.phasegate.core.format;
 
 import com.google.protobuf.Message;
+import io.phasegate.protocol.NullableSource;
 import io.phasegate.protocol.ResidualData;
 import io.phasegate.protocol.ResidualField;
 import java.io.IOException;
@@ -20,6 +21,20 @@ record Conversion(
 
   Conversion reverse() {
     return new Conversion(target, source, backward, forward);
+  }
+
+  /**
+   * Returns this conversion for many small trial values. The repetitions of a large earlier
+   * conversion would make those take quadratic time.
+   */
+  Conversion withoutReplays() {
+    return new Conversion(source, target, removeReplays(forward), removeReplays(backward));
+  }
+
+  private static Converter<Object, Object> removeReplays(Converter<Object, Object> converter) {
+    return converter.function instanceof CheckedFunction checked
+        ? Converter.of(checked::applyTwice)
+        : converter;
   }
 
   boolean isUpward() {
@@ -124,15 +139,18 @@ record Conversion(
           sourceValue,
           fields.isEmpty() ? roundTripped : reverse().restoreAllFields(roundTripped, fields));
     }
-    return fields.isEmpty()
-        ? ResidualData.getDefaultInstance()
-        : ResidualData.newBuilder()
+    if (fields.isEmpty()) {
+      return ResidualData.getDefaultInstance();
+    }
+    Loss loss = new Loss(sourceValue, targetValue, roundTripped, fields);
+    ResidualData data =
+        ResidualData.newBuilder()
             .setEncodingVersion(Residuals.ENCODING_VERSION)
             .addAllFields(fields)
-            .addAllDependencies(
-                SourceDependencies.findDependencies(
-                    this, new Loss(sourceValue, targetValue, roundTripped, fields)))
+            .addAllDependencies(SourceDependencies.findDependencies(this, loss))
             .build();
+    List<NullableSource> sources = NullableSources.findSources(this, loss, data);
+    return sources.isEmpty() ? data : data.toBuilder().addAllNullableSources(sources).build();
   }
 
   /**

@@ -46,7 +46,7 @@ final class ElementFilter {
     if (elements.size() <= MAX_UNFILTERED_ELEMENTS) {
       return fields;
     }
-    ElementFilter filter = new ElementFilter(conversion);
+    ElementFilter filter = new ElementFilter(conversion.withoutReplays());
     filter.testHalves(converted, List.copyOf(elements.values()));
     return fields.stream().filter(field -> !filter.discarded.contains(field)).toList();
   }

@@ -100,7 +100,9 @@ final class Residuals {
       if (residual.getHasDependencies() && residual.getConvertedVersion() == newest.number()) {
         ResidualData data =
             SourceDependencies.removeErasedFields(
-                parseData(residual), ValueTexts.listTexts(newest.shape(), written));
+                NullableSources.removeErasedFields(
+                    parseData(residual), new ValueNode(newest.shape(), written)),
+                ValueTexts.listTexts(newest.shape(), written));
         if (data.getFieldsCount() == 0) {
           residuals.remove(index);
         } else {
@@ -108,11 +110,15 @@ final class Residuals {
               index,
               residual.toBuilder()
                   .setData(data.toByteString())
-                  .setHasDependencies(data.getDependenciesCount() > 0)
+                  .setHasDependencies(hasDependencies(data))
                   .build());
         }
       }
     }
+  }
+
+  private static boolean hasDependencies(ResidualData data) {
+    return data.getDependenciesCount() > 0 || data.getNullableSourcesCount() > 0;
   }
 
   boolean isLive(Version version) {
@@ -126,7 +132,7 @@ final class Residuals {
           Residual.newBuilder()
               .setVersion(conversion.source().number())
               .setConvertedVersion(conversion.target().number())
-              .setHasDependencies(data.getDependenciesCount() > 0)
+              .setHasDependencies(hasDependencies(data))
               .setData(data.toByteString())
               .build());
       residuals.sort(Comparator.comparingInt(Residual::getVersion));

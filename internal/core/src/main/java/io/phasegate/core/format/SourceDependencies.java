@@ -107,7 +107,7 @@ final class SourceDependencies {
         .toList();
   }
 
-  private static boolean isWithin(ResidualField field, List<String> path) {
+  static boolean isWithin(ResidualField field, List<String> path) {
     return field.getPathCount() >= path.size()
         && field.getPathList().subList(0, path.size()).equals(path);
   }

@@ -84,15 +84,45 @@ class ErasureTest {
   }
 
   @Test
-  void leavesRefinementAndHiddenFieldsOfObjectToTheMerge() {
+  void removesRefinementAndHiddenFieldsOfNullSource() {
     OldPerson erased = new OldPerson(OLD.name(), null, null, OLD.friends());
-    checkErasure(erased);
+    checkErasure(erased, "19800517", "Kaigata");
+    checkErasure(new OldPerson(OLD.name(), null, OLD.address(), OLD.friends()), "19800517");
+    checkErasure(new OldPerson(OLD.name(), OLD.birthYear(), null, OLD.friends()), "Kaigata");
 
     Envelope converted =
         PEOPLE.newBuild().convert(PEOPLE.writeThenEdit(PERSON, erased), States.SWITCHED);
 
     assertThat(converted.toByteString().toString(StandardCharsets.ISO_8859_1))
         .doesNotContain("19800517", "Kaigata");
+  }
+
+  @Test
+  void givesNoHiddenFieldOfAnErasedObjectToItsSuccessor() {
+    Envelope stored = PEOPLE.newBuild().encode(PERSON, States.ONLY_V1, null);
+    for (Address address : Arrays.asList(new Address("Bergen"), null, new Address("Paris"))) {
+      OldPerson edited = new OldPerson(OLD.name(), OLD.birthYear(), address, OLD.friends());
+      stored = PEOPLE.oldBuild().encode(edited, States.ONLY_V1, stored);
+    }
+
+    assertThat(PEOPLE.newBuild().decode(stored).address()).isEqualTo(new FullAddress("Paris", ""));
+  }
+
+  @Test
+  void keepsRefinementThatTheMergeKeepsBesideANullSource() {
+    record OldLimit(Long seconds) {}
+    record Limit(boolean unlimited, Long millis) {}
+    assertThat(
+            Upgrade.of(
+                    OldLimit.class,
+                    Limit.class,
+                    old ->
+                        old.seconds() == null
+                            ? new Limit(true, null)
+                            : new Limit(false, old.seconds() * 1000),
+                    value -> new OldLimit(value.unlimited() ? null : value.millis() / 1000))
+                .readAfterEdit(new Limit(false, 1500L), new OldLimit(null)))
+        .isEqualTo(new Limit(true, 1500L));
   }
 
   @Test
@@ -374,6 +404,17 @@ class ErasureTest {
                 new Tenant(new FullAddress("Oslo", "Kaigata"), false),
                 new OldTenant(null, new Address("Oslo"))))
         .isEqualTo(new Tenant(new FullAddress("Oslo", "Kaigata"), true));
+
+    Envelope stored =
+        upgrade.writeThenEdit(
+            new Tenant(new FullAddress("Oslo", "Kaigata"), false),
+            new OldTenant(new Address("Bergen"), null));
+    for (String city : List.of("Bergen", "Molde")) {
+      stored =
+          upgrade.oldBuild().encode(new OldTenant(null, new Address(city)), States.ONLY_V1, stored);
+    }
+    assertThat(upgrade.newBuild().decode(stored))
+        .isEqualTo(new Tenant(new FullAddress("Molde", "Kaigata"), true));
   }
 
   @Test

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -196,7 +195,6 @@ class ShapeMergeTest {
   void mergesManyConflictingElementsInLessThanQuadraticTime() {
     int itemCount = 1000;
     AtomicLong convertedCount = new AtomicLong();
-    AtomicReference<Cart> lastArgument = new AtomicReference<>();
     Upgrade<OldCart, Cart> upgrade =
         Upgrade.of(
             JsonCodec.of(OldCart.class),
@@ -207,12 +205,7 @@ class ShapeMergeTest {
                         .map(item -> new Item(item.sku(), item.quantity() * 10, ""))
                         .toList()),
             value -> {
-              // The purity check calls the function twice for each conversion of the merge.
-              if (lastArgument.compareAndSet(value, null)) {
-                convertedCount.addAndGet(value.items().size());
-              } else {
-                lastArgument.set(value);
-              }
+              convertedCount.addAndGet(value.items().size());
               return new OldCart(
                   value.items().stream()
                       .map(item -> new ItemV1(item.sku(), item.quantity() / 10))
@@ -233,9 +226,10 @@ class ShapeMergeTest {
             IntStream.range(0, itemCount)
                 .mapToObj(index -> new Item("sku" + index, index % 2 == 0 ? 5 : 10, "note"))
                 .toList());
+    // The purity check calls the function twice for each of at most 50 conversions.
     assertThat(convertedCount)
         .hasValueGreaterThanOrEqualTo(itemCount)
-        .hasValueLessThan(50L * itemCount);
+        .hasValueLessThan(2 * 50L * itemCount);
   }
 
   @Test
