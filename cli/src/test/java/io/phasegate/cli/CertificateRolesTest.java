@@ -8,6 +8,7 @@ import com.google.protobuf.MessageLite;
 import io.phasegate.consensus.RaftMethods;
 import io.phasegate.consensus.protocol.PeerMessage;
 import io.phasegate.consensus.protocol.TrustDiskRequest;
+import io.phasegate.core.store.Generations;
 import io.phasegate.harness.servers.FreePorts;
 import io.phasegate.membership.AdminMethods;
 import io.phasegate.membership.SessionMethods;
@@ -71,7 +72,7 @@ class CertificateRolesTest {
     assertThat(getFenceEpoch(nodeId)).isLessThan(epoch);
 
     callNode(Role.COORDINATOR, nodeId, StoreMethods.RAISE_FENCE, request);
-    assertThat(getFenceEpoch(nodeId)).isGreaterThanOrEqualTo(epoch);
+    assertThat(getFenceEpoch(nodeId)).isBetween(epoch, epoch + Generations.getFirstEpoch(10));
   }
 
   @ParameterizedTest

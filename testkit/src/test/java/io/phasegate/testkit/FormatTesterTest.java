@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,6 +71,23 @@ class FormatTesterTest {
 
     assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, build))
         .hasMessageContaining("field=fax");
+  }
+
+  @Test
+  void rejectsConverterWithRandomResultOrModifiedArgument(FormatTester tester) {
+    Converter<UserV1, UserV2> randomUp =
+        Converter.of(user -> new UserV2(UUID.randomUUID().toString(), List.of()));
+    Converter<UserV2, UserV1> modifyingDown =
+        Converter.of(
+            user -> {
+              user.tags().add("seen");
+              return new UserV1(user.displayName(), 0);
+            });
+
+    assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, createNewBuild(randomUp, DOWN)))
+        .hasMessageContaining("field=displayName");
+    assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, createNewBuild(UP, modifyingDown)))
+        .hasMessageContaining("field=tags");
   }
 
   @Test

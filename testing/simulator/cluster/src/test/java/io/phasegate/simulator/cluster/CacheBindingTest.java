@@ -45,6 +45,32 @@ class CacheBindingTest extends AccountFixture {
   }
 
   @Test
+  void derivedEntryOfOldBuildGivesNoPlaceholderAfterContract() {
+    Application<AccountV1> old = startCachingApplication("old", OLD_BUILD);
+    ReadThroughCache<AccountV1> oldCache =
+        old.client.getReadThroughCache(
+            OLD_BUILD, OLD_BUILD, "row:", row -> new AccountV1(row.balance(), "fax"));
+    old.put("key", new AccountV1(1, "")).getOrThrow();
+    assertLookup(oldCache, new AccountV1(1, "fax"), /* expectsHit= */ false);
+    assertLookup(oldCache, new AccountV1(1, "fax"), /* expectsHit= */ true);
+    old.stop();
+    Application<AccountV2> dual = startApplication("dual", DUAL_BUILD);
+    cluster.startChange(FORMAT, 2);
+    cluster.contractChange(FORMAT);
+    cluster.runUntilPhase(FORMAT, Phase.STABLE);
+    dual.stop();
+
+    ReadThroughCache<AccountV2> newCache =
+        startCachingApplication("new", NEW_BUILD)
+            .client
+            .getReadThroughCache(
+                NEW_BUILD, NEW_BUILD, "row:", row -> new AccountV2(row.balance(), "email"));
+
+    assertLookup(newCache, new AccountV2(1, "email"), /* expectsHit= */ false);
+    assertLookup(newCache, new AccountV2(1, "email"), /* expectsHit= */ true);
+  }
+
+  @Test
   void replaysInvalidationOfCrashedWriterWithoutCoordinator() {
     ReadThroughCache<AccountV1> cache =
         startCachingApplication("reader", OLD_BUILD).client.getReadThroughCache(OLD_BUILD, "row:");
