@@ -165,6 +165,12 @@ final class StatusText {
     if (stagedCount > 0) {
       lines.add("staged: %,d of v%d".formatted(stagedCount, recordCounts.firstKey()));
     }
+    int lowDiskShardCount = status.getBackfill().getLowDiskShardCount();
+    if (lowDiskShardCount > 0) {
+      lines.add(
+          "not staged: %d shards lack disk space for a copy, and convert in place"
+              .formatted(lowDiskShardCount));
+    }
     Change change = status.getChange();
     if (change.getPhase() == Phase.MIGRATING || change.getPhase() == Phase.ROLLING_BACK) {
       Map<Integer, Long> remainingCounts =

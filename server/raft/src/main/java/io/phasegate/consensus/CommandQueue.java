@@ -1,6 +1,7 @@
 package io.phasegate.consensus;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.consensus.protocol.Attachment;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.rpc.Priority;
@@ -25,7 +26,15 @@ final class CommandQueue<R> {
 
   /** A command whose bytes count as pending until it is completed or failed, exactly once. */
   record Proposal<R>(
-      ByteString command, Priority priority, CompletableFuture<R> result, PendingBytes limit) {
+      ByteString command,
+      List<Attachment> attachments,
+      Priority priority,
+      CompletableFuture<R> result,
+      PendingBytes limit) {
+    int countBytes() {
+      return command.size() + attachments.stream().mapToInt(Attachment::getLength).sum();
+    }
+
     void complete(R value) {
       limit.releaseBytes(priority, getHeapBytes(command));
       result.complete(value);
@@ -50,12 +59,13 @@ final class CommandQueue<R> {
   }
 
   /** Queues {@code command}, or throws LIMIT_EXCEEDED or OVERLOADED. */
-  CompletableFuture<R> addCommand(ByteString command, Priority priority) {
+  CompletableFuture<R> addCommand(
+      ByteString command, List<Attachment> attachments, Priority priority) {
     Limits.checkSize("commandBytes", command.size(), MAX_COMMAND_BYTES);
     boolean deferrable = host.commandOverlap().recordArrival(!host.pendingBytes().isEmpty());
     pendingBytes.reserveBytes(priority, getHeapBytes(command));
     CompletableFuture<R> result = new CompletableFuture<>();
-    Proposal<R> proposal = new Proposal<>(command, priority, result, pendingBytes);
+    Proposal<R> proposal = new Proposal<>(command, attachments, priority, result, pendingBytes);
     synchronized (this) {
       Queue<Proposal<R>> queue = queues.computeIfAbsent(priority, key -> new ArrayDeque<>());
       queue.add(proposal);

@@ -1,11 +1,11 @@
 package io.phasegate.consensus;
 
-import com.google.protobuf.ByteString;
 import io.microraft.QueryPolicy;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.model.message.RaftMessage;
+import io.phasegate.consensus.protocol.Entry;
 import io.phasegate.consensus.protocol.PeerMessage;
 import java.time.Duration;
 import java.time.Instant;
@@ -115,8 +115,8 @@ final class Engine {
   }
 
   /** Appends an entry, which is committed unless this leader's term ends. */
-  void appendEntry(List<ByteString> commands) {
-    reportRefusal(node.replicate(new EngineModel.Operation(commands)));
+  void appendEntry(Entry contents) {
+    reportRefusal(node.replicate(new EngineModel.Operation(contents)));
   }
 
   /** Runs {@code task} if a quorum confirms, after this call, that this replica is the leader. */
@@ -206,7 +206,7 @@ final class Engine {
 
     @Override
     public Object getNewTermOperation() {
-      return new EngineModel.Operation(List.of());
+      return new EngineModel.Operation(Entry.getDefaultInstance());
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.phasegate.consensus;
 
-import com.google.protobuf.ByteString;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.impl.DefaultRaftModelFactory;
@@ -40,15 +39,15 @@ final class EngineModel {
 
   /** Carries commands to {@link EngineStore}, which takes them out of MicroRaft's on-heap log. */
   static final class Operation {
-    private List<ByteString> commands;
+    private Entry contents;
 
-    Operation(List<ByteString> commands) {
-      this.commands = commands;
+    Operation(Entry contents) {
+      this.contents = contents;
     }
 
-    List<ByteString> takeCommands() {
-      List<ByteString> taken = commands;
-      commands = List.of();
+    Entry takeContents() {
+      Entry taken = contents;
+      contents = Entry.getDefaultInstance();
       return taken;
     }
   }
@@ -90,7 +89,8 @@ final class EngineModel {
             .setGroupMembersView(members)
             .build(),
         LongStream.rangeClosed(log.getCommitIndex() + 1, log.getLastIndex())
-            .mapToObj(index -> createLogEntry(index, log.getTerm(index), List.of()))
+            .mapToObj(
+                index -> createLogEntry(index, log.getTerm(index), Entry.getDefaultInstance()))
             .toList());
   }
 
@@ -206,7 +206,7 @@ final class EngineModel {
       AppendRequest request) {
     List<LogEntry> entries = new ArrayList<>(request.getEntriesCount());
     for (Entry entry : request.getEntriesList()) {
-      entries.add(createLogEntry(entry.getIndex(), entry.getTerm(), entry.getCommandsList()));
+      entries.add(createLogEntry(entry.getIndex(), entry.getTerm(), entry));
     }
     return FACTORY
         .createAppendEntriesRequestBuilder()
@@ -227,12 +227,12 @@ final class EngineModel {
         .setFlowControlSequenceNumber(response.getSequenceNumber());
   }
 
-  private static LogEntry createLogEntry(long index, int term, List<ByteString> commands) {
+  private static LogEntry createLogEntry(long index, int term, Entry contents) {
     return FACTORY
         .createLogEntryBuilder()
         .setIndex(index)
         .setTerm(term)
-        .setOperation(new Operation(commands))
+        .setOperation(new Operation(contents))
         .build();
   }
 

@@ -7,7 +7,6 @@ import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import io.phasegate.consensus.log.GroupLog;
-import io.phasegate.consensus.protocol.Entry;
 import java.util.List;
 
 /**
@@ -37,11 +36,11 @@ final class EngineStore implements RaftStore {
   public void persistLogEntries(List<LogEntry> entries) {
     for (LogEntry entry : entries) {
       log.appendEntry(
-          Entry.newBuilder()
-              .setIndex(entry.getIndex())
-              .setTerm(entry.getTerm())
-              .addAllCommands(((EngineModel.Operation) entry.getOperation()).takeCommands())
-              .build());
+          ((EngineModel.Operation) entry.getOperation())
+              .takeContents().toBuilder()
+                  .setIndex(entry.getIndex())
+                  .setTerm(entry.getTerm())
+                  .build());
     }
   }
 

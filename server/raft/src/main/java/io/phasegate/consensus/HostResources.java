@@ -12,7 +12,9 @@ import java.util.concurrent.Semaphore;
  * What the groups of one node share.
  *
  * @param backgroundPool runs flushes and snapshot I/O
- * @param snapshotChannels connections of their own, so that chunks do not delay appends
+ * @param attachmentPool writes and reads attachments
+ * @param snapshotChannels connections of their own, so that chunks and attachments do not delay
+ *     appends
  * @param downloadPermits limits the concurrent snapshot downloads
  * @param releaseOffsetNanos the result of {@link EntryPacer#computeOffsetNanos}
  */
@@ -27,6 +29,7 @@ record HostResources(
     DelayMonitor delayMonitor,
     LeadershipBalancer balancer,
     WorkerPool backgroundPool,
+    WorkerPool attachmentPool,
     ChannelPool snapshotChannels,
     Semaphore downloadPermits,
     PendingBytes pendingBytes,

@@ -2,6 +2,7 @@ package io.phasegate.consensus;
 
 import static java.util.Objects.requireNonNull;
 
+import io.phasegate.consensus.protocol.Entry;
 import io.phasegate.consensus.protocol.PeerMessage;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.rpc.Priority;
@@ -109,7 +110,7 @@ final class Leader<R> {
         requireNonNull(proposalsInFlight).get(completedProposalCount++);
     proposal.complete(result);
     if (proposal.priority() == Priority.BACKGROUND) {
-      group.host().balancer().recordBulkCommand(group.groupId(), proposal.command().size());
+      group.host().balancer().recordBulkCommand(group.groupId(), proposal.countBytes());
     }
   }
 
@@ -230,7 +231,11 @@ final class Leader<R> {
       proposalsInFlight = proposals;
       barrierInFlight = nextBarrier;
       nextBarrier = null;
-      engine.appendEntry(proposals.stream().map(CommandQueue.Proposal::command).toList());
+      Entry.Builder contents = Entry.newBuilder();
+      for (CommandQueue.Proposal<R> proposal : proposals) {
+        contents.addCommands(proposal.command()).addAllAttachments(proposal.attachments());
+      }
+      engine.appendEntry(contents.build());
     }
   }
 

@@ -21,6 +21,15 @@ public interface RaftGroup<R> {
   CompletableFuture<R> proposeCommand(ByteString command, Priority priority);
 
   /**
+   * Stores {@code data} on the replicas, outside the log and the loop, and then proposes {@code
+   * command} with the BACKGROUND priority. The state machine receives the data's location under the
+   * unique {@code attachmentId}. Fails with LIMIT_EXCEEDED if a replica has too little disk space,
+   * and with UNAVAILABLE if no majority stores the data.
+   */
+  CompletableFuture<R> proposeWithAttachment(
+      ByteString command, long attachmentId, ByteString data);
+
+  /**
    * Runs {@code query} on the group's loop, on a state that includes every command acknowledged
    * before this call. Uses no clock and no disk; a majority confirms the leader's term. An
    * exception from {@code query} fails only its future.

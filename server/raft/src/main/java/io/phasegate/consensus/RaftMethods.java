@@ -1,5 +1,6 @@
 package io.phasegate.consensus;
 
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.phasegate.consensus.protocol.Chunk;
@@ -7,8 +8,10 @@ import io.phasegate.consensus.protocol.ChunkRequest;
 import io.phasegate.consensus.protocol.GroupRequest;
 import io.phasegate.consensus.protocol.NodePing;
 import io.phasegate.consensus.protocol.PeerMessage;
+import io.phasegate.consensus.protocol.ReadAttachmentRequest;
 import io.phasegate.consensus.protocol.ReplicaReport;
 import io.phasegate.consensus.protocol.SnapshotManifest;
+import io.phasegate.consensus.protocol.StoreAttachmentRequest;
 import io.phasegate.consensus.protocol.TrustDiskRequest;
 import io.phasegate.consensus.protocol.TrustDiskResponse;
 import io.phasegate.protocol.Empty;
@@ -38,6 +41,24 @@ public final class RaftMethods {
   /** Reports only the term, which is 0 while the replica takes no part in Raft. */
   static final RpcMethod<GroupRequest, ReplicaReport> GET_TERM =
       definePeerMethod(108, "raft.getTerm", GroupRequest.parser(), ReplicaReport.parser());
+
+  static final RpcMethod<StoreAttachmentRequest, Empty> STORE_ATTACHMENT =
+      new RpcMethod<>(
+          120,
+          "raft.storeAttachment",
+          StoreAttachmentRequest.parser(),
+          Empty.parser(),
+          Priority.BACKGROUND,
+          Set.of(Role.NODE));
+
+  static final RpcMethod<ReadAttachmentRequest, BytesValue> READ_ATTACHMENT =
+      new RpcMethod<>(
+          121,
+          "raft.readAttachment",
+          ReadAttachmentRequest.parser(),
+          BytesValue.parser(),
+          Priority.BACKGROUND,
+          Set.of(Role.NODE));
 
   /** Ends the wait of a node's restarted replicas. Acknowledged writes may be lost. */
   public static final RpcMethod<TrustDiskRequest, TrustDiskResponse> TRUST_DISK =

@@ -72,6 +72,19 @@ final class RaftService {
                     .setTerm(
                         getReplica(request.getGroupId(), request.getSenderId()).getEngineTerm())
                     .build()));
+    handlers.register(
+        RaftMethods.STORE_ATTACHMENT,
+        (peer, request) ->
+            getReplica(request.getGroup().getGroupId(), request.getGroup().getSenderId())
+                .getAttachments()
+                .replicator()
+                .storeAttachment(request));
+    handlers.register(
+        RaftMethods.READ_ATTACHMENT,
+        (peer, request) ->
+            callReplica(
+                request.getGroup(),
+                replica -> replica.getAttachments().replicator().readAttachment(request)));
     handlers.register(RaftMethods.TRUST_DISK, (peer, request) -> trustDisk(request));
     handlers.register(LeaderMethods.PROBE, (peer, request) -> answerProbe(request.getGroupId()));
   }

@@ -15,11 +15,13 @@ import io.phasegate.consensus.protocol.ReplicaReport;
 import io.phasegate.consensus.protocol.SnapshotManifest;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.LeaderProbeResponse;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.RpcChannel;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -53,6 +55,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
   private final SnapshotInstaller installer;
   private final RequestQueues<R> requests;
   private final TermVerifier termVerifier;
+  private final @Nullable GroupAttachments attachments;
   private RestartRecovery recovery;
   private @Nullable Engine engine;
   private @Nullable Leader<R> leader;
@@ -81,12 +84,34 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
     this.installer = new SnapshotInstaller(group, applier, this);
     this.requests = new RequestQueues<>(group, () -> runOrStop(this::serveRequests));
     this.termVerifier = new TermVerifier(group);
+    this.attachments =
+        stateMachine
+            .findAttachmentOwner()
+            .map(
+                owner ->
+                    GroupAttachments.create(
+                        group, owner, applier, message -> runOrStop(() -> handleMessage(message))))
+            .orElse(null);
     applier.loadState();
   }
 
   @Override
   public CompletableFuture<R> proposeCommand(ByteString command, Priority priority) {
-    return requests.addCommand(command, priority);
+    return requests.addCommand(command, List.of(), priority);
+  }
+
+  @Override
+  public CompletableFuture<R> proposeWithAttachment(
+      ByteString command, long attachmentId, ByteString data) {
+    if (!isLeader()) {
+      return CompletableFuture.failedFuture(group.createNotLeaderException(findLiveLeaderId()));
+    }
+    return getAttachments()
+        .replicator()
+        .replicateAttachment(
+            attachmentId,
+            data,
+            attachment -> requests.addCommand(command, List.of(attachment), Priority.BACKGROUND));
   }
 
   @Override
@@ -136,6 +161,15 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
   /** Returns the term, or 0 before the restart rule has restored a forgotten one. Thread-safe. */
   int getEngineTerm() {
     return engineTerm;
+  }
+
+  /** Thread-safe. */
+  GroupAttachments getAttachments() {
+    if (attachments == null) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT, "group=" + group.groupId() + " stores no attachments");
+    }
+    return attachments;
   }
 
   GroupContext getContext() {
@@ -231,6 +265,9 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
     exporter.handleTick();
     applyCommittedEntries();
     publishReadiness();
+    if (attachments != null && engine != null && unreadyReason == null) {
+      attachments.collector().handleTick(findFollowerIndex());
+    }
   }
 
   /**
@@ -440,6 +477,9 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
 
   @Override
   public void stopEngine() {
+    if (attachments != null) {
+      attachments.collector().cancelCollection();
+    }
     if (engine != null) {
       engine.stop();
       runOrStop(this::applyCommittedEntries);
@@ -502,7 +542,12 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
     if (AppendValidator.lowerBaseTerm(log, request)) {
       restartEngine(message.getTerm());
     }
-    requireNonNull(engine).handleMessage(AppendValidator.validateRequest(log, message));
+    PeerMessage localized =
+        attachments == null ? message : attachments.fetcher().localizeAttachments(message);
+    if (localized == null) {
+      return;
+    }
+    requireNonNull(engine).handleMessage(AppendValidator.validateRequest(log, localized));
     if (log.getCommitIndex() >= request.getCommitIndex()) {
       caughtUp = true;
     } else if (request.getSnapshotRequired() && log.getCommitIndex() < request.getBaseIndex()) {

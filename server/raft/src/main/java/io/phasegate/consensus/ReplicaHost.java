@@ -72,6 +72,8 @@ final class ReplicaHost implements RaftHost {
             balancer,
             environment.createWorkerPool(
                 "raft-background", Math.min(loopCount, MAX_BACKGROUND_THREAD_COUNT)),
+            environment.createWorkerPool(
+                "raft-attachment", Math.min(loopCount, MAX_BACKGROUND_THREAD_COUNT)),
             new ChannelPool(transport),
             new Semaphore(MAX_CONCURRENT_DOWNLOADS),
             new PendingBytes("node=" + nodeId, MAX_PENDING_BYTES, null),
@@ -135,6 +137,7 @@ final class ReplicaHost implements RaftHost {
     host.peerMonitor().close();
     loops.forEach(EventLoop::close);
     host.backgroundPool().close();
+    host.attachmentPool().close();
     compactor.close();
     host.sharedLog().close();
     channels.close();

@@ -1,6 +1,7 @@
 package io.phasegate.consensus;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.consensus.protocol.Attachment;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.rpc.Priority;
 import java.util.List;
@@ -30,9 +31,10 @@ final class RequestQueues<R> {
     this.refusal = group.createNotLeaderException(null);
   }
 
-  CompletableFuture<R> addCommand(ByteString command, Priority priority) {
+  CompletableFuture<R> addCommand(
+      ByteString command, List<Attachment> attachments, Priority priority) {
     return addRequest(
-        () -> commands.addCommand(command, priority),
+        () -> commands.addCommand(command, attachments, priority),
         () -> {
           if (commands.isDue()) {
             scheduleListener();

@@ -1,7 +1,8 @@
 package io.phasegate.consensus;
 
-import com.google.protobuf.ByteString;
 import io.phasegate.consensus.log.GroupLog;
+import io.phasegate.consensus.protocol.Attachment;
+import io.phasegate.consensus.protocol.Entry;
 import io.phasegate.consensus.protocol.GroupState;
 import io.phasegate.consensus.protocol.SnapshotManifest;
 import java.nio.file.Path;
@@ -56,6 +57,15 @@ final class StateApplier<R> {
           storedIndex,
           state.getBaseIndex());
       log.resetLog(state.setBaseIndex(storedIndex).setBaseTerm(0).setDataLost(true));
+    } else if (!hasIntactAttachments()) {
+      LOGGER.error(
+          "Log of group={} has a missing or corrupt attachment; it needs a copy", group.groupId());
+      log.resetLog(
+          state
+              .setBaseIndex(storedIndex)
+              .setRequiredAppliedIndex(storedIndex)
+              .setBaseTerm(0)
+              .setDataLost(true));
     } else if (storedIndex > log.getLastIndex()) {
       // The state machine saved committed entries before the log did.
       state.setBaseTerm(log.getTerm(log.getLastIndex()));
@@ -66,6 +76,17 @@ final class StateApplier<R> {
       log.saveState(log.getState().toBuilder().setTerm(minimumTerm));
     }
     setDurableIndexes(Math.max(storedIndex, log.getBaseIndex()), storedIndex);
+  }
+
+  private boolean hasIntactAttachments() {
+    List<Attachment> attachments =
+        log.getAttachmentsByIndex().values().stream().flatMap(List::stream).toList();
+    return attachments.isEmpty()
+        || stateMachine
+            .findAttachmentOwner()
+            .orElseThrow()
+            .getAttachmentFiles()
+            .areIntact(attachments);
   }
 
   boolean canReopenState() {
@@ -100,9 +121,10 @@ final class StateApplier<R> {
     }
     appliedIndex = index;
     stateMachine.setRecoveryId(RecoveryTerms.getRecoveryId(log.getTerm(index)));
-    List<ByteString> commands = log.readEntry(index).getCommandsList();
-    if (!commands.isEmpty()) {
-      stateMachine.applyEntry(index, commands, resultConsumer);
+    Entry entry = log.readEntry(index);
+    if (entry.getCommandsCount() > 0) {
+      stateMachine.setAttachments(entry.getAttachmentsList());
+      stateMachine.applyEntry(index, entry.getCommandsList(), resultConsumer);
       stateMachineIndex = index;
     }
   }
@@ -133,6 +155,20 @@ final class StateApplier<R> {
     }
     log.saveState(createState(index, log.getTerm(index)));
     log.relocateEntries(segment);
+    return true;
+  }
+
+  /**
+   * Removes the applied entries through {@code index}, or starts the flush that they need first.
+   */
+  boolean tryRemoveEntries(long index) {
+    if (index > flushedIndex) {
+      startFlush();
+      return false;
+    }
+    if (index > log.getBaseIndex()) {
+      log.saveState(createState(index, log.getTerm(index)));
+    }
     return true;
   }
 
@@ -200,7 +236,7 @@ final class StateApplier<R> {
             group.loop());
   }
 
-  private CompletableFuture<?> runInBackground(Runnable task) {
+  CompletableFuture<?> runInBackground(Runnable task) {
     return callInBackground(
         () -> {
           task.run();
@@ -209,7 +245,7 @@ final class StateApplier<R> {
   }
 
   /** Runs the tasks of this state machine one at a time, in order. */
-  private <T> CompletableFuture<T> callInBackground(Supplier<T> task) {
+  <T> CompletableFuture<T> callInBackground(Supplier<T> task) {
     CompletableFuture<T> result =
         lastBackgroundTask.handleAsync(
             (unused, error) -> task.get(), group.host().backgroundPool());

@@ -1,6 +1,7 @@
 package io.phasegate.consensus;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.consensus.protocol.Attachment;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +35,14 @@ public interface StateMachine<R> {
    * then be missing from the state.
    */
   default void setRecoveryId(int recoveryId) {}
+
+  /** Returns what holds the attachments of this group's commands, if they can have any. */
+  default Optional<AttachmentOwner> findAttachmentOwner() {
+    return Optional.empty();
+  }
+
+  /** Called before {@link #applyEntry} with that entry's attachments, which are durable. */
+  default void setAttachments(List<Attachment> attachments) {}
 
   /**
    * Applies one committed entry atomically, on the group's loop, and passes the result of each

@@ -95,6 +95,26 @@ public final class SystemDisk implements Disk {
         });
   }
 
+  @Override
+  public void linkFile(Path source, Path target) {
+    runUnchecked(
+        source,
+        () -> {
+          Files.createLink(target, source);
+          syncParent(target);
+        });
+  }
+
+  @Override
+  public long getTotalBytes(Path directory) {
+    return directory.toFile().getTotalSpace();
+  }
+
+  @Override
+  public long getUsableBytes(Path directory) {
+    return directory.toFile().getUsableSpace();
+  }
+
   private static Path getParent(Path path) {
     return path.toAbsolutePath().resolveSibling("");
   }

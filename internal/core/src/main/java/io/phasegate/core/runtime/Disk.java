@@ -27,6 +27,15 @@ public interface Disk {
   /** Deletes a file or a directory tree, if it exists. */
   void deleteRecursively(Path path);
 
+  /** Gives the file {@code source}, which no longer changes, the second name {@code target}. */
+  void linkFile(Path source, Path target);
+
+  /** Returns the size of the file system of the existing {@code directory}. */
+  long getTotalBytes(Path directory);
+
+  /** Returns the free space that this process may use in the existing {@code directory}. */
+  long getUsableBytes(Path directory);
+
   /** Returns the contents of {@code file}, which must exist. */
   default ByteString readFile(Path file) {
     try (DiskFile input = openFile(file)) {

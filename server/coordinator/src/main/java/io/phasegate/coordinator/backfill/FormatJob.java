@@ -273,6 +273,11 @@ final class FormatJob {
                     .mapToLong(
                         counts -> counts.getFrozenRecordCount() - counts.getUnstagedRecordCount())
                     .sum())
+            .setLowDiskShardCount(
+                (int)
+                    shards.values().stream()
+                        .filter(shard -> shard.getCounts().getLacksStagingSpace())
+                        .count())
             .setRemainingRecordCount(remainingCount)
             .setRecordsPerSecond(rate)
             .setQuarantinedRecordCount(quarantine.getRecords().size());

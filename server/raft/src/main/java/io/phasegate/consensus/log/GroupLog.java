@@ -1,11 +1,14 @@
 package io.phasegate.consensus.log;
 
+import io.phasegate.consensus.protocol.Attachment;
 import io.phasegate.consensus.protocol.Entry;
 import io.phasegate.consensus.protocol.GroupState;
 import io.phasegate.consensus.protocol.LogPosition;
 import io.phasegate.consensus.protocol.LogRecord;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -77,6 +80,17 @@ public final class GroupLog {
     LogWriter.Append cached = cache.get(entryIndex);
     return (cached != null ? cached.record() : files.readRecord(index.getLocation(entryIndex)))
         .getEntry();
+  }
+
+  /** Returns the attachments of the entries that have any, by ascending index. */
+  public Map<Long, List<Attachment>> getAttachmentsByIndex() {
+    return index.getAttachmentsByIndex();
+  }
+
+  public Optional<Attachment> findAttachment(long entryIndex, long attachmentId) {
+    return getAttachmentsByIndex().getOrDefault(entryIndex, List.of()).stream()
+        .filter(attachment -> attachment.getId() == attachmentId)
+        .findFirst();
   }
 
   /** Appends {@code entry}, and removes a conflicting entry with its successors. */

@@ -1,10 +1,15 @@
 package io.phasegate.consensus.log;
 
+import io.phasegate.consensus.protocol.Attachment;
 import io.phasegate.consensus.protocol.Entry;
 import io.phasegate.consensus.protocol.GroupState;
 import io.phasegate.consensus.protocol.LogRecord;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * The state that one group's records produce: its {@link GroupState}, and the term and location of
@@ -15,6 +20,7 @@ final class LogIndex {
   private record Slot(int term, int segment, int offset, int length) {}
 
   private final List<Slot> slots = new ArrayList<>();
+  private final NavigableMap<Long, List<Attachment>> attachmentsByIndex = new TreeMap<>();
   private long firstIndex = 1;
   private long commitIndex;
   private GroupState state;
@@ -38,6 +44,10 @@ final class LogIndex {
 
   int getTerm(long index) {
     return index == state.getBaseIndex() ? state.getBaseTerm() : getSlot(index).term();
+  }
+
+  Map<Long, List<Attachment>> getAttachmentsByIndex() {
+    return Collections.unmodifiableMap(attachmentsByIndex);
   }
 
   RecordLocation getLocation(long index) {
@@ -66,6 +76,7 @@ final class LogIndex {
     } else if (state.getBaseIndex() >= firstIndex) {
       slots.subList(0, getPosition(state.getBaseIndex() + 1)).clear();
       firstIndex = state.getBaseIndex() + 1;
+      attachmentsByIndex.headMap(firstIndex).clear();
     }
   }
 
@@ -94,11 +105,16 @@ final class LogIndex {
     } else {
       slots.subList(getPosition(index), slots.size()).clear();
       slots.add(slot);
+      attachmentsByIndex.tailMap(index).clear();
+    }
+    if (entry.getAttachmentsCount() > 0) {
+      attachmentsByIndex.put(index, entry.getAttachmentsList());
     }
   }
 
   private void resetEntries(long nextIndex) {
     slots.clear();
+    attachmentsByIndex.clear();
     firstIndex = nextIndex;
   }
 

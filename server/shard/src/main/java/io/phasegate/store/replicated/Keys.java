@@ -3,6 +3,7 @@ package io.phasegate.store.replicated;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.phasegate.core.Limits;
+import io.phasegate.store.replicated.storage.AttachmentStorage;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -12,6 +13,7 @@ import java.util.Arrays;
  * letters, and a store uses lower-case ones.
  */
 public final class Keys {
+  static final char ATTACHMENT_MANIFEST = AttachmentStorage.MANIFEST_KIND;
   static final char PAGE = KeyValueStorage.BULK_KIND;
   static final char CONTROL = 'C';
   static final char HISTORY_ENTRY = 'D';

@@ -244,13 +244,24 @@ public final class ShardOperations {
     return replica.read(transaction -> runFenced(transaction, request, operation));
   }
 
-  @SuppressWarnings("unchecked") // The command handler of a method returns its response type.
   private <R extends MessageLite> CompletableFuture<R> runCommand(
       RpcMethod<?, R> method,
       MessageLite request,
       int shard,
       @Nullable RequestHeader header,
       Supplier<ShardCommand.Builder> command) {
+    return runCommand(
+        method, request, shard, header, command, replica -> replica.write(method, command.get()));
+  }
+
+  @SuppressWarnings("unchecked") // The command handler of a method returns its response type.
+  private <R extends MessageLite> CompletableFuture<R> runCommand(
+      RpcMethod<?, R> method,
+      MessageLite request,
+      int shard,
+      @Nullable RequestHeader header,
+      Supplier<ShardCommand.Builder> command,
+      Function<ShardReplica, CompletableFuture<MessageLite>> writer) {
     ShardReplica replica = replicas.apply(shard);
     Limits.checkSize("requestBytes", request.getSerializedSize(), Limits.MAX_BATCH_BYTES);
     observer.recordRequest(header);
@@ -269,7 +280,7 @@ public final class ShardOperations {
     Executor executor =
         method.priority() == Priority.BACKGROUND ? backgroundExecutor : Runnable::run;
     return (CompletableFuture<R>)
-        CompletableFuture.supplyAsync(() -> replica.write(method, command.get()), executor)
+        CompletableFuture.supplyAsync(() -> writer.apply(replica), executor)
             .thenCompose(response -> response);
   }
 
@@ -313,7 +324,8 @@ public final class ShardOperations {
                   request,
                   request.getShard(),
                   request.getHeader(),
-                  () -> ShardCommands.wrapPackedRequest(Conversions.packRequest(request)))
+                  () -> ShardCommands.wrapPackedRequest(Conversions.packRequest(request)),
+                  replica -> replica.writeConversion(Conversions.packRequest(request)))
               .thenApply(response -> response.toBuilder().setLagMillis(lagMillis).build());
         });
   }

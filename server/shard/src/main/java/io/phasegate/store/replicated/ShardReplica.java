@@ -8,13 +8,17 @@ import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.rpc.RpcMethod;
+import io.phasegate.store.driver.StoreMethods;
 import io.phasegate.store.replicated.protocol.MonotonicTime;
+import io.phasegate.store.replicated.protocol.PackedConversion;
 import io.phasegate.store.replicated.protocol.ShardCommand;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The local replica of one shard. Thread-safe. */
 record ShardReplica(
@@ -22,6 +26,8 @@ record ShardReplica(
     long clockId,
     ShardStateMachine stateMachine,
     RaftGroup<CompletableFuture<MessageLite>> group) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
+
   <T> CompletableFuture<T> read(Function<ShardTransaction, T> query) {
     return group.readLinearizable(() -> runQuery(query));
   }
@@ -66,12 +72,49 @@ record ShardReplica(
   }
 
   CompletableFuture<MessageLite> write(RpcMethod<?, ?> method, ShardCommand.Builder request) {
-    ByteString command =
-        ShardCommands.encodeCommand(
-            method.id(),
-            request.setMonotonicTime(readMonotonicTime()),
-            environment.getWallClockMillis());
-    return group.proposeCommand(command, method.priority()).thenCompose(result -> result);
+    return group
+        .proposeCommand(encodeCommand(method, request), method.priority())
+        .thenCompose(result -> result);
+  }
+
+  /**
+   * Writes {@code conversion}. If a replica has no space for its staged pages, abandons the staged
+   * copy.
+   */
+  CompletableFuture<MessageLite> writeConversion(PackedConversion conversion) {
+    RpcMethod<?, ?> method = StoreMethods.CONVERT_RECORDS;
+    if (!AttachedPages.hasStagedPages(conversion)) {
+      return write(method, ShardCommands.wrapPackedRequest(conversion));
+    }
+    long attachmentId = environment.nextRandomLong() | 1;
+    AttachedPages pages = AttachedPages.detachPages(conversion, attachmentId);
+    return group
+        .proposeWithAttachment(
+            encodeCommand(method, ShardCommands.wrapPackedRequest(pages.command())),
+            attachmentId,
+            pages.data())
+        .exceptionally(
+            error -> {
+              PhasegateException failure = PhasegateException.from(error);
+              if (failure.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+                throw failure;
+              }
+              LOGGER.warn(
+                  "Abandoning a staged copy of format={}: {}",
+                  conversion.getFormat(),
+                  failure.getMessage());
+              PackedConversion.Builder abandonment = conversion.toBuilder();
+              abandonment.getStagingBuilder().clearRanges().setLacksDiskSpace(true);
+              return writeConversion(abandonment.build());
+            })
+        .thenCompose(result -> result);
+  }
+
+  private ByteString encodeCommand(RpcMethod<?, ?> method, ShardCommand.Builder request) {
+    return ShardCommands.encodeCommand(
+        method.id(),
+        request.setMonotonicTime(readMonotonicTime()),
+        environment.getWallClockMillis());
   }
 
   /** Returns true only if the header's epoch is below the fence. This replica's fence may lag. */

@@ -1,5 +1,6 @@
 package io.phasegate.store.replicated;
 
+import io.phasegate.consensus.protocol.Attachment;
 import io.phasegate.protocol.ShardControlState;
 import io.phasegate.protocol.WritePosition;
 import io.phasegate.store.driver.Messages;
@@ -7,6 +8,7 @@ import io.phasegate.store.replicated.protocol.ShardProgress;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
 import io.phasegate.store.replicated.storage.Mutation;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -18,7 +20,7 @@ final class ShardState {
    * The version of the storage keys, values and log commands. Data of an older version is also
    * valid in this one.
    */
-  static final int LAYOUT_VERSION = 3;
+  static final int LAYOUT_VERSION = 4;
 
   private static final int MIN_LAYOUT_VERSION = 2;
 
@@ -37,6 +39,7 @@ final class ShardState {
   /** That of the entry that was applied last, or is being applied. */
   private volatile int recoveryId;
 
+  private List<Attachment> attachments = List.of();
   private long writerId;
   private long writerStartSequence;
 
@@ -117,6 +120,21 @@ final class ShardState {
   /** Thread-safe. */
   boolean isSuspended() {
     return recoveryId != control.getRecoveryId() || control.getSuspended();
+  }
+
+  /** Sets the attachments of the entry that is applied next. */
+  void setAttachments(List<Attachment> attachments) {
+    this.attachments = attachments;
+  }
+
+  Attachment getAttachment(long attachmentId) {
+    return attachments.stream()
+        .filter(attachment -> attachment.getId() == attachmentId)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "the entry lacks attachmentId=%x".formatted(attachmentId)));
   }
 
   /** Notes which process has proposed the command that is applied next. */

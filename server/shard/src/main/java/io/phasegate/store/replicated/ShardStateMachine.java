@@ -2,7 +2,9 @@ package io.phasegate.store.replicated;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.phasegate.consensus.AttachmentOwner;
 import io.phasegate.consensus.StateMachine;
+import io.phasegate.consensus.protocol.Attachment;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.store.driver.Messages;
@@ -72,6 +74,16 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
   @Override
   public void setRecoveryId(int recoveryId) {
     state.setRecoveryId(recoveryId);
+  }
+
+  @Override
+  public Optional<AttachmentOwner> findAttachmentOwner() {
+    return storage instanceof AttachmentOwner owner ? Optional.of(owner) : Optional.empty();
+  }
+
+  @Override
+  public void setAttachments(List<Attachment> attachments) {
+    state.setAttachments(attachments);
   }
 
   @Override

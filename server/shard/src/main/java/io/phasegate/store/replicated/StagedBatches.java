@@ -10,6 +10,7 @@ import io.phasegate.store.replicated.protocol.PackedPage;
 import io.phasegate.store.replicated.protocol.PackedStaging;
 import io.phasegate.store.replicated.protocol.StagedCopy;
 import io.phasegate.store.replicated.protocol.StagedRange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,12 +32,16 @@ final class StagedBatches {
         || conversion.getScanSequence() < transaction.getSequenceFloor()) {
       return 0;
     }
+    if (batch.getLacksDiskSpace()) {
+      new StagingOperations(transaction, format).discardCopyForLackOfSpace();
+      return 0;
+    }
     if (!StagingRules.areEquivalent(copy.getTarget(), batch.getTarget())) {
       throw new PhasegateException(
           ErrorCode.FAILED_PRECONDITION,
           "the worker's converters of format=" + format + " differ from those of the staged copy");
     }
-    VersionGroup group = generations.createStagedGroup();
+    List<PackedPage> pages = new ArrayList<>();
     List<LocatorRange> ranges = copy.getRangesList();
     int recordCount = 0;
     for (StagedRange staged : batch.getRangesList()) {
@@ -44,12 +49,11 @@ final class StagedBatches {
       if (extended.isPresent()) {
         ranges = extended.get();
         recordCount += staged.getRecordCount();
-        for (PackedPage page : staged.getPagesList()) {
-          transaction.put(
-              group.getPageKeys().createKey(page.getLastLocator()), page.getValue().toByteArray());
-        }
+        pages.addAll(staged.getPagesList());
       }
     }
+    AttachedPages.putPages(
+        transaction, generations.createStagedGroup().getPageKeys(), batch.getAttachmentId(), pages);
     FormatGenerations.Builder next = generations.stored().toBuilder();
     next.setStagedRecordCount(next.getStagedRecordCount() + recordCount)
         .getStagedCopyBuilder()

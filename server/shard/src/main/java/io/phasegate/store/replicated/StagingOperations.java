@@ -86,7 +86,11 @@ final class StagingOperations {
                       ? 0
                       : Math.max(1, frozenCount - stored.getStagedRecordCount())));
     }
-    return versionCounts.setStagedRecordCount(stored.getStagedRecordCount());
+    return versionCounts
+        .setStagedRecordCount(stored.getStagedRecordCount())
+        .setLacksStagingSpace(
+            stored.getLacksStagingSpace()
+                && versionCounts.containsRecordCounts(stored.getSourceVersion()));
   }
 
   /**
@@ -106,6 +110,14 @@ final class StagingOperations {
         records.swapStagedGroup(generations);
       }
       records.setGenerations(format, generations.stored().toBuilder().clearStagedCopy().build());
+    }
+  }
+
+  /** Keeps a complete copy, which a delayed batch would not have extended. */
+  void discardCopyForLackOfSpace() {
+    if (!isComplete(getStored().getStagedCopy())) {
+      discardCopy();
+      records.setGenerations(format, getStored().toBuilder().setLacksStagingSpace(true).build());
     }
   }
 

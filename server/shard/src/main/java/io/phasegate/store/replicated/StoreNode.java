@@ -17,7 +17,7 @@ import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
 import io.phasegate.rpc.RequestForwarder;
-import io.phasegate.store.replicated.storage.BufferedStorage;
+import io.phasegate.store.replicated.storage.AttachmentStorage;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
 import io.phasegate.store.replicated.storage.MemoryStorage;
 import io.phasegate.store.replicated.storage.RocksEngine;
@@ -142,10 +142,11 @@ public final class StoreNode implements NodeService {
       List<NodeConfig> nodes = store.getReplicas(shard);
       if (nodes.stream().anyMatch(node -> node.id().equals(context.node().id()))) {
         KeyValueStorage storage =
-            new BufferedStorage(
-                engine.openStorage(
-                    disk,
-                    context.getDataDirectory().resolve("shards").resolve(Integer.toString(shard))));
+            new AttachmentStorage(
+                engine,
+                disk,
+                context.getDataDirectory().resolve("shards").resolve(Integer.toString(shard)),
+                context.environment()::nextSecureRandomLong);
         storages.add(storage);
         ShardStateMachine stateMachine =
             new ShardStateMachine(storage, operations.getCommandHandlers());

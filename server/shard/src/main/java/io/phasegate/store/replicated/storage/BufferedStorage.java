@@ -118,6 +118,13 @@ public final class BufferedStorage implements KeyValueStorage {
   }
 
   @Override
+  public synchronized void discardData(String reason) {
+    clearPending();
+    cache.clear();
+    storage.discardData(reason);
+  }
+
+  @Override
   public void close() {
     storage.close();
   }

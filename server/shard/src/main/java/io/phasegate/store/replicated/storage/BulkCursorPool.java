@@ -49,9 +49,13 @@ final class BulkCursorPool {
   }
 
   private synchronized boolean tryKeepCursor(RocksCursor cursor, long cursorGeneration) {
-    return cursorGeneration == generation
-        && idleCursors.size() < MAX_IDLE_COUNT
-        && idleCursors.offerFirst(cursor);
+    if (cursorGeneration != generation) {
+      return false;
+    }
+    if (idleCursors.size() == MAX_IDLE_COUNT) {
+      idleCursors.removeLast().close();
+    }
+    return idleCursors.offerFirst(cursor);
   }
 
   private final class PooledCursor implements Cursor {

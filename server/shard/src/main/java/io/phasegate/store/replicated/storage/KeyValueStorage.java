@@ -51,6 +51,9 @@ public interface KeyValueStorage extends AutoCloseable {
   /** Clears a failure. Unflushed writes may be lost, and a corrupt storage becomes empty. */
   default void reopen() {}
 
+  /** Empties the storage as if it were corrupt, for the given {@code reason}. */
+  void discardData(String reason);
+
   /** Closes the storage and its open cursors. Writes that were not flushed may be lost. */
   @Override
   void close();

@@ -108,6 +108,13 @@ public final class MemoryStorage implements KeyValueStorage {
   }
 
   @Override
+  public synchronized void discardData(String reason) {
+    LOGGER.warn("Discarding directory={}: {}", directory, reason);
+    entries.clear();
+    disk.deleteRecursively(directory);
+  }
+
+  @Override
   public void close() {}
 
   private SortedMap<byte[], byte[]> getRange(byte[] start, byte[] end) {

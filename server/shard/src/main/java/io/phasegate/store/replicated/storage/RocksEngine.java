@@ -129,7 +129,7 @@ public final class RocksEngine implements StorageEngine {
                 memtableBytes, createTableConfig(1 << 10).setIndexType(IndexType.kBinarySearch))
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setEnableBlobFiles(true)
-            .setMinBlobSize(1)
+            .setMinBlobSize(AttachmentStorage.REFERENCE_BYTES + 1)
             .setLevel0FileNumCompactionTrigger(2)
             .setMaxBytesForLevelBase(8 * MEBIBYTE)
             .setTargetFileSizeBase(2 * MEBIBYTE);

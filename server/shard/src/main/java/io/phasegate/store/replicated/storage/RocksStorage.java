@@ -206,6 +206,12 @@ final class RocksStorage implements KeyValueStorage {
   }
 
   @Override
+  public void discardData(String reason) {
+    writeCorruptionMarker(reason);
+    reopen();
+  }
+
+  @Override
   public void close() {
     closeDatabase();
     writeOptions.close();
@@ -230,7 +236,7 @@ final class RocksStorage implements KeyValueStorage {
       if (!existed || !isCorruption(e)) {
         throw convertFailure(e);
       }
-      writeCorruptionMarker(e);
+      writeCorruptionMarker(e.toString());
       return openDatabase();
     }
   }
@@ -290,7 +296,7 @@ final class RocksStorage implements KeyValueStorage {
   private UncheckedIOException convertFailure(RocksDBException failure) {
     if (isCorruption(failure) && corruption == null) {
       corruption = failure;
-      writeCorruptionMarker(failure);
+      writeCorruptionMarker(failure.toString());
     }
     UncheckedIOException converted =
         new UncheckedIOException(
@@ -301,9 +307,8 @@ final class RocksStorage implements KeyValueStorage {
     return converted;
   }
 
-  private void writeCorruptionMarker(RocksDBException failure) {
-    disk.replaceFile(
-        directory.resolve(CORRUPTION_MARKER), ByteString.copyFromUtf8(failure.toString()));
+  private void writeCorruptionMarker(String reason) {
+    disk.replaceFile(directory.resolve(CORRUPTION_MARKER), ByteString.copyFromUtf8(reason));
   }
 
   private static boolean isCorruption(RocksDBException failure) {
