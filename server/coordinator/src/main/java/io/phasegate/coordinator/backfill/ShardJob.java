@@ -28,6 +28,10 @@ final class ShardJob {
   private static final Duration MAX_SHORT_ROLLBACK_DURATION = Duration.ofSeconds(10);
 
   private static final Duration COUNT_INTERVAL = Duration.ofSeconds(2);
+
+  /** A hot record is staged again at most this often. */
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
+
   private static final Duration COUNT_RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration MAX_PASS_DELAY = Duration.ofMinutes(1);
   private static final Duration MAX_FAILURE_DELAY = Duration.ofSeconds(2);
@@ -53,6 +57,7 @@ final class ShardJob {
   private long nextCountNanos;
   private long nextPassNanos;
   private long nextLeaseNanos;
+  private long nextRefreshNanos;
   private int unproductivePassCount;
   private int failureCount;
 
@@ -67,6 +72,7 @@ final class ShardJob {
     nextCountNanos = context.getNowNanos();
     nextPassNanos = nextCountNanos;
     nextLeaseNanos = nextCountNanos;
+    nextRefreshNanos = nextCountNanos;
   }
 
   VersionCounts getCounts() {
@@ -122,7 +128,7 @@ final class ShardJob {
       }
       passProgress.settleIfDue(() -> job.recordProgress(this, 0));
     } else if (!counting
-        && (!countCurrent || remainingCount > 0 || isPassRunning())
+        && (!countCurrent || remainingCount > 0 || isPassRunning() || staging.needsRefreshes())
         && context.getNowNanos() - nextCountNanos >= 0) {
       startCount();
     }
@@ -220,6 +226,7 @@ final class ShardJob {
       job.recordProgress(this, 0);
     } else if (!isPassRunning()) {
       nextPassNanos = computeBackoffDeadline(unproductivePassCount++, MAX_PASS_DELAY);
+      nextRefreshNanos = nextPassNanos + REFRESH_INTERVAL.toNanos();
       startCount();
     }
   }
@@ -282,7 +289,9 @@ final class ShardJob {
     remainingCount = job.countRemaining(result) + staging.countUnstagedRecords(result);
     staging.setStagedCount(result.getStagedRecordCount());
     nextCountNanos = context.getNowNanos() + COUNT_INTERVAL.toNanos();
-    if (remainingCount == 0) {
+    boolean isRefreshDue =
+        staging.isRefreshDue(result) && context.getNowNanos() - nextRefreshNanos >= 0;
+    if (remainingCount == 0 && !isRefreshDue) {
       if (!pendingRanges.isEmpty()) {
         pendingRanges.clear();
         job.recordProgress(this, 0);

@@ -76,10 +76,24 @@ final class ShardStaging {
     return job.staging.findTarget().isPresent() ? counts.getStaging().getUnstagedRecordCount() : 0;
   }
 
+  /** Returns whether applications may be writing records that the staged copy lacks. */
+  boolean needsRefreshes() {
+    return job.staging.isEarly()
+        && job.staging.findTarget().isPresent()
+        && store.getMinStagedRecordCount().isPresent();
+  }
+
+  /** Returns whether enough records were written since the freeze to justify a pass. */
+  boolean isRefreshDue(VersionCounts counts) {
+    return needsRefreshes()
+        && counts.getStaging().getRefreshableRecordCount() >= getMinRecordCount();
+  }
+
   /** Alternates while both kinds of work remain, so that a quarantined record delays neither. */
   void choosePass(VersionCounts counts) {
     stagingPass =
-        countUnstagedRecords(counts) > 0 && (!stagingPass || job.countRemaining(counts) == 0);
+        (countUnstagedRecords(counts) > 0 || isRefreshDue(counts))
+            && (!stagingPass || job.countRemaining(counts) == 0);
   }
 
   boolean isStagingPass() {

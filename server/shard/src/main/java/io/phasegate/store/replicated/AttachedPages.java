@@ -13,8 +13,9 @@ import java.util.List;
 /** A staged batch as a small command, and the values of its pages as that command's attachment. */
 record AttachedPages(PackedConversion command, ByteString data) {
   static boolean hasStagedPages(PackedConversion conversion) {
-    return conversion.getStaging().getRangesList().stream()
-        .anyMatch(range -> range.getPagesCount() > 0);
+    return !conversion.getStaging().getIsRefresh()
+        && conversion.getStaging().getRangesList().stream()
+            .anyMatch(range -> range.getPagesCount() > 0);
   }
 
   /** Moves the staged pages out of {@code conversion}. {@code attachmentId} must not be 0. */

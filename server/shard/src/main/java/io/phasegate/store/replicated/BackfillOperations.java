@@ -13,7 +13,6 @@ import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.SplitRangeResponse;
 import io.phasegate.protocol.VersionCounts;
-import io.phasegate.store.replicated.protocol.FormatGenerations;
 import io.phasegate.store.replicated.protocol.PackedRecords;
 import io.phasegate.store.replicated.protocol.ScanSummary;
 import io.phasegate.store.replicated.protocol.StagedCopy;
@@ -34,6 +33,9 @@ final class BackfillOperations {
    * its batch (journal/short-rollback.md).
    */
   private static final int SCATTERED_RECORD_COST_BYTES = 512;
+
+  /** A refresh stores each record separately, which occupies the shard's loop. */
+  private static final int MAX_REFRESH_BYTES = 16 << 10;
 
   private BackfillOperations() {}
 
@@ -105,27 +107,43 @@ final class BackfillOperations {
     };
   }
 
-  /** Reads from the range's first part that is not staged. With no such part there is no token. */
+  /**
+   * Reads from the range's first part that is not staged. From a complete copy, reads the records
+   * that can refresh it. With neither there is no token.
+   */
   private static Supplier<ScanResponse> prepareStagingScan(
       ShardTransaction transaction,
       ScanRequest request,
       List<VersionGroup> frozenGroups,
       ScanSummary.Builder summary) {
-    FormatGenerations generations =
-        transaction.getRecords().getGenerations(request.getFormat()).stored();
-    StagedCopy copy = generations.getStagedCopy();
+    GroupGenerations generations = transaction.getRecords().getGenerations(request.getFormat());
+    StagedCopy copy = generations.stored().getStagedCopy();
+    List<VersionGroup> refreshableGroups =
+        generations.listRefreshableGroups(
+            transaction.getState().getGroupCounts(),
+            transaction.getFormatState(request.getFormat()));
+    boolean isRefresh =
+        LocatorRanges.coverAllLocators(copy.getRangesList()) && !refreshableGroups.isEmpty();
     LocatorRange gap =
-        LocatorRanges.findFirstGap(copy.getRangesList(), request.getRange()).orElse(null);
-    if (gap == null || !generations.hasStagedCopy()) {
+        isRefresh
+            ? request.getRange()
+            : LocatorRanges.findFirstGap(copy.getRangesList(), request.getRange()).orElse(null);
+    if (gap == null || !generations.stored().hasStagedCopy()) {
       return ScanResponse::getDefaultInstance;
     }
-    RecordCursor cursor = new RecordCursor(transaction, frozenGroups, gap);
+    int maxBytes =
+        isRefresh
+            ? (int) Math.min(MAX_REFRESH_BYTES, Integer.toUnsignedLong(request.getMaxBytes()))
+            : request.getMaxBytes();
+    RecordCursor cursor =
+        new RecordCursor(transaction, isRefresh ? refreshableGroups : frozenGroups, gap);
     return () -> {
       try (cursor) {
-        List<ScannedPage> pages = cursor.readPages(request.getMaxBytes());
+        List<ScannedPage> pages = cursor.readPages(maxBytes);
         ByteString end = cursor.hasNext() ? cursor.getNextLocator() : gap.getEnd();
         summary
             .setStagedGeneration(copy.getGeneration())
+            .setIsRefresh(isRefresh)
             .setRange(gap.toBuilder().setEnd(end))
             .setRecordCount(
                 listReadableSources(request, cursor).stream()

@@ -61,6 +61,7 @@ final class Conversions {
     if (conversion.hasStaging()) {
       return ConvertResponse.newBuilder()
           .setConvertedCount(StagedBatches.applyBatch(transaction, conversion))
+          .setIsRefresh(conversion.getStaging().getIsRefresh())
           .build();
     }
     for (PackedRecords target : conversion.getTargetsList()) {

@@ -1,8 +1,10 @@
 package io.phasegate.store.replicated;
 
 import io.phasegate.core.store.StagingRules;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.store.replicated.protocol.FormatGenerations;
 import io.phasegate.store.replicated.protocol.StagedCopy;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -10,7 +12,8 @@ import java.util.List;
  *
  * <ul>
  *   <li>A <em>write</em> group is the only one of its versions that receives new records.
- *   <li>A <em>frozen</em> group only loses records, so a conversion of its records stays valid.
+ *   <li>A <em>frozen</em> group gains a record only together with its conversion, and never changes
+ *       one. So a conversion of its records stays valid.
  *   <li>The <em>staged</em> group has no count, which hides it from every read until the swap.
  * </ul>
  */
@@ -38,6 +41,29 @@ record GroupGenerations(String format, FormatGenerations stored) {
 
   long countFrozenRecords(GroupCounts counts) {
     return listFrozenGroups(counts).stream().mapToLong(counts::getCount).sum();
+  }
+
+  /**
+   * Returns the groups whose records can be frozen one by one, once the staged copy is complete.
+   */
+  List<VersionGroup> listRefreshableGroups(GroupCounts counts, FormatState state) {
+    return counts.getGroups(format).stream()
+        .filter(
+            group ->
+                StagingRules.isBeforeSwitch(state)
+                    && group.hasVersions(stored.getSourceVersion(), List.of())
+                    && isWriteGroup(group))
+        .toList();
+  }
+
+  /** Returns the oldest frozen group, or an empty one. Requires a staged copy. */
+  VersionGroup selectFrozenGroup(GroupCounts counts) {
+    long unusedGeneration =
+        stored.getWriteGeneration() == 0 ? stored.getStagedCopy().getGeneration() : 0;
+    return listFrozenGroups(counts).stream()
+        .min(Comparator.comparingLong(VersionGroup::getGeneration))
+        .orElseGet(
+            () -> new VersionGroup(format, stored.getSourceVersion(), List.of(), unusedGeneration));
   }
 
   /** Requires a staged copy. */

@@ -68,8 +68,11 @@ final class RecordPages {
         .flatMap(page -> page.findRecord(locator));
   }
 
-  /** Removes the page that holds {@code locator}, and returns its other records. */
+  /** Removes the page that holds {@code locator}, if one does, and returns its other records. */
   List<ScannedRecord> unpackPage(ByteString locator) {
+    if (findRecord(locator).isEmpty()) {
+      return List.of();
+    }
     Page page = findPage(locator).orElseThrow();
     unpackedKeys.add(page.key());
     transaction.delete(group.getPageKeys().createKey(page.key()));

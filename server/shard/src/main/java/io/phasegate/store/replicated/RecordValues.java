@@ -11,8 +11,8 @@ import java.nio.ByteBuffer;
 
 /**
  * The value of a record key: an 8-byte revision, then the serialized envelope. The revision's
- * highest bit is set if a page holds an outdated copy of the record. An empty value is a tombstone,
- * which hides such a copy of a record that has moved to another version group.
+ * highest bit is set if a page may hold an outdated copy of the record. An empty value is a
+ * tombstone, which hides such a copy of a record that has moved to another version group.
  */
 final class RecordValues {
   static final byte[] TOMBSTONE = {};

@@ -4,6 +4,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.StagingRules;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.LocatorRange;
+import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.store.replicated.protocol.FormatGenerations;
 import io.phasegate.store.replicated.protocol.PackedConversion;
 import io.phasegate.store.replicated.protocol.PackedPage;
@@ -41,8 +42,37 @@ final class StagedBatches {
           ErrorCode.FAILED_PRECONDITION,
           "the worker's converters of format=" + format + " differ from those of the staged copy");
     }
+    FormatGenerations.Builder next = generations.stored().toBuilder();
+    next.getStagedCopyBuilder()
+        .setTarget(StagingRules.mergeTargets(copy.getTarget(), batch.getTarget()));
+    int recordCount =
+        batch.getIsRefresh()
+            ? refreshRecords(transaction.getRecords(), format, batch)
+            : addRanges(transaction, generations, batch, next);
+    transaction.getRecords().setGenerations(format, next.build());
+    new StagingOperations(transaction, format).resolveCopy();
+    return recordCount;
+  }
+
+  private static int refreshRecords(VersionedRecords records, String format, PackedStaging batch) {
+    int recordCount = 0;
+    for (StagedRange range : batch.getRangesList()) {
+      for (PackedPage page : range.getPagesList()) {
+        for (ScannedRecord converted : PageFormat.decodeRecords(page.getValue().toByteArray())) {
+          recordCount += records.tryFreezeRecord(format, converted) ? 1 : 0;
+        }
+      }
+    }
+    return recordCount;
+  }
+
+  private static int addRanges(
+      ShardTransaction transaction,
+      GroupGenerations generations,
+      PackedStaging batch,
+      FormatGenerations.Builder next) {
     List<PackedPage> pages = new ArrayList<>();
-    List<LocatorRange> ranges = copy.getRangesList();
+    List<LocatorRange> ranges = generations.stored().getStagedCopy().getRangesList();
     int recordCount = 0;
     for (StagedRange staged : batch.getRangesList()) {
       Optional<List<LocatorRange>> extended = LocatorRanges.addRange(ranges, staged.getRange());
@@ -54,14 +84,10 @@ final class StagedBatches {
     }
     AttachedPages.putPages(
         transaction, generations.createStagedGroup().getPageKeys(), batch.getAttachmentId(), pages);
-    FormatGenerations.Builder next = generations.stored().toBuilder();
     next.setStagedRecordCount(next.getStagedRecordCount() + recordCount)
         .getStagedCopyBuilder()
-        .setTarget(StagingRules.mergeTargets(copy.getTarget(), batch.getTarget()))
         .clearRanges()
         .addAllRanges(ranges);
-    transaction.getRecords().setGenerations(format, next.build());
-    new StagingOperations(transaction, format).resolveCopy();
     return recordCount;
   }
 }

@@ -54,6 +54,7 @@ final class StagedRangePacker {
             PackedStaging.newBuilder()
                 .setTarget(request.getStagingTarget())
                 .setGeneration(scan.getStagedGeneration())
+                .setIsRefresh(scan.getIsRefresh())
                 .addAllRanges(ranges))
         .build();
   }

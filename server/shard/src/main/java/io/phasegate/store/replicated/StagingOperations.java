@@ -81,6 +81,13 @@ final class StagingOperations {
           StagingCounts.newBuilder()
               .setTarget(stored.getStagedCopy().getTarget())
               .setFrozenRecordCount(frozenCount)
+              .setRefreshableRecordCount(
+                  records
+                      .getGenerations(format)
+                      .listRefreshableGroups(counts, transaction.getFormatState(format))
+                      .stream()
+                      .mapToLong(counts::getCount)
+                      .sum())
               .setUnstagedRecordCount(
                   frozenCount == 0 || isComplete(stored.getStagedCopy())
                       ? 0

@@ -187,6 +187,32 @@ public final class VersionedRecords {
   }
 
   /**
+   * Moves an unfrozen record to a frozen group, and adds {@code converted} to the complete staged
+   * copy. Returns false if the record has changed since it was scanned.
+   */
+  boolean tryFreezeRecord(String format, ScannedRecord converted) {
+    GroupGenerations generations = getGenerations(format);
+    ByteString locator = converted.getLocator();
+    GroupRecords source =
+        openWriteGroup(format, generations.stored().getSourceVersion(), List.of());
+    ScannedRecord original =
+        source.findByKey(locator).or(() -> source.findInPages(locator)).orElse(null);
+    if (original == null || original.getRevision() != converted.getRevision()) {
+      return false;
+    }
+    source.deleteMovedRecord(locator);
+    openGroup(generations.selectFrozenGroup(state.getGroupCounts())).insert(original);
+    // Only a record that was frozen before, and so has a tombstone, can have a copy in a staged
+    // page.
+    byte[] key = generations.createStagedGroup().getRecordKeys().createKey(locator);
+    transaction.put(
+        key,
+        RecordValues.encodeValue(converted, /* hidesPageCopy= */ transaction.get(key) != null));
+    changedSpans.add(new LocatorSpan(format, locator, locator));
+    return true;
+  }
+
+  /**
    * Deletes the frozen groups, and shows the staged group with their count. It must have a record
    * for each frozen one, and the transaction must not have changed those.
    */
@@ -235,9 +261,13 @@ public final class VersionedRecords {
   private void hideStagedRecord(VersionGroup group, ByteString locator) {
     GroupGenerations generations = getGenerations(group.getFormat());
     if (generations.isFrozen(group)) {
-      transaction.put(
-          generations.createStagedGroup().getRecordKeys().createKey(locator),
-          RecordValues.TOMBSTONE);
+      byte[] key = generations.createStagedGroup().getRecordKeys().createKey(locator);
+      byte[] refreshed = transaction.get(key);
+      if (refreshed == null || RecordValues.hidesPageCopy(refreshed)) {
+        transaction.put(key, RecordValues.TOMBSTONE);
+      } else {
+        transaction.delete(key);
+      }
     }
   }
 

@@ -128,6 +128,50 @@ class StagedCopyTest {
   }
 
   @Test
+  void refreshStagesOnlyRecordsThatAreUnchangedSinceItsScan() {
+    shard.stageAllRecords(TARGET);
+    Envelope update = createEnvelope(1, "update");
+    IntStream.range(0, 4).forEach(index -> updateRecord(index, update));
+    ConvertRequest refresh = shard.prepareStagedBatch(TARGET, ALL_BYTES);
+    Envelope laterUpdate = createEnvelope(1, "later update");
+    shard.changeRecords(
+        records ->
+            records.replace(
+                FORMAT, records.find(FORMAT, createLocator(1)).orElseThrow(), 3, laterUpdate));
+    shard.changeRecords(records -> records.deleteIfPresent(FORMAT, createLocator(2)));
+
+    assertThat(shard.applyBatch(refresh)).isEqualTo(2);
+    assertThat(shard.applyBatch(refresh)).isZero();
+    shard.changeRecords(records -> records.deleteIfPresent(FORMAT, createLocator(3)));
+    sealVersion(TARGET);
+
+    assertThat(shard.readRecords())
+        .startsWith(
+            VersionedRecords.createRecord(createLocator(0), 2, convertEnvelope(update, TARGET)),
+            VersionedRecords.createRecord(createLocator(1), 3, laterUpdate),
+            VersionedRecords.createRecord(createLocator(4), 1, convertEnvelope(ORIGINAL, TARGET)));
+    assertThat(shard.countVersions().getRecordCountsMap()).isEqualTo(Map.of(1, 1L, 2, 197L));
+  }
+
+  @Test
+  void conversionInPlaceFindsRecordsThatDelayedRefreshHasFrozen() {
+    shard.stageAllRecords(TARGET);
+    IntStream.range(0, 30).forEach(index -> updateRecord(index, ORIGINAL));
+    ConvertRequest refresh = shard.prepareStagedBatch(TARGET, ALL_BYTES);
+    shard.raiseFence(createSwitchedState(TARGET));
+    ConvertRequest inPlace =
+        shard.prepareBatch(
+            TARGET, RecordSelection.UNFROZEN_RECORDS, LocatorRange.getDefaultInstance(), ALL_BYTES);
+
+    assertThat(shard.applyBatch(refresh)).isEqualTo(30);
+    assertThat(shard.applyBatch(inPlace)).isEqualTo(30);
+    sealVersion(TARGET);
+
+    assertThat(shard.readRecords()).hasSize(RECORD_COUNT);
+    assertThat(shard.countVersions().getRecordCountsMap()).isEqualTo(Map.of(2, 200L));
+  }
+
+  @Test
   void ignoresRepeatedAndOverlappingBatches() {
     ConvertRequest small = shard.prepareStagedBatch(TARGET, 10_000);
     ConvertRequest large = shard.prepareStagedBatch(TARGET, ALL_BYTES);

@@ -66,6 +66,10 @@ record ConversionRecorder(FencedStore store, List<RecordedDataset<?>> datasets)
   }
 
   private void recordBatch(ConvertRequest request, ConvertResponse response) {
+    if (response.getIsRefresh()) {
+      // A refresh repeats for each write, and follows the time at which staging first caught up.
+      return;
+    }
     // The removal of a contracted version's residuals keeps a record's version.
     long convertedCount =
         request.hasStagingTarget()

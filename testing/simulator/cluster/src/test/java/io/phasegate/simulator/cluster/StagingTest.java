@@ -38,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -166,6 +167,49 @@ class StagingTest {
     expected.put(1, new ItemV2(-1, "derived"));
     expected.remove(2);
     assertThat(new Application<>(NEW_BUILD, false).readRows()).isEqualTo(expected);
+  }
+
+  @Test
+  void keepsCopyCurrentUntilSwitch() {
+    Application<ItemV2> canary = new Application<>(DUAL_BUILD, true);
+    cluster.startChange(FORMAT, 2);
+    assertStagedSoon(ROW_COUNT);
+    Map<Integer, ItemV2> expected = createConvertedRows("derived");
+    SplittableRandom random = new SplittableRandom(1);
+    for (int number = 0; number < 300; number++) {
+      int id = random.nextInt(ROW_COUNT);
+      if (random.nextInt(4) == 0) {
+        old.deleteRow(id);
+        expected.remove(id);
+      } else {
+        old.putRow(id, new ItemV1(-number, "updated"));
+        expected.put(id, new ItemV2(-number, "derived"));
+      }
+      simulation
+          .awaitResult(
+              old.queue
+                  .createBatch(List.of(new ItemV1(number, "enqueued")), Duration.ZERO)
+                  .sendAsync())
+          .getOrThrow();
+      simulation.runFor(Duration.ofMillis(100));
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+    assertStagedSoon(expected.size() + 300L);
+
+    old.stop();
+    finishChange(canary);
+
+    assertThat(countConversionsInPlace()).isZero();
+    Application<ItemV2> successor = new Application<>(NEW_BUILD, false);
+    assertThat(successor.readRows()).isEqualTo(expected);
+    List<ItemV2> received = new ArrayList<>();
+    successor.queue.consumeAsync(
+        ConsumerOptions.DEFAULT,
+        message -> CompletableFuture.completedFuture(received.add(message.getValue())));
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(received)
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, 300).mapToObj(id -> new ItemV2(id, "derived")).toList());
   }
 
   @Test
