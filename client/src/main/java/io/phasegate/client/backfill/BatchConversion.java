@@ -12,8 +12,10 @@ import io.phasegate.protocol.QuarantinedRecord;
 import io.phasegate.protocol.ScannedRecord;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,15 +27,17 @@ final class BatchConversion {
   private static final int MAX_REASON_LENGTH = 400;
 
   private final Function<ScannedRecord, Envelope> function;
-  private final List<ScannedRecord> records;
+  private final Iterator<ScannedRecord> records;
+  private final BiConsumer<ScannedRecord, Envelope> output;
   private final Result result;
   private final CompletableFuture<Result> completion = new CompletableFuture<>();
   private @Nullable Thread owner;
-  private int index;
-  private int checkedIndex = -1;
+  private @Nullable ScannedRecord currentRecord;
   private @Nullable StallTimer stallTimer;
 
-  record Result(List<ConvertedRecord> records, List<QuarantinedRecord> failures) {}
+  /** The converted records are either in {@code records} or in {@code page}. */
+  record Result(
+      List<ConvertedRecord> records, RecordPageWriter page, List<QuarantinedRecord> failures) {}
 
   BatchConversion(Format<?> format, FormatState state, List<ScannedRecord> records) {
     this(record -> format.convert(record.getEnvelope(), state), records);
@@ -41,8 +45,24 @@ final class BatchConversion {
 
   BatchConversion(Function<ScannedRecord, Envelope> function, List<ScannedRecord> records) {
     this.function = function;
+    this.records = records.iterator();
+    this.output = this::addConvertedRecord;
+    this.result =
+        new Result(new ArrayList<>(records.size()), new RecordPageWriter(0), new ArrayList<>());
+  }
+
+  /**
+   * Serializes each converted record to {@code page} at once, so that no object outlives its
+   * record.
+   */
+  BatchConversion(
+      Function<ScannedRecord, Envelope> function,
+      Iterator<ScannedRecord> records,
+      RecordPageWriter page) {
+    this.function = function;
     this.records = records;
-    this.result = new Result(new ArrayList<>(records.size()), new ArrayList<>());
+    this.output = page::writeRecord;
+    this.result = new Result(List.of(), page, new ArrayList<>());
   }
 
   CompletableFuture<Result> getCompletion() {
@@ -51,18 +71,20 @@ final class BatchConversion {
 
   /** Converts the remaining records. Returns false if this thread was abandoned meanwhile. */
   boolean convertRemaining() {
-    int firstIndex;
-    synchronized (this) {
-      owner = Thread.currentThread();
-      firstIndex = index;
-    }
-    for (ScannedRecord record : records.subList(firstIndex, records.size())) {
-      if (!convertRecord(record)) {
-        return false;
+    try {
+      ScannedRecord record = takeOwnership();
+      while (record != null) {
+        Runnable outcome = convertRecord(record);
+        synchronized (this) {
+          if (!Thread.currentThread().equals(owner)) {
+            return false;
+          }
+          outcome.run();
+          record = advanceRecord();
+        }
       }
-      if (completion.isDone()) {
-        break;
-      }
+    } catch (RuntimeException | Error e) {
+      return failBatch(e);
     }
     completion.complete(result);
     return true;
@@ -70,11 +92,10 @@ final class BatchConversion {
 
   /** Returns the time spent on the current record. The previous call was {@code interval} ago. */
   synchronized Duration measureStall(Duration interval) {
-    if (owner == null || index == records.size()) {
+    if (owner == null || currentRecord == null) {
       return Duration.ZERO;
     }
-    if (stallTimer == null || index != checkedIndex) {
-      checkedIndex = index;
+    if (stallTimer == null) {
       stallTimer = new StallTimer(owner);
       return Duration.ZERO;
     }
@@ -86,34 +107,56 @@ final class BatchConversion {
    * thread.
    */
   synchronized boolean abandonStalledRecord(String reason) {
-    if (owner == null || index != checkedIndex || index == records.size()) {
+    if (owner == null || currentRecord == null || stallTimer == null) {
       return false;
     }
     owner.interrupt();
     owner = null;
-    result.failures().add(describeFailure(records.get(index++), reason));
+    result.failures().add(describeFailure(currentRecord, reason));
     return true;
   }
 
-  private boolean convertRecord(ScannedRecord record) {
-    Envelope stored = record.getEnvelope();
-    ConvertedRecord.Builder converted = ConvertedRecord.newBuilder();
+  private synchronized @Nullable ScannedRecord takeOwnership() {
+    owner = Thread.currentThread();
+    return advanceRecord();
+  }
+
+  /** Requires this object's lock. */
+  private @Nullable ScannedRecord advanceRecord() {
+    stallTimer = null;
+    currentRecord = !completion.isDone() && records.hasNext() ? records.next() : null;
+    return currentRecord;
+  }
+
+  /** Returns the action that stores the conversion or the failure of {@code record}. */
+  private Runnable convertRecord(ScannedRecord record) {
     try {
-      converted.setEnvelope(function.apply(record));
+      Envelope converted = function.apply(record);
+      return () -> output.accept(record, converted);
     } catch (RuntimeException | Error e) {
       if (isResourceFailure(e)) {
-        return failBatch(e);
+        throw e;
       }
-      return addOutcome(
-          result.failures(),
-          describeFailure(record, String.valueOf(PhasegateException.from(e).getMessage())));
+      return () ->
+          result
+              .failures()
+              .add(
+                  describeFailure(record, String.valueOf(PhasegateException.from(e).getMessage())));
     }
-    converted
-        .setLocator(record.getLocator())
-        .setExpectedRevision(record.getRevision())
-        .setExpectedVersion(stored.getVersion());
-    converted.addAllExpectedResidualVersions(ExemptMessages.listResidualVersions(stored));
-    return addOutcome(result.records(), converted.build());
+  }
+
+  private void addConvertedRecord(ScannedRecord record, Envelope converted) {
+    Envelope stored = record.getEnvelope();
+    result
+        .records()
+        .add(
+            ConvertedRecord.newBuilder()
+                .setEnvelope(converted)
+                .setLocator(record.getLocator())
+                .setExpectedRevision(record.getRevision())
+                .setExpectedVersion(stored.getVersion())
+                .addAllExpectedResidualVersions(ExemptMessages.listResidualVersions(stored))
+                .build());
   }
 
   private static boolean isResourceFailure(Throwable failure) {
@@ -131,15 +174,6 @@ final class BatchConversion {
     }
     completion.completeExceptionally(
         new PhasegateException(ErrorCode.OVERLOADED, "a converter thread failed with " + cause));
-    return true;
-  }
-
-  private synchronized <T> boolean addOutcome(List<T> outcomes, T outcome) {
-    if (!Thread.currentThread().equals(owner)) {
-      return false;
-    }
-    outcomes.add(outcome);
-    index++;
     return true;
   }
 

@@ -3,6 +3,7 @@ package io.phasegate.client.backfill;
 import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.Locators;
+import io.phasegate.core.store.ScannedPages;
 import io.phasegate.membership.backfill.BackfillMethods;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
@@ -122,7 +123,7 @@ final class LeaseExecution {
             .converters()
             .convertBatch(shard.createConversion(scan))
             .thenCompose(converted -> shard.writeBatch(scan, converted));
-    lastScanRecordCount = scan.getRecordsCount();
+    lastScanRecordCount = ScannedPages.countRecords(scan);
     lastScanNanos = context.getNowNanos();
     if (terms.getMaxRecordsPerSecond() > 0 && lastScanRecordCount > 0) {
       meanRecordBytes = scan.getSerializedSize() / lastScanRecordCount;

@@ -94,6 +94,10 @@ final class ShardAccess implements LeaseWork {
     return new BatchConversion(format, lease.getExpectedState(), listUnquarantinedRecords(scan));
   }
 
+  boolean hasQuarantinedRecords() {
+    return !quarantinedRevisions.isEmpty();
+  }
+
   List<ScannedRecord> listUnquarantinedRecords(ScanResponse scan) {
     List<ScannedRecord> records = scan.getRecordsList();
     if (!quarantinedRevisions.isEmpty()) {

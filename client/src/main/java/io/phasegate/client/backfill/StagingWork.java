@@ -7,7 +7,6 @@ import io.phasegate.core.format.Format;
 import io.phasegate.core.store.ScannedPages;
 import io.phasegate.core.store.StagingRules;
 import io.phasegate.protocol.ConvertRequest;
-import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.RangeLease;
@@ -15,11 +14,14 @@ import io.phasegate.protocol.RecordPage;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.StagingTarget;
+import io.phasegate.store.driver.Messages;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Writes the conversions of frozen records to a shard's staged copy. Thread-safe. */
 final class StagingWork implements LeaseWork {
+  private static final int MAX_PAGE_BYTES = Limits.MAX_BATCH_BYTES / 4;
+
   private final ShardAccess shard;
   private final Format<?> format;
   private final StagingTarget target;
@@ -50,14 +52,17 @@ final class StagingWork implements LeaseWork {
   @Override
   public CompletableFuture<ScanResponse> scanRecords(
       ByteString start, ByteString end, int maxBytes) {
-    return shard.scanRecords(start, end, maxBytes).thenApply(ScannedPages::parsePages);
+    return shard.scanRecords(start, end, maxBytes);
   }
 
   @Override
   public BatchConversion createConversion(ScanResponse scan) {
     return new BatchConversion(
         record -> format.convertForStaging(record.getEnvelope(), contractedState),
-        shard.listUnquarantinedRecords(scan));
+        shard.hasQuarantinedRecords()
+            ? shard.listUnquarantinedRecords(ScannedPages.parsePages(scan)).iterator()
+            : ScannedPages.iterateRecords(scan),
+        new RecordPageWriter(scan.getSerializedSize() / 4 * 5));
   }
 
   /** Also writes a scan with no record, which marks its range as staged. */
@@ -65,44 +70,53 @@ final class StagingWork implements LeaseWork {
   public CompletableFuture<BatchResult> writeBatch(
       ScanResponse scan, BatchConversion.Result batch) {
     BatchResult failures = BatchResult.ofFailures(batch.failures());
-    if (scan.getScanToken().isEmpty()
-        || (batch.records().isEmpty() && scan.getRecordsCount() > 0)) {
+    ByteString page = batch.page().getPage();
+    boolean isComplete = batch.failures().isEmpty() && !shard.hasQuarantinedRecords();
+    if (scan.getScanToken().isEmpty() || (page.isEmpty() && scan.getPagesCount() > 0)) {
       return CompletableFuture.completedFuture(failures);
     }
-    return writeRecords(scan, batch.records()).thenApply(failures::combineWith);
+    if (isComplete && page.size() <= MAX_PAGE_BYTES) {
+      return sendPage(scan, page).thenApply(failures::combineWith);
+    }
+    return writeSubset(
+            ScannedPages.parsePages(scan),
+            Messages.parseMessage(RecordPage.parser(), page).getRecordsList())
+        .thenApply(failures::combineWith);
   }
 
-  /** Halves {@code records} if conversion has made them too large for one request. */
-  private CompletableFuture<BatchResult> writeRecords(
-      ScanResponse scan, List<ConvertedRecord> records) {
-    if (records.stream().mapToLong(record -> record.getEnvelope().getSerializedSize()).sum()
-        > Limits.MAX_BATCH_BYTES / 4) {
-      int middle = records.size() / 2;
-      return writeRecords(scan, records.subList(0, middle))
+  /**
+   * Sends the scan's other records with no envelope. Halves {@code converted} if it is too large
+   * for one request.
+   */
+  private CompletableFuture<BatchResult> writeSubset(
+      ScanResponse scan, List<ScannedRecord> converted) {
+    if (converted.size() > 1
+        && converted.stream().mapToLong(ScannedRecord::getSerializedSize).sum() > MAX_PAGE_BYTES) {
+      int middle = converted.size() / 2;
+      return writeSubset(scan, converted.subList(0, middle))
           .thenCompose(
               first ->
-                  writeRecords(scan, records.subList(middle, records.size()))
+                  writeSubset(scan, converted.subList(middle, converted.size()))
                       .thenApply(first::combineWith));
     }
     RecordPage.Builder page = RecordPage.newBuilder();
     int index = 0;
     for (ScannedRecord scanned : scan.getRecordsList()) {
-      ScannedRecord.Builder record =
-          ScannedRecord.newBuilder()
-              .setLocator(scanned.getLocator())
-              .setRevision(scanned.getRevision());
-      if (records.size() == scan.getRecordsCount()
-          || (index < records.size()
-              && records.get(index).getLocator().equals(scanned.getLocator()))) {
-        record.setEnvelope(records.get(index++).getEnvelope());
-      }
-      page.addRecords(record.build());
+      boolean isConverted =
+          index < converted.size()
+              && converted.get(index).getLocator().equals(scanned.getLocator());
+      page.addRecords(
+          isConverted ? converted.get(index++) : scanned.toBuilder().clearEnvelope().build());
     }
+    return sendPage(scan, page.build().toByteString());
+  }
+
+  private CompletableFuture<BatchResult> sendPage(ScanResponse scan, ByteString page) {
     ConvertRequest request =
         ConvertRequest.newBuilder()
             .setScanToken(scan.getScanToken())
             .setStagingTarget(target)
-            .setStagedRecords(page.build().toByteString())
+            .setStagedRecords(page)
             .build();
     return shard.sendRequest(request).thenApply(response -> new BatchResult(response, List.of()));
   }

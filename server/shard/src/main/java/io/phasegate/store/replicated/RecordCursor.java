@@ -126,7 +126,11 @@ public final class RecordCursor implements AutoCloseable {
 
   private static void movePage(RecordPage.Builder parsed, List<ScannedPage> pages) {
     if (parsed.getRecordsCount() > 0) {
-      pages.add(ScannedPage.newBuilder().setRecords(parsed.build().toByteString()).build());
+      pages.add(
+          ScannedPage.newBuilder()
+              .setRecords(parsed.build().toByteString())
+              .setRecordCount(parsed.getRecordsCount())
+              .build());
       parsed.clear();
     }
   }

@@ -7,15 +7,19 @@ import io.phasegate.protocol.ScannedRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.AbstractList;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.RandomAccess;
 
 /** The records of a serialized {@code RecordPage}. Each access parses one of them. */
 final class SerializedRecords extends AbstractList<ScannedRecord> implements RandomAccess {
-  private final List<ByteString> records = new ArrayList<>();
   private final ByteString page;
   private final long defaultRevision;
+
+  /** The start and the end offset of each record. */
+  private int[] bounds = new int[128];
+
+  private int recordCount;
 
   /** Creates a list in which the records with no revision have {@code defaultRevision}. */
   SerializedRecords(ByteString page, long defaultRevision) {
@@ -24,7 +28,13 @@ final class SerializedRecords extends AbstractList<ScannedRecord> implements Ran
     CodedInputStream input = openInput(page);
     try {
       while (input.readTag() != 0) {
-        records.add(input.readBytes());
+        int length = input.readRawVarint32();
+        if (2 * recordCount == bounds.length) {
+          bounds = Arrays.copyOf(bounds, 2 * bounds.length);
+        }
+        bounds[2 * recordCount] = input.getTotalBytesRead();
+        input.skipRawBytes(length);
+        bounds[2 * recordCount++ + 1] = input.getTotalBytesRead();
       }
     } catch (IOException e) {
       throw new UncheckedIOException("malformed page of pageBytes=" + page.size(), e);
@@ -33,10 +43,11 @@ final class SerializedRecords extends AbstractList<ScannedRecord> implements Ran
 
   @Override
   public ScannedRecord get(int index) {
+    Objects.checkIndex(index, recordCount);
     try {
       return ScannedRecord.newBuilder()
           .setRevision(defaultRevision)
-          .mergeFrom(openInput(records.get(index)))
+          .mergeFrom(openInput(page.substring(bounds[2 * index], bounds[2 * index + 1])))
           .build();
     } catch (IOException e) {
       throw new UncheckedIOException("malformed record at index=" + index + " of a page", e);
@@ -44,12 +55,16 @@ final class SerializedRecords extends AbstractList<ScannedRecord> implements Ran
   }
 
   ScannedPage toPage() {
-    return ScannedPage.newBuilder().setRecords(page).setDefaultRevision(defaultRevision).build();
+    return ScannedPage.newBuilder()
+        .setRecords(page)
+        .setDefaultRevision(defaultRevision)
+        .setRecordCount(size())
+        .build();
   }
 
   @Override
   public int size() {
-    return records.size();
+    return recordCount;
   }
 
   private static CodedInputStream openInput(ByteString bytes) {

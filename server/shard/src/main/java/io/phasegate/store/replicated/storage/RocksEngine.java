@@ -43,6 +43,7 @@ public final class RocksEngine implements StorageEngine {
   private static final int DEFAULT_MEMORY_MEBIBYTES = 512;
   private static final int MIN_MEMORY_MEBIBYTES = 32;
   private static final int MAX_BACKGROUND_JOB_COUNT = 6;
+  private static final int MAX_OPEN_FILES_PER_SHARD = 1024;
   private static final long WRITEBACK_BYTES = 64 << 10;
   private static final long MIN_MEMTABLE_BYTES = 12 * MEBIBYTE;
 
@@ -103,6 +104,7 @@ public final class RocksEngine implements StorageEngine {
             .setBytesPerSync(WRITEBACK_BYTES)
             .setStrictBytesPerSync(true)
             .setSstFileManager(fileManager)
+            .setMaxOpenFiles(MAX_OPEN_FILES_PER_SHARD)
             .setAllowFAllocate(false)
             .setAvoidUnnecessaryBlockingIO(true)
             .setMaxLogFileSize(4 * MEBIBYTE)
