@@ -5,25 +5,26 @@ extends: [marketplace-cluster.yaml]
 
 variables:
   bulkOptions: [-Xmx1500m, -Xmn512m]
+  pauseDuration: 10m
 
 jvmOptions: [-XX:+UseSerialGC]
 
 topology:
   network: hosts
   coordinator: {jvmOptions: [-Xmx2g, -Xms2g, -Xmn256m]}
-  table: {jvmOptions: [-Xmx1500m, -Xms1500m, -Xmn256m, -XX:ThreadPriorityPolicy=1]}
+  table: {jvmOptions: [-Xmx1500m, -Xms1500m, -Xmn256m]}
   queue: {jvmOptions: [-Xmx1500m, -Xms1500m, -Xmn256m]}
   cache: {jvmOptions: [-Xmx2800m, -Xms2800m, -Xmn64m]}
   relay: {jvmOptions: [-Xmx2g, -Xms2g, -Xmn256m]}
-  batchInterval: 20ms
 
 # About the smallest listing, so that 33 million fit a disk of 32 GiB twice.
 data:
+  records: {listings: $rowCount, logins: $cacheEntryCount, orders: $messageCount}
   medianValueBytes: 140
 
 fleet:
   web:
-    warmup: 50s
+    warmup: 20s
     jvmOptions: [-Xmx256m, -Xms128m, -Xmn48m, -XX:TieredStopAtLevel=1]
     traffic:
       - {dataset: logins, operation: cache_write, ratePerSecond: $cacheWritesPerSecond}
@@ -50,28 +51,40 @@ fleet:
       - {dataset: listings, operation: table_write, ratePerSecond: 10}
       - {dataset: logins, operation: cache_write, ratePerSecond: 10}
 
+# Inject the partition, its end and the loss of machines when host 0 prints that it waits for them.
 timeline:
   - load: {release: v1, threads: 1, jvmOptions: $bulkOptions}
-  - deploy: {release: v1, targets: [paused, last]}
+  - deploy: {release: v1, targets: [paused, last, worker]}
   - pause: paused
-  - deploy: {release: v1-v2, targets: [worker, converter]}
-  - deploy: {release: v1-v2, targets: web}
+  - deploy: {release: v1, targets: [web, converter]}
   - stage: baseline
-  - sleep: 40s
+  - sleep: 30s
 
-  # The speed change: all data, under the adaptive budget.
+  # The first change: all data. Each machine replaces one process at a time, under load.
   - stage: change
   - start: {formats: $formats, version: 2}
-  - sleep: 2s
+  - deploy: {release: v1-v2, targets: [worker, web, converter], batchSize: $applicationMachineCount}
+  - sleep: 5s
   - stop: last
   - waitForPhase: {formats: $formats, phase: migrating}
+  - sleep: 60s # Under the adaptive budget.
+
+  # The rest is unthrottled. Meanwhile nodes are slow, and the queue is rolled back and upgraded again.
+  - stage: verification
+  - throttle: {formats: $formats, unthrottled: true}
+  - slowDown: {targets: table-4, fault: cpu, duration: 10s}
+  - slowDown: {targets: table-8, fault: disk, duration: 10s}
+  - slowDown: {targets: [queue-1, cache-2, relay-3], fault: delay, duration: 10s}
+  - waitForPhase: {formats: [order], phase: migrated, timeout: 5m}
+  - rollback: {formats: [order]}
+  - waitForPhase: {formats: [order], phase: rolled_back, timeout: 5m}
+  - start: {formats: [order], version: 2}
+  - throttle: {formats: [order], unthrottled: true}
   - waitForPhase: {formats: $formats, phase: migrated, timeout: 20m}
   - contract: {formats: $formats}
   - waitForPhase: {formats: $formats, phase: stable}
 
-  # The second change, with faults. Inject each when host 0 prints that it waits for it.
-  - stage: verification
-  # A rolling replacement of seven JVMs on one core takes over four minutes.
+  # The second change: lossy, with a partition, a coordinator failover and lost machines.
   - stop: [web, worker, converter]
   - deploy: {release: v2-v3, targets: [worker, converter]}
   - deploy: {release: v2-v3, targets: web}
@@ -91,12 +104,14 @@ timeline:
   - waitForPhase: {formats: [order], phase: migrated, timeout: 5m}
   - contract: {formats: [order]}
   - waitForPhase: {formats: [order], phase: stable}
-  - sleepUntil: 15m # About ten minutes after the pause.
+  - waitForPause: {targets: paused, duration: $pauseDuration}
   - startStaleWrites: paused
   - resume: paused
   - sleep: 20s
   - stop: applications
-  - verify: {release: v2-v3, threads: 1, sampleInterval: 1000}
+  - verify: {release: v2-v3, threads: 1, sampleInterval: 1000, checksums: true, jvmOptions: $bulkOptions}
 
 expectedMinimums:
   staleWriteAttemptCount: 1000
+  counters/checksummed.listings: $rowCount
+  counters/checksummed.orders: $messageCount

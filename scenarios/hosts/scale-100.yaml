@@ -2,6 +2,10 @@
 extends: [../common/one-core-machines.yaml]
 
 variables:
+  applicationMachineCount: 30
+  rowCount: 200000000
+  cacheEntryCount: 600000
+  messageCount: 3000000
   cacheWritesPerSecond: 25000
   readsPerSecond: 1000
   tableWritesPerSecond: 500
@@ -14,9 +18,6 @@ topology:
   cache: {nodes: 9}
   relay: {nodes: 12}
   relayGroups: 6
-
-data:
-  records: {listings: 200000000, logins: 600000, orders: 3000000}
 
 fleet:
   web: {processes: 60}

@@ -1,7 +1,12 @@
 # 1,000 machines: host 0, 3 coordinator, 360 table, 30 queue, 90 cache, 126 relay, 300 application and 90 converter.
+# Give each coordinator machine 8 cores.
 extends: [../common/one-core-machines.yaml]
 
 variables:
+  applicationMachineCount: 300
+  rowCount: 4000000000
+  cacheEntryCount: 6000000
+  messageCount: 30000000
   cacheWritesPerSecond: 250000
   readsPerSecond: 10000
   tableWritesPerSecond: 5000
@@ -14,10 +19,6 @@ topology:
   cache: {nodes: 90}
   relay: {nodes: 126}
   relayGroups: 6
-  batchInterval: 30ms
-
-data:
-  records: {listings: 4000000000, logins: 6000000, orders: 30000000}
 
 fleet:
   web: {processes: 600}

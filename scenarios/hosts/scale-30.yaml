@@ -2,6 +2,10 @@
 extends: [../common/one-core-machines.yaml]
 
 variables:
+  applicationMachineCount: 8
+  rowCount: 50000000
+  cacheEntryCount: 160000
+  messageCount: 800000
   cacheWritesPerSecond: 6667
   readsPerSecond: 267
   tableWritesPerSecond: 133
@@ -14,9 +18,6 @@ topology:
   cache: {nodes: 3}
   relay: {nodes: 6}
   relayGroups: 3
-
-data:
-  records: {listings: 50000000, logins: 160000, orders: 800000}
 
 fleet:
   web: {processes: 16}

@@ -1,5 +1,7 @@
 package io.phasegate.cli;
 
+import io.phasegate.harness.deployment.LogSummary;
+import java.nio.file.Files;
 import io.phasegate.harness.history.HarnessJson;
 import io.phasegate.harness.runner.HostResult;
 import io.phasegate.harness.runner.MergedResult;
@@ -45,6 +47,18 @@ final class ScenarioCommand {
       @Parameters(paramLabel = "DIRECTORY", description = "Receives the files.") Path tlsDirectory)
       throws IOException {
     CertificateAuthority.createCertificates(tlsDirectory);
+    return ExitCode.SUCCESS;
+  }
+
+  @Command(
+      name = "evidence",
+      description = "Summarizes the logs of a run, finished or not, in one small file.",
+      footer = {"%nExample:", "  phasegate scenario evidence history evidence.txt.gz"})
+  int summarizeLogs(
+      @Parameters(paramLabel = "DIRECTORY", description = "The run's history directory.") Path historyDirectory,
+      @Parameters(paramLabel = "FILE", description = "Receives the summary, compressed with gzip.") Path summaryFile)
+      throws IOException {
+    Files.write(summaryFile, LogSummary.summarizeLogs(historyDirectory));
     return ExitCode.SUCCESS;
   }
 

@@ -1,5 +1,6 @@
 package io.phasegate.client;
 
+import java.util.SplittableRandom;
 import io.phasegate.client.cache.CacheQuorum;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.runtime.Environment;
@@ -32,9 +33,8 @@ final class ClientResources implements AutoCloseable {
   final Stores stores;
   final @Nullable CacheQuorum cacheQuorum;
 
-  /** Creates each resource for which the argument is null. */
-  ClientResources(
-      ClusterConfig cluster,
+  /** Creates each resource for which the argument is null. The processes of one {@code host} use the same relays. */
+ClientResources(ClusterConfig cluster, String host,
       @Nullable Environment sharedEnvironment,
       @Nullable Transport sharedTransport,
       @Nullable Stores sharedStores,
@@ -53,7 +53,7 @@ final class ClientResources implements AutoCloseable {
                   cluster,
                   addOwnedResource(
                       new RelayTransport(
-                          cluster, environment, base, environment.nextRandomLong())));
+                          cluster, environment, base, new SplittableRandom(host.hashCode()).nextInt())));
       stores =
           sharedStores != null
               ? sharedStores

@@ -521,10 +521,10 @@ public final class Phasegate implements AutoCloseable {
           clusterSource.needsDiscovery() && stores == null
               ? clusterSource.discoverConfig(connectTimeout)
               : clusterSource.getLocalConfig();
-      ClientResources resources =
-          new ClientResources(config, environment, transport, stores, dataSource);
+      String host = identity.getHost().isEmpty() ? LocalHost.findSourceAddress(config.coordinator().nodes()) : identity.getHost();
+      ClientResources resources = new ClientResources(config, host, environment, transport, stores, dataSource);
       try {
-        RegisterRequest registration = createRegistration(config, resources.environment);
+        RegisterRequest registration = createRegistration(host, resources.environment);
         ClientSession session =
             new ClientSession(config, resources, registration, meterRegistry, stateListener);
         Phasegate client =
@@ -559,14 +559,10 @@ public final class Phasegate implements AutoCloseable {
       }
     }
 
-    private RegisterRequest createRegistration(
-        ClusterConfig config, Environment sessionEnvironment) {
+    private RegisterRequest createRegistration(String host, Environment sessionEnvironment) {
       RegisterRequest.Builder registration =
           SessionSecrets.createRegistration(sessionEnvironment, identity);
-      MemberIdentity.Builder member = registration.getIdentityBuilder();
-      if (member.getHost().isEmpty()) {
-        member.setHost(LocalHost.findSourceAddress(config.coordinator().nodes()));
-      }
+      MemberIdentity.Builder member = registration.getIdentityBuilder().setHost(host);
       if (member.getInstance().isEmpty()) {
         member.setInstance(Long.toHexString(member.getSessionId()));
       }

@@ -1,5 +1,6 @@
 package io.phasegate.harness.deployment;
 
+import java.util.concurrent.TimeUnit;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.process.ManagedProcess;
@@ -117,7 +118,17 @@ public final class FaultInjector {
     for (ManagedProcess process : Instance.getProcesses(instances)) {
       process.sendSignal("STOP");
     }
-    instances.forEach(instance -> faults.recordInjection(instance.faultId));
+    for (Instance instance : instances) {
+      instance.pauseStartNanos = System.nanoTime();
+      faults.recordInjection(instance.faultId);
+    }
+  }
+
+  /** Waits until each of the paused instances has been paused for {@code duration}. */
+  public void waitForPause(List<String> names, Duration duration) throws InterruptedException {
+    for (Instance instance : fleet.getInstancesInState(names, Instance.State.PAUSED)) {
+      TimeUnit.NANOSECONDS.sleep(instance.pauseStartNanos + duration.toNanos() - System.nanoTime());
+    }
   }
 
   private List<Instance> startFaults(

@@ -35,6 +35,8 @@ final class Instance {
   /** The fault that has paused or killed the instance. */
   volatile int faultId;
 
+  volatile long pauseStartNanos;
+
   volatile @Nullable Release release;
   final AtomicLong clockOffsetMillis = new AtomicLong();
   final AtomicInteger startCount = new AtomicInteger();

@@ -1,5 +1,7 @@
 package io.phasegate.harness.deployment;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.time.Instant;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.history.EventLog;
 import io.phasegate.harness.history.HarnessClock;
@@ -22,7 +24,9 @@ import java.util.function.LongFunction;
  * The events of a run for the checker, its progress lines for the user, and its end. Thread-safe.
  */
 public final class RunLog implements AutoCloseable {
-  private static final int MAX_PRINTED_NAMES = 8;
+  static final String LOG_DIRECTORY_NAME = "logs";
+static final String RUNNER_NAME = "runner";
+private static final int MAX_PRINTED_NAMES = 8;
 
   private final HarnessClock clock = HarnessClock.create();
   private final long startMicros = clock.getMicros();
@@ -30,15 +34,19 @@ public final class RunLog implements AutoCloseable {
   private final Path logDirectory;
   private final EventLog events;
   private final PrintWriter output;
+private final PrintWriter progressFile;
 
   /** Completes when the run ends, with its first failure if it has one. */
   private final CompletableFuture<Optional<String>> end = new CompletableFuture<>();
 
   public RunLog(Path historyDirectory, PrintWriter output) throws IOException {
     this.historyDirectory = historyDirectory;
-    this.logDirectory = Files.createDirectories(historyDirectory.resolve("logs"));
-    this.events = new EventLog(historyDirectory, "runner");
+    this.logDirectory = Files.createDirectories(historyDirectory.resolve(LOG_DIRECTORY_NAME));
+    this.events = new EventLog(historyDirectory, RUNNER_NAME);
     this.output = output;
+    // Unlike a channel, a file's stream stays open when a writing thread is interrupted.
+    this.progressFile = new PrintWriter(getLogFile(RUNNER_NAME).toFile(), UTF_8);
+    progressFile.println("startTime=" + Instant.now());
   }
 
   HarnessClock getClock() {
@@ -64,9 +72,9 @@ public final class RunLog implements AutoCloseable {
   }
 
   public void printProgress(String message) {
-    output
-        .printf(Locale.ROOT, "%6.1fs  %s%n", getElapsedTime().toMillis() / 1000.0, message)
-        .flush();
+    String line = String.format(Locale.ROOT, "%6.1fs  %s%n", getElapsedTime().toMillis() / 1000.0, message);
+    output.append(line).flush();
+    progressFile.append(line).flush();
   }
 
   /** Lists {@code names} for a progress line. */
@@ -101,6 +109,7 @@ public final class RunLog implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    events.close();
+    progressFile.close();
+events.close();
   }
 }

@@ -1,5 +1,6 @@
 package io.phasegate.harness.hosts;
 
+import org.jspecify.annotations.Nullable;
 import io.phasegate.core.config.Address;
 import io.phasegate.harness.deployment.RunLog;
 import io.phasegate.harness.hosts.Placement.Host;
@@ -34,6 +35,12 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final long PROBE_INTERVAL_MILLIS = 200;
 
+  /** The silence that shows a partition, once the other host has answered. */
+  private static final Duration PARTITION_SILENCE = Duration.ofSeconds(3);
+
+  /** The same before its first answer, because a network may take seconds to set up a link. */
+  private static final Duration INITIAL_PARTITION_SILENCE = Duration.ofSeconds(20);
+
   /** Keeps a host's report small, and the status polls cheap for a coordinator of thousands. */
   private static final int SAMPLING_INTERVAL_FACTOR = 10;
 
@@ -42,6 +49,8 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
   private final Host localHost;
   private final Transport transport;
   private final ProgressExchange exchange;
+private final @Nullable ProgressForwarder forwarder;
+private final MachineSampler sampler = new MachineSampler();
   private final UsageRecorder usage = new UsageRecorder();
   private final Collection<Integer> lostHostIndexes = new ConcurrentLinkedQueue<>();
   private volatile List<PacketFilter> currentFilters = List.of();
@@ -54,14 +63,14 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
     transport = new NettyTransport(1, TlsCredentials.load(options.tlsDirectory(), Role.NODE));
     transport.listenForProbes(new Address(localHost.address(), PROBE_PORT), localHost.index());
     Address serverAddress = new Address(hosts.get(0).address(), PROGRESS_PORT);
-    exchange =
-        options.index() == 0
-            ? new ProgressServer(transport, serverAddress, hosts.size(), log)
-            : new ProgressClient(
-                transport.openChannel(serverAddress),
-                options.index(),
-                runTimeout,
-                System::nanoTime);
+    if (options.index() == 0) {
+      exchange = new ProgressServer(transport, serverAddress, hosts.size(), log);
+      forwarder = null;
+    } else {
+      Address receiver = new Address(placement.getProgressReceiver(localHost).address(), PROGRESS_PORT);
+      exchange = new ProgressClient(transport.openChannel(receiver), options.index(), runTimeout, System::nanoTime);
+      forwarder = new ProgressForwarder(transport, new Address(localHost.address(), PROGRESS_PORT), serverAddress);
+    }
   }
 
   @Override
@@ -104,13 +113,32 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
       throw new RunFailure(
           "host 0, or its zone if it has no instance, must be on one side of the partition");
     }
-    while (witness.isPresent() && isReachable(witness.get()) != healing) {
-      Thread.sleep(PROBE_INTERVAL_MILLIS);
+    if (witness.isPresent() && healing) {
+      while (!isReachable(witness.get())) {
+        Thread.sleep(PROBE_INTERVAL_MILLIS);
+      }
+    } else if (witness.isPresent()) {
+      waitUntilUnreachable(witness.get());
     }
     currentFilters = filters;
     if (healing) {
       exchange.waitForReconnectedHosts();
     }
+  }
+
+  private void waitUntilUnreachable(Host host) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + INITIAL_PARTITION_SILENCE.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(PROBE_INTERVAL_MILLIS);
+      if (isReachable(host)) {
+        deadlineNanos = System.nanoTime() + PARTITION_SILENCE.toNanos();
+      }
+    }
+  }
+
+  @Override
+  public Optional<String> describeMachine() {
+    return sampler.describeMachine(options.workDirectory());
   }
 
   private boolean isReachable(Host host) {
@@ -188,6 +216,8 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
   /** Returns when no host needs this one's nodes. On host 0, it ends the others' timelines. */
   public void leaveTimeline(boolean recovered) throws InterruptedException {
     exchange.leaveTimeline(recovered);
+if (forwarder != null) {
+forwarder.waitForLastReports();}
   }
 
   /** Describes a silence of host 0, which fails the run although the timeline continued. */

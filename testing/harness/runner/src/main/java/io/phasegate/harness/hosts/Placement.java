@@ -19,6 +19,9 @@ import java.util.function.Predicate;
 
 /** The host of each instance. A group's instances go round robin to the hosts that list it. */
 public final class Placement {
+private static final int HOSTS_PER_FORWARDER = 16;
+
+
   private final List<Host> hosts = new ArrayList<>();
   private final Map<String, Host> hostsByInstance = new LinkedHashMap<>();
   private final List<Host> applicationHosts;
@@ -112,6 +115,19 @@ public final class Placement {
       String instance, List<String> others, List<PacketFilter> filters) {
     return filters.stream()
         .anyMatch(filter -> others.stream().anyMatch(other -> filter.separates(instance, other)));
+  }
+
+  /**
+   * Returns the host to which {@code host} reports its progress. In a large zone that is a
+   * forwarder, which bounds the peers of host 0. Forwarders have applications, so no run loses one.
+   */
+  Host getProgressReceiver(Host host) {
+    Predicate<Host> isInZone = other -> other.index() > 0 && other.zone().equals(host.zone());
+    List<Host> zoneHosts = hosts.stream().filter(isInZone).toList();
+    List<Host> forwarders = applicationHosts.stream().filter(isInZone).limit(zoneHosts.size() / HOSTS_PER_FORWARDER).toList();
+    return host.index() == 0 || forwarders.isEmpty() || forwarders.contains(host)
+        ? hosts.get(0)
+        : forwarders.get(zoneHosts.indexOf(host) % forwarders.size());
   }
 
   /** Returns the keys of {@code host}, which has some if it has application processes. */

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 
 /** The end of every host but host 0. Thread-safe. */
 final class ProgressClient implements ProgressExchange {
-  private static final Duration CALL_TIMEOUT = HEARTBEAT_INTERVAL.multipliedBy(3);
+  static final Duration CALL_TIMEOUT = HEARTBEAT_INTERVAL.multipliedBy(3);
   private static final long RETRY_DELAY_MILLIS = 500;
 
   /** The silence of host 0 that fails the run. This host continues, so that its nodes serve. */

@@ -11,20 +11,18 @@ import java.util.regex.Pattern;
 
 /** Measures the whole machine during each action. Records nothing except on Linux. Thread-safe. */
 public final class UsageRecorder {
-  private static final Path MEMORY_FILE = Path.of("/proc/meminfo");
-  private static final Pattern NUMBER = Pattern.compile("[0-9]+");
   private static final int MIN_ACTION_SECONDS = 5;
 
   /**
-   * A machine's mean CPU utilization during one action, and its memory at the end.
+   * A machine's mean CPU utilization during one action, and its memory and peers at the end.
    *
    * @param memoryMiB the memory in use, without reclaimable page cache
    */
   public record Usage(
-      int actionIndex, String action, long seconds, long cpuPercent, long memoryMiB) {}
+      int actionIndex, String action, long seconds, long cpuPercent, long memoryMiB, long peerCount) {}
 
   private final List<Usage> usages = new ArrayList<>();
-  private final CpuSampler cpuSampler = new CpuSampler();
+  private final MachineSampler sampler = new MachineSampler();
   private int actionIndex = -1;
   private String action = "startCluster";
   private long startNanos = System.nanoTime();
@@ -44,28 +42,16 @@ public final class UsageRecorder {
   }
 
   private void completeAction() {
-    if (!Files.exists(MEMORY_FILE)) {
+    if (!MachineSampler.isSupported()) {
       return;
     }
-    long cpuPercent = Math.round(100 * cpuSampler.sampleUtilization());
+    long cpuPercent = sampler.sampleCpuPercent();
     long seconds = Math.round((System.nanoTime() - startNanos) / 1e9);
     if (seconds >= MIN_ACTION_SECONDS) {
-      long usedKiB = readMemoryKiB("MemTotal:") - readMemoryKiB("MemAvailable:");
-      usages.add(new Usage(actionIndex, action, seconds, cpuPercent, usedKiB >> 10));
+      
+      usages.add(new Usage(actionIndex, action, seconds, cpuPercent, MachineSampler.readMemoryMiB(), MachineSampler.countPeers()));
     }
     startNanos = System.nanoTime();
   }
 
-  private static long readMemoryKiB(String linePrefix) {
-    try {
-      return Files.readAllLines(MEMORY_FILE).stream()
-          .filter(line -> line.startsWith(linePrefix))
-          .flatMap(line -> NUMBER.matcher(line).results())
-          .mapToLong(match -> Long.parseLong(match.group()))
-          .findFirst()
-          .orElseThrow();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
 }

@@ -1,5 +1,6 @@
 package io.phasegate.harness.process;
 
+import java.util.Optional;
 import io.phasegate.protocol.FleetStatus;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +34,11 @@ public interface Machines {
   /** Returns how often to take a sample that a single machine takes every {@code interval}. */
   default Duration adjustSamplingInterval(Duration interval) {
     return interval;
+  }
+
+  /** Describes the resources of a machine that the run does not share, since the previous call. */
+  default Optional<String> describeMachine() {
+    return Optional.empty();
   }
 
   /** Waits until every machine has completed the preceding action. */

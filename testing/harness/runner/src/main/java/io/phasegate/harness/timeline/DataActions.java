@@ -73,7 +73,7 @@ final class DataActions {
   record Verify(
       Release release,
       Integer threads,
-      Integer sampleInterval,
+      Integer sampleInterval, boolean checksums,
       List<String> datasets,
       List<String> jvmOptions)
       implements Action.WithRelease {
@@ -92,7 +92,7 @@ final class DataActions {
           .getFleet()
           .startProgram(
               "verify",
-              new Program(release, new Task.Verify(threads, sampleInterval), datasets, jvmOptions))
+              new Program(release, new Task.Verify(threads, sampleInterval, checksums), datasets, jvmOptions))
           .waitForExit(0);
     }
   }

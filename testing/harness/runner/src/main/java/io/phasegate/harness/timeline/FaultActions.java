@@ -62,6 +62,17 @@ final class FaultActions {
     }
   }
 
+  record WaitForPause(Targets targets, Duration duration) implements Action.WithTargets {
+    WaitForPause {
+      requireSetting("duration", duration);
+    }
+
+    @Override
+    public void run(Branch branch) throws InterruptedException {
+      branch.getFaultInjector().waitForPause(targets.selectInstances(branch), duration);
+    }
+  }
+
   record Resume(@JsonValue Targets targets) implements Action.WithTargets {
     @Override
     public void run(Branch branch) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package io.phasegate.harness.timeline;
 
+import io.phasegate.harness.spec.Ranges;
 import static io.phasegate.rpc.config.YamlFiles.requireSetting;
 import static java.util.Objects.requireNonNullElse;
 
@@ -58,6 +59,8 @@ public final class Scenario {
         new Expectations(
             document.expectedMinimums(), document.expectedMaximums(), document.benchmark());
     Action.validateAll("timeline", document.timeline(), setup);
+    Ranges.checkRange("the number of verify actions with checksums",
+        document.timeline().stream().filter(action -> action instanceof DataActions.Verify verify && verify.checksums()).count(), 0, 1);
   }
 
   /** Reads {@code file}, or throws INVALID_ARGUMENT with the setting that is wrong. */

@@ -1,5 +1,10 @@
 package io.phasegate.harness.application;
 
+import java.util.HashMap;
+import io.phasegate.harness.history.HistoryEntry;
+import java.util.function.Consumer;
+import io.phasegate.harness.history.EventLog;
+import io.phasegate.harness.history.HistoryFile;
 import io.phasegate.client.Phasegate;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.format.Format;
@@ -81,6 +86,31 @@ final class Application implements Closeable {
             () ->
                 new IllegalArgumentException(
                     "dataset=" + name + " is not in recordCounts=" + spec.data().recordCounts()));
+  }
+
+  /** Opens stores that bypass the relays, for a bulk transfer with few nodes. */
+  Stores openDirectStores() {
+    return StoreConnector.openStores(cluster, environment, transport);
+  }
+
+  /** Shows {@code visitor} the entries of {@code dataset} in the slice's other processes. */
+  void forEachEarlierEntry(RecordedDataset<?> dataset, Consumer<HistoryEntry> visitor) throws IOException {
+    Map<String, Integer> datasetIndexes = new HashMap<>();
+    for (Event event : EventLog.readEvents(spec.historyDirectory())) {
+      if (event instanceof Event.ProcessStarted started && !started.process().equals(spec.name())) {
+        datasetIndexes.put(started.process(), started.datasets().stream().map(Event.DatasetInfo::name).toList().indexOf(dataset.definition.name()));
+      }
+    }
+    for (HistoryFile file : HistoryFile.openFiles(spec.historyDirectory())) {
+      Integer datasetIndex = datasetIndexes.get(file.getProcess());
+      if (datasetIndex != null) {
+        file.forEachEntry(entry -> {
+              if (entry.getDataset() == datasetIndex) {
+                visitor.accept(entry);
+              }
+            });
+      }
+    }
   }
 
   /** Returns a source of seeds that the run's seed and the process index determine. */

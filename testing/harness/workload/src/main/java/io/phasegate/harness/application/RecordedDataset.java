@@ -53,8 +53,9 @@ final class RecordedDataset<T> {
   }
 
   long parseKey(String storeKey) {
-    return getKey(
-        Long.parseLong(storeKey, storeKey.length() - ORDINAL_DIGITS, storeKey.length(), 10));
+    int ordinalIndex = storeKey.length() - ORDINAL_DIGITS;
+    return Long.parseLong(storeKey, ordinalIndex, storeKey.length(), 10) * data.slice().count()
+        + Integer.parseInt(storeKey, 0, ordinalIndex - 1, 10);
   }
 
   QueuePartition getPartition(int shard) {
@@ -139,7 +140,7 @@ final class RecordedDataset<T> {
     }
   }
 
-  private T generateValue(long key, long[] writeIds) {
+  T generateValue(long key, long[] writeIds) {
     return definition
         .model()
         .createValue(new RecordSeed(key, writeIds, data.medianValueBytes(), data.maxValueBytes()));

@@ -1,5 +1,6 @@
 package io.phasegate.harness.application;
 
+import java.util.function.LongFunction;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.history.EventLog;
@@ -92,6 +93,10 @@ final class Recorder implements Closeable {
       eventLog.appendEvent(
           new Event.StateReceived(entry.getInvokedMicros(), state.getEpoch(), formats));
     }
+  }
+
+  void appendEvent(LongFunction<Event> createEvent) {
+    eventLog.appendEvent(createEvent.apply(clock.getMicros()));
   }
 
   /** Logs the details that the history has no room for, for the first errors only. */

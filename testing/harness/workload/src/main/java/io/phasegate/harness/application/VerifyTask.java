@@ -47,15 +47,25 @@ final class VerifyTask {
   private final Session session;
   private final int threadCount;
   private final int sampleInterval;
+private final boolean checksums;
 
   VerifyTask(Application application, Session session, Task.Verify task) {
     this.application = application;
     this.session = session;
     threadCount = task.threadCount();
     sampleInterval = task.sampleInterval();
+checksums = task.checksums();
   }
 
   void verifyDatasets() throws IOException, InterruptedException {
+    readDatasets();
+    if (checksums) {
+      new ExpectedRanges(application, session).recordRanges();
+      new ShardScanner(application, session).scanAssignedShards();
+    }
+  }
+
+  private void readDatasets() throws IOException, InterruptedException {
     for (RecordedDataset<?> dataset : application.datasets) {
       long startNanos = System.nanoTime();
       if (dataset.definition instanceof Dataset.Rows) {
@@ -104,7 +114,7 @@ final class VerifyTask {
         new ExpectedKeys(
             dataset,
             sampleInterval,
-            listWrittenKeys(dataset.definition.name(), List.of(Operation.ENQUEUE)));
+            listWrittenKeys(dataset, List.of(Operation.ENQUEUE)));
     listRows(
         effect.format(),
         keys,
@@ -151,7 +161,7 @@ final class VerifyTask {
     };
   }
 
-  private static <T> ReadResult<T> decodeRow(Format<T> format, Row row) {
+  static <T> ReadResult<T> decodeRow(Format<T> format, Row row) {
     try {
       return new ReadResult.Value<>(
           format.decode(row.getEnvelope()), row.getRevision(), row.getEnvelope().getVersion());
@@ -171,26 +181,8 @@ final class VerifyTask {
         table.getShardCount(),
         1,
         threadCount,
-        (shard, endShard) -> {
-          ListRowsRequest.Builder request =
-              ListRowsRequest.newBuilder()
-                  .setShard(shard)
-                  .setFormat(format.getName())
-                  .addAllReadableVersions(format.getVersions())
-                  .setMaxBytes(PAGE_BYTES);
-          do {
-            long invokedMicros = application.recorder.clock.getMicros();
-            ListRowsResponse page =
-                DirectRequests.sendRequest(
-                        session, header -> table.listRows(request.setHeader(header).build()))
-                    .join();
-            keys.markListed(
-                page.getRowsList().stream()
-                    .mapToLong(row -> recorder.recordRow(row, invokedMicros))
-                    .toArray());
-            request.setPageToken(page.getNextPageToken());
-          } while (!request.getPageToken().isEmpty());
-        });
+        (shard, endShard) -> DirectRequests.listRows(session, table, shard, format, PAGE_BYTES,
+   (rows, invokedMicros) -> keys.markListed(rows.stream().mapToLong(row -> recorder.recordRow(row, invokedMicros)).toArray())));
   }
 
   private void readRemainingKeys(ExpectedKeys keys, LongFunction<CompletableFuture<?>> read)
@@ -215,32 +207,16 @@ final class VerifyTask {
         sampleInterval,
         sampleInterval == 1
             ? new long[0]
-            : listWrittenKeys(dataset.definition.name(), List.of(writes)));
+            : listWrittenKeys(dataset, List.of(writes)));
   }
 
-  private long[] listWrittenKeys(String dataset, List<Operation> writes) throws IOException {
-    Path directory = application.spec.historyDirectory();
-    Map<String, Integer> datasetIndexes = new HashMap<>();
-    for (Event event : EventLog.readEvents(directory)) {
-      if (event instanceof Event.ProcessStarted started
-          && !started.process().equals(application.spec.name())) {
-        datasetIndexes.put(
-            started.process(),
-            started.datasets().stream().map(Event.DatasetInfo::name).toList().indexOf(dataset));
-      }
-    }
+  private long[] listWrittenKeys(RecordedDataset<?> dataset, List<Operation> writes) throws IOException {
     LongStream.Builder keys = LongStream.builder();
-    for (HistoryFile file : HistoryFile.openFiles(directory)) {
-      Integer datasetIndex = datasetIndexes.get(file.getProcess());
-      if (datasetIndex != null) {
-        file.forEachEntry(
-            entry -> {
-              if (writes.contains(entry.getOperation()) && entry.getDataset() == datasetIndex) {
-                keys.add(entry.getKey());
-              }
-            });
-      }
-    }
+    application.forEachEarlierEntry(dataset, entry -> {
+          if (writes.contains(entry.getOperation())) {
+            keys.add(entry.getKey());
+          }
+        });
     return keys.build().distinct().toArray();
   }
 }

@@ -1,5 +1,6 @@
 package io.phasegate.harness.history;
 
+import io.phasegate.harness.spec.KeySlice;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
@@ -122,6 +123,22 @@ public sealed interface Event {
   /** Logged by an application process when the first of its sessions adopts {@code epoch}. */
   record StateReceived(long timeMicros, long epoch, Map<String, Versions> formats)
       implements Event {}
+
+  /**
+   * The records of {@code dataset} that one shard holds after the traffic has stopped.
+   *
+   * @param digests by slice index
+   * @param enqueuedKeyDeltas the ascending keys of the messages that are not from the bulk load, each as
+   *     the difference from its predecessor
+   */
+  record ShardScanned(long timeMicros, String dataset, List<RangeDigests.Digest> digests, List<Long> enqueuedKeyDeltas) implements Event {}
+
+  /**
+   * The records of {@code slice} that all shards together must hold.
+   *
+   * @param optionalKeys the messages whose enqueue has an unknown outcome; {@code digest} omits them
+   */
+  record RangeExpected(long timeMicros, String dataset, boolean hasMessages, KeySlice slice, RangeDigests.Digest digest, List<Long> optionalKeys) implements Event {}
 
   /** A dataset and the format of its records. */
   record DatasetInfo(String name, String format) {}

@@ -83,6 +83,7 @@ public sealed interface Task {
    * history directory shows as sent. Start it after the traffic has stopped.
    *
    * @param sampleInterval of the keys that no traffic wrote, one in this many is read
+   * @param checksums whether it also scans its share of the shards, for the digests of all slices
    */
-  record Verify(int threadCount, int sampleInterval) implements Task {}
+  record Verify(int threadCount, int sampleInterval, boolean checksums) implements Task {}
 }

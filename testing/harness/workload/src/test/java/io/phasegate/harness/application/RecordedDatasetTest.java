@@ -48,7 +48,7 @@ class RecordedDatasetTest {
             Map.of(),
             "web",
             data,
-            new Task.Verify(1, 1));
+            new Task.Verify(1, 1, /* checksums= */ false));
     recorder =
         new Recorder(
             spec, new Event.ProcessStarted(0, "web-1", "web", "v1", List.of(), Map.of()), 1);

@@ -71,8 +71,13 @@ public final class SimulatedCluster {
   }
 
   public SimulatedCluster(Simulation simulation, ClusterOptions options, StoreKind... storeKinds) {
+    this(simulation, options, createConfig(options, storeKinds));
+  }
+
+  /** Starts the nodes of {@code config}, which replaces the topology of {@code options}. */
+  SimulatedCluster(Simulation simulation, ClusterOptions options, ClusterConfig config) {
     this.simulation = simulation;
-    this.config = createConfig(options, storeKinds);
+    this.config = config;
     startNodes(
         config.coordinator().nodes(),
         (context, disk) ->
@@ -238,7 +243,7 @@ public final class SimulatedCluster {
     return new ClusterConfig("simulation", Path.of("/data"), null, coordinator, stores, relay);
   }
 
-  private static List<NodeConfig> createNodes(String idPrefix, int nodeCount) {
+  static List<NodeConfig> createNodes(String idPrefix, int nodeCount) {
     return IntStream.rangeClosed(1, nodeCount)
         .mapToObj(number -> idPrefix + "-" + number)
         .map(id -> new NodeConfig(id, new Address(id, PORT), 0))
