@@ -1,12 +1,12 @@
 package io.phasegate.cli;
 
 import io.phasegate.harness.deployment.LogSummary;
-import java.nio.file.Files;
 import io.phasegate.harness.history.HarnessJson;
 import io.phasegate.harness.runner.HostResult;
 import io.phasegate.harness.runner.MergedResult;
 import io.phasegate.rpc.tls.CertificateAuthority;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,8 +55,10 @@ final class ScenarioCommand {
       description = "Summarizes the logs of a run, finished or not, in one small file.",
       footer = {"%nExample:", "  phasegate scenario evidence history evidence.txt.gz"})
   int summarizeLogs(
-      @Parameters(paramLabel = "DIRECTORY", description = "The run's history directory.") Path historyDirectory,
-      @Parameters(paramLabel = "FILE", description = "Receives the summary, compressed with gzip.") Path summaryFile)
+      @Parameters(paramLabel = "DIRECTORY", description = "The run's history directory.")
+          Path historyDirectory,
+      @Parameters(paramLabel = "FILE", description = "Receives the summary, compressed with gzip.")
+          Path summaryFile)
       throws IOException {
     Files.write(summaryFile, LogSummary.summarizeLogs(historyDirectory));
     return ExitCode.SUCCESS;

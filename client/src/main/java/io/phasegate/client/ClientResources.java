@@ -1,6 +1,5 @@
 package io.phasegate.client;
 
-import java.util.SplittableRandom;
 import io.phasegate.client.cache.CacheQuorum;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.runtime.Environment;
@@ -15,6 +14,7 @@ import io.phasegate.rpc.Transport;
 import io.phasegate.rpc.netty.NettyTransport;
 import io.phasegate.store.driver.StoreConnector;
 import java.util.Deque;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
 import javax.sql.DataSource;
@@ -33,8 +33,13 @@ final class ClientResources implements AutoCloseable {
   final Stores stores;
   final @Nullable CacheQuorum cacheQuorum;
 
-  /** Creates each resource for which the argument is null. The processes of one {@code host} use the same relays. */
-ClientResources(ClusterConfig cluster, String host,
+  /**
+   * Creates each resource for which the argument is null. The processes of one {@code host} use the
+   * same relays.
+   */
+  ClientResources(
+      ClusterConfig cluster,
+      String host,
       @Nullable Environment sharedEnvironment,
       @Nullable Transport sharedTransport,
       @Nullable Stores sharedStores,
@@ -53,7 +58,10 @@ ClientResources(ClusterConfig cluster, String host,
                   cluster,
                   addOwnedResource(
                       new RelayTransport(
-                          cluster, environment, base, new SplittableRandom(host.hashCode()).nextInt())));
+                          cluster,
+                          environment,
+                          base,
+                          new SplittableRandom(host.hashCode()).nextInt())));
       stores =
           sharedStores != null
               ? sharedStores

@@ -18,8 +18,9 @@ import java.util.stream.IntStream;
 
 /**
  * Checks a process's paths to the nodes of one group, with one call to a relay that checks its own
- * links. The next relay is asked about each node for which the previous one failed its last check.
- * Thread-safe.
+ * links. The next relay is asked about each node for which the previous one has passed no check for
+ * about two intervals. After only one, a busy process would call all its relays, and so become
+ * busier. Thread-safe.
  */
 final class GroupLinks implements Links {
   /** One relay, and the latest checks of each node through it, by node index. */
@@ -32,6 +33,14 @@ final class GroupLinks implements Links {
       this.channel = channel;
       requestedCheckIds = new AtomicLongArray(nodeCount);
       passedCheckIds = new AtomicLongArray(nodeCount);
+    }
+
+    /** Returns the age of the oldest requested check that the node has not passed since. */
+    long recordRequest(int nodeIndex, long checkId) {
+      long passedCheckId = passedCheckIds.get(nodeIndex);
+      return checkId
+          - requestedCheckIds.updateAndGet(
+              nodeIndex, oldestId -> oldestId > passedCheckId ? oldestId : checkId);
     }
   }
 
@@ -70,8 +79,7 @@ final class GroupLinks implements Links {
           Arrays.stream(indexes)
               .filter(
                   index ->
-                      route.requestedCheckIds.getAndSet(index, check.getId())
-                          > route.passedCheckIds.get(index))
+                      route.recordRequest(index, check.getId()) > check.getMaxAgeMillis() * 2L / 5)
               .toArray();
       route
           .channel

@@ -35,6 +35,11 @@ final class RelayGroup implements AutoCloseable {
   /** Includes connecting and the TLS handshake. */
   private static final Duration CANDIDATE_TIMEOUT = Duration.ofSeconds(3);
 
+  /** After this many candidates have timed out, a whole zone is likely to be unreachable. */
+  private static final int QUICK_ATTEMPT_COUNT = 3;
+
+  private static final Duration MAX_ATTEMPT_DELAY = Duration.ofSeconds(8);
+
   private final Environment environment;
   private final Transport transport;
   private final List<NodeConfig> relays;
@@ -48,6 +53,12 @@ final class RelayGroup implements AutoCloseable {
 
   /** Whether the current relay has delivered no response since the latest call. */
   private volatile boolean silent;
+
+  /** Whether it has delivered none since the search for another relay began. */
+  private volatile boolean suspected;
+
+  /** The candidates that have timed out since the current relay became suspected. */
+  private int timeoutCount;
 
   private int currentIndex = PREFERRED_INDEX;
   private boolean closed;
@@ -84,8 +95,13 @@ final class RelayGroup implements AutoCloseable {
       RpcMethod<ForwardRequest, R> method, ForwardRequest request, Duration timeout) {
     scheduleCheck(MAX_SILENCE);
     CompletableFuture<R> response = currentChannel.call(method, request, timeout);
-    response.thenRun(() -> silent = false);
+    response.thenRun(this::recordResponse);
     return response;
+  }
+
+  private void recordResponse() {
+    silent = false;
+    suspected = false;
   }
 
   void execute(Runnable task) {
@@ -122,25 +138,50 @@ final class RelayGroup implements AutoCloseable {
     if (relays.size() == 1 || closed) {
       return CompletableFuture.allOf();
     }
+    if (!suspected) {
+      suspected = silent;
+      timeoutCount = 0;
+    }
     // The timeout may have been this process's own pause, so the suspect is asked again.
     pingRelay(currentIndex, CANDIDATE_TIMEOUT);
     return tryCandidates(currentIndex, (currentIndex + 1) % relays.size());
   }
 
-  /** A silent candidate delays the next by only CHECK_TIMEOUT, as a whole zone may be silent. */
+  /** Attempts overlap, because several candidates may be silent. */
   private synchronized CompletableFuture<Void> tryCandidates(int suspectIndex, int candidateIndex) {
     if (candidateIndex == suspectIndex || !isSuspected(suspectIndex)) {
       return CompletableFuture.allOf();
     }
+    long startNanos = environment.getMonotonicNanos();
+    CompletableFuture<Void> nextAttemptDue = new CompletableFuture<>();
     CompletableFuture<Void> attempt =
         pingRelay(candidateIndex, CANDIDATE_TIMEOUT)
-            .thenAccept(answered -> completeAttempt(suspectIndex, candidateIndex, answered));
-    CompletableFuture<Void> nextAttemptDue = attempt.copy();
-    environment.schedule(CHECK_TIMEOUT, () -> nextAttemptDue.complete(null));
+            .thenAccept(
+                answered -> {
+                  completeAttempt(suspectIndex, candidateIndex, answered);
+                  if (answered
+                      || environment.getMonotonicNanos() - startNanos < CHECK_TIMEOUT.toNanos()) {
+                    nextAttemptDue.complete(null);
+                  } else {
+                    recordTimeout();
+                  }
+                });
+    environment.schedule(drawAttemptDelay(), () -> nextAttemptDue.complete(null));
     return CompletableFuture.allOf(
         attempt,
         nextAttemptDue.thenCompose(
             unused -> tryCandidates(suspectIndex, (candidateIndex + 1) % relays.size())));
+  }
+
+  private synchronized void recordTimeout() {
+    timeoutCount++;
+  }
+
+  private Duration drawAttemptDelay() {
+    return timeoutCount < QUICK_ATTEMPT_COUNT
+        ? CHECK_TIMEOUT
+        : MAX_ATTEMPT_DELAY.minusNanos(
+            Math.floorMod(environment.nextRandomLong(), MAX_ATTEMPT_DELAY.toNanos() / 2));
   }
 
   private synchronized void completeAttempt(
@@ -155,7 +196,7 @@ final class RelayGroup implements AutoCloseable {
   }
 
   private boolean isSuspected(int index) {
-    return index == currentIndex && silent && !closed;
+    return index == currentIndex && suspected && !closed;
   }
 
   /** Also the keepalive of an idle process. */
@@ -184,7 +225,7 @@ final class RelayGroup implements AutoCloseable {
         .handle(
             (response, error) -> {
               if (error == null && channel.equals(currentChannel)) {
-                silent = false;
+                recordResponse();
               }
               return error == null;
             });
@@ -192,6 +233,7 @@ final class RelayGroup implements AutoCloseable {
 
   private synchronized void selectRelay(int index) {
     if (!closed) {
+      suspected = false;
       currentIndex = index;
       currentChannel = getChannel(index);
     }

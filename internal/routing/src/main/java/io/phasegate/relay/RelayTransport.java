@@ -17,7 +17,6 @@ import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.rpc.Transport;
-import io.phasegate.store.driver.StoreMethods;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -187,9 +186,7 @@ public final class RelayTransport extends ForwardingTransport implements RoutedL
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
         RpcMethod<Q, R> method, Q request, Duration timeout) {
       // A closed direct channel refuses the call.
-      if (closed
-          || method.id() == StoreMethods.SCAN_RECORDS.id()
-          || method.id() == StoreMethods.CONVERT_RECORDS.id()) {
+      if (closed || method.bypassesRelays()) {
         return directChannel.call(method, request, timeout);
       }
       return route.call(method, request, timeout);

@@ -56,6 +56,26 @@ public final class CpuSampler {
     return elapsedTicks <= 0 ? 0 : (double) busyTicks / elapsedTicks;
   }
 
+  /** Returns the number of measured processors, which a container's CPU quota does not lower. */
+  public int countProcessors() {
+    try {
+      BigInteger affinityMask = readAffinityMask();
+      // The mask also has bits for processors that are offline.
+      return (int)
+          Math.max(
+              1,
+              Files.readAllLines(procDirectory.resolve("stat")).stream()
+                  .map(PROCESSOR_LINE::matcher)
+                  .filter(
+                      matcher ->
+                          matcher.matches()
+                              && affinityMask.testBit(Integer.parseInt(matcher.group(1))))
+                  .count());
+    } catch (IOException e) {
+      return Runtime.getRuntime().availableProcessors();
+    }
+  }
+
   private BigInteger readAffinityMask() throws IOException {
     return Files.readAllLines(procDirectory.resolve("self/status")).stream()
         .filter(line -> line.startsWith(AFFINITY_PREFIX))

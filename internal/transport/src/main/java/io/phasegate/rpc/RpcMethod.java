@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param id the value on the wire, from 1 to 65535, never reused for another operation
  * @param allowedRoles the roles that may call it
+ * @param bypassesRelays whether callers connect to the node itself, even in a cluster with relays
  */
 public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
     int id,
@@ -22,7 +23,38 @@ public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
     Parser<Q> requestParser,
     Parser<R> responseParser,
     Priority priority,
-    Set<Role> allowedRoles) {
+    Set<Role> allowedRoles,
+    boolean bypassesRelays) {
+
+  public RpcMethod(
+      int id,
+      String name,
+      Parser<Q> requestParser,
+      Parser<R> responseParser,
+      Priority priority,
+      Set<Role> allowedRoles) {
+    this(
+        id,
+        name,
+        requestParser,
+        responseParser,
+        priority,
+        allowedRoles,
+        /* bypassesRelays= */ false);
+  }
+
+  /** Marks a method that moves many bytes between few processes, which would saturate a relay. */
+  public RpcMethod<Q, R> withRelayBypass() {
+    return new RpcMethod<>(
+        id,
+        name,
+        requestParser,
+        responseParser,
+        priority,
+        allowedRoles,
+        /* bypassesRelays= */ true);
+  }
+
   /** Returns a future that holds the response in {@code body}, or has failed if it is malformed. */
   public CompletableFuture<R> parseResponse(ByteString body) {
     CompletableFuture<R> response = new CompletableFuture<>();

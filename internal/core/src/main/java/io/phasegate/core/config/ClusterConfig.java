@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,5 +59,16 @@ public record ClusterConfig(
           ErrorCode.FAILED_PRECONDITION, "cluster=" + name + " has no store of kind=" + kind);
     }
     return store;
+  }
+
+  /** Returns the sets of addresses to which an application sends each request together. */
+  public List<List<Address>> listQuorumGroups() {
+    StoreConfig cache = stores.get(StoreKind.CACHE);
+    if (cache == null) {
+      return List.of();
+    }
+    return IntStream.range(0, cache.nodes().size() / cache.replicaCount())
+        .mapToObj(group -> cache.getReplicas(group).stream().map(NodeConfig::address).toList())
+        .toList();
   }
 }

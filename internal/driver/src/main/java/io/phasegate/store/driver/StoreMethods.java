@@ -77,20 +77,22 @@ public final class StoreMethods {
           ALL_ROLES);
   public static final RpcMethod<ScanRequest, ScanResponse> SCAN_RECORDS =
       new RpcMethod<>(
-          405,
-          "store.scanRecords",
-          ScanRequest.parser(),
-          ScanResponse.parser(),
-          Priority.BACKGROUND,
-          DATA_ROLES);
+              405,
+              "store.scanRecords",
+              ScanRequest.parser(),
+              ScanResponse.parser(),
+              Priority.BACKGROUND,
+              DATA_ROLES)
+          .withRelayBypass();
   public static final RpcMethod<ConvertRequest, ConvertResponse> CONVERT_RECORDS =
       new RpcMethod<>(
-          406,
-          "store.convertRecords",
-          ConvertRequest.parser(),
-          ConvertResponse.parser(),
-          Priority.BACKGROUND,
-          DATA_ROLES);
+              406,
+              "store.convertRecords",
+              ConvertRequest.parser(),
+              ConvertResponse.parser(),
+              Priority.BACKGROUND,
+              DATA_ROLES)
+          .withRelayBypass();
   public static final RpcMethod<InspectRecordRequest, InspectRecordResponse> INSPECT_RECORD =
       new RpcMethod<>(
           407,

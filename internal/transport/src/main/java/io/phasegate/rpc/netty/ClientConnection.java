@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.util.concurrent.Future;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
@@ -11,6 +12,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import io.phasegate.rpc.LocalIdentity;
 import io.phasegate.rpc.RpcHandlers;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -28,6 +30,11 @@ final class ClientConnection extends Connection {
   private final Map<Integer, PendingCall<?>> pendingCalls = new HashMap<>();
   private int lastCallId;
   private boolean established;
+
+  /** Whether a call was sent since the latest response, and when the first such call was. */
+  private boolean silent;
+
+  private long silenceStartNanos;
 
   // One timer serves all calls, because nearly every call is answered before its timeout.
   private @Nullable Future<?> timeoutTimer;
@@ -60,7 +67,8 @@ final class ClientConnection extends Connection {
           createUnavailable(
               address,
               channel.isOpen()
-                  ? "unsent data exceeds maxUnsentBytes=" + FrameWriter.MAX_UNSENT_BYTES
+                  ? "unsent data exceeds maxUnsentBytes="
+                      + channel.config().getWriteBufferHighWaterMark()
                   : "the socket is closed"));
       return;
     }
@@ -68,6 +76,10 @@ final class ClientConnection extends Connection {
     int callId = lastCallId;
     pendingCalls.put(callId, call);
     call.deadlineNanos = System.nanoTime() + call.timeout.toNanos();
+    if (!silent) {
+      silent = true;
+      silenceStartNanos = call.deadlineNanos - call.timeout.toNanos();
+    }
     scheduleTimeoutCheck(call.deadlineNanos);
     writer.writeFrame(request, callId);
   }
@@ -113,10 +125,21 @@ final class ClientConnection extends Connection {
                   + " within timeoutMillis="
                   + call.timeout.toMillis()));
     }
+    if (!expiredCalls.isEmpty()
+        && silent
+        && !SocketOptions.hasUserTimeout(channel)
+        && nowNanos - silenceStartNanos >= SocketOptions.USER_TIMEOUT.toNanos()) {
+      // A reset, because the coordinator takes a FIN as evidence that a process has exited.
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      closeWithError(
+          new IOException(
+              "no response within timeoutMillis=" + SocketOptions.USER_TIMEOUT.toMillis()));
+    }
   }
 
   @Override
   void handleResponse(Frame.Header header, CodedInputStream body) {
+    silent = false;
     PhasegateException failure = header.type() == Frame.FAILURE ? parseFailure(body) : null;
     PendingCall<?> call = pendingCalls.remove(header.callId());
     if (call == null) {

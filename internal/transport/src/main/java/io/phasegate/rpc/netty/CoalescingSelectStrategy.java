@@ -2,7 +2,6 @@ package io.phasegate.rpc.netty;
 
 import io.netty.channel.SelectStrategy;
 import io.netty.util.IntSupplier;
-import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -14,11 +13,17 @@ import java.util.concurrent.locks.LockSupport;
 final class CoalescingSelectStrategy implements SelectStrategy {
   private static final long MIN_INTERVAL_NANOS = 150_000;
 
-  private final long intervalNanos;
+  /** The wake-ups of a few round trips, which a process with little traffic makes without delay. */
+  private static final int BURST_WAKEUP_COUNT = 12;
+
+  private final BatchPolicy policy;
   private long intervalEndNanos = System.nanoTime();
 
-  CoalescingSelectStrategy(Duration batchInterval) {
-    intervalNanos = Math.max(MIN_INTERVAL_NANOS, batchInterval.toNanos());
+  /** Advances by the policy's interval at each wake-up, as in a token bucket. */
+  private long nextTokenNanos = intervalEndNanos;
+
+  CoalescingSelectStrategy(BatchPolicy policy) {
+    this.policy = policy;
   }
 
   @Override
@@ -32,7 +37,13 @@ final class CoalescingSelectStrategy implements SelectStrategy {
       LockSupport.parkNanos(remainingNanos);
       readyCount = selectNow.get();
     }
-    intervalEndNanos = System.nanoTime() + intervalNanos;
+    long nowNanos = System.nanoTime();
+    long batchNanos = policy.getIntervalNanos();
+    long delayNanos =
+        Math.max(-BURST_WAKEUP_COUNT * batchNanos, Math.min(0, nextTokenNanos - nowNanos))
+            + batchNanos;
+    nextTokenNanos = nowNanos + delayNanos;
+    intervalEndNanos = nowNanos + Math.max(MIN_INTERVAL_NANOS, delayNanos);
     return readyCount > 0 ? readyCount : SELECT;
   }
 }

@@ -4,13 +4,22 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.WriteBufferWaterMark;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Sends all frames of one event loop iteration with one system call. Confined to that loop. */
 final class FrameWriter {
   /** The unsent bytes above which a connection is congested. */
-  static final int MAX_UNSENT_BYTES = 32 << 20;
+  private static final WriteBufferWaterMark DEFAULT_LIMIT =
+      new WriteBufferWaterMark(16 << 20, 32 << 20);
 
+  /** The same while all connections of the process have over MAX_TOTAL_UNSENT_BYTES. */
+  private static final WriteBufferWaterMark REDUCED_LIMIT =
+      new WriteBufferWaterMark(32 << 10, 64 << 10);
+
+  static final long MAX_TOTAL_UNSENT_BYTES = 256 << 20;
+  private static final AtomicLong TOTAL_UNSENT_BYTES = new AtomicLong();
   private static final int BUFFER_BYTES = 8 << 10;
 
   private final Channel channel;
@@ -47,7 +56,15 @@ final class FrameWriter {
     ByteBuf filledBuffer = buffer;
     buffer = null;
     if (filledBuffer != null) {
+      int byteCount = filledBuffer.readableBytes();
+      channel
+          .config()
+          .setWriteBufferWaterMark(
+              TOTAL_UNSENT_BYTES.addAndGet(byteCount) > MAX_TOTAL_UNSENT_BYTES
+                  ? REDUCED_LIMIT
+                  : DEFAULT_LIMIT);
       ChannelFuture write = channel.write(filledBuffer);
+      write.addListener(unused -> TOTAL_UNSENT_BYTES.addAndGet(-byteCount));
       // Before the socket is connected, the connection attempt reports the more specific error.
       if (channel.isActive()) {
         write.addListener((ChannelFutureListener) Connection::reportError);

@@ -3,7 +3,6 @@ package io.phasegate.rpc.netty;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -12,9 +11,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -33,9 +30,7 @@ import io.netty.util.internal.ThreadExecutorMap;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
-import io.phasegate.core.config.StoreConfig;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.BackgroundThreadFactory;
 import io.phasegate.rpc.IdleScheduling;
 import io.phasegate.rpc.Listener;
@@ -64,12 +59,6 @@ import org.jspecify.annotations.Nullable;
 public final class NettyTransport implements Transport {
   static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
-  /**
-   * How long sent data may stay unacknowledged by the remote kernel. Without this limit, TCP's
-   * retransmission backoff would keep a connection stalled long after a partition has ended.
-   */
-  private static final int TCP_USER_TIMEOUT_MILLIS = 6_000;
-
   private static final int CLOSE_TIMEOUT_SECONDS = 5;
   private static final int BACKGROUND_THREAD_COUNT = 2;
   private static final boolean EPOLL = Epoll.isAvailable();
@@ -95,14 +84,14 @@ public final class NettyTransport implements Transport {
 
   /** Creates a transport whose {@code threadCount} I/O threads start on first use. */
   public NettyTransport(int threadCount, @Nullable TlsCredentials credentials) {
-    this(threadCount, credentials, Duration.ZERO, null, LocalIdentity.UNKNOWN);
+    this(threadCount, credentials, BatchPolicy.NONE, List.of(), LocalIdentity.UNKNOWN);
   }
 
   private NettyTransport(
       int threadCount,
       @Nullable TlsCredentials credentials,
-      Duration batchInterval,
-      @Nullable StoreConfig cache,
+      BatchPolicy batchPolicy,
+      List<List<Address>> affinityGroups,
       LocalIdentity identity) {
     this.identity = identity;
     this.credentials = credentials;
@@ -111,10 +100,10 @@ public final class NettyTransport implements Transport {
             threadCount,
             new DefaultThreadFactory("phasegate-io", true),
             EPOLL
-                ? EpollIoHandler.newFactory(0, () -> new CoalescingSelectStrategy(batchInterval))
+                ? EpollIoHandler.newFactory(0, () -> new CoalescingSelectStrategy(batchPolicy))
                 : NioIoHandler.newFactory());
     this.loopsByIndex = Stream.generate(eventLoops::next).limit(threadCount).toList();
-    this.threadSelector = new IoThreadSelector(threadCount, cache);
+    this.threadSelector = new IoThreadSelector(threadCount, affinityGroups);
     if (IdleScheduling.ENABLED) {
       // An I/O thread that a background thread started would inherit its policy.
       loopsByIndex.forEach(loop -> loop.execute(() -> {}));
@@ -127,8 +116,8 @@ public final class NettyTransport implements Transport {
     return new NettyTransport(
         threadCount,
         tlsDirectory == null ? null : TlsCredentials.load(tlsDirectory, role),
-        role == Role.APPLICATION ? cluster.relay().batchInterval() : Duration.ZERO,
-        role == Role.APPLICATION ? cluster.stores().get(StoreKind.CACHE) : null,
+        role == Role.APPLICATION ? BatchPolicy.fromConfig(cluster.relay()) : BatchPolicy.NONE,
+        role == Role.APPLICATION ? cluster.listQuorumGroups() : List.of(),
         LocalIdentity.fromConfig(cluster));
   }
 
@@ -141,8 +130,8 @@ public final class NettyTransport implements Transport {
             ? null
             : TlsCredentials.load(tlsDirectory, Role.NODE)
                 .withClientCertificate(TlsCredentials.load(tlsDirectory, Role.APPLICATION)),
-        cluster.relay().batchInterval(),
-        null,
+        BatchPolicy.fromConfig(cluster.relay()),
+        List.of(),
         LocalIdentity.fromConfig(cluster));
   }
 
@@ -307,16 +296,7 @@ public final class NettyTransport implements Transport {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        channel
-            .config()
-            .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 2048, 256 << 10))
-            .setWriteBufferWaterMark(
-                new WriteBufferWaterMark(
-                    FrameWriter.MAX_UNSENT_BYTES / 2, FrameWriter.MAX_UNSENT_BYTES));
-        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-        if (EPOLL) {
-          channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS);
-        }
+        SocketOptions.configureSocket(channel);
         initializer.accept(channel);
         if (writeDelayMillis != null) {
           channel.pipeline().addFirst(new WriteDelayHandler(writeDelayMillis));

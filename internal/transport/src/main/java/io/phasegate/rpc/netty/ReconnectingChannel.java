@@ -3,6 +3,7 @@ package io.phasegate.rpc.netty;
 import com.google.protobuf.MessageLite;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
@@ -15,12 +16,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Opens a connection on demand. All state is confined to one event loop. */
 final class ReconnectingChannel implements RpcChannel {
   /** How long calls fail at once after a failed connection attempt. */
   private static final long RECONNECT_DELAY_NANOS = 50_000_000;
+
+  /** The bound of the random delay after an attempt that timed out, as all do in a partition. */
+  private static final long MAX_RECONNECT_DELAY_NANOS = 1_000_000_000;
 
   private final NettyTransport transport;
   private final EventLoop eventLoop;
@@ -94,7 +99,12 @@ final class ReconnectingChannel implements RpcChannel {
           unused -> {
             if (!attempt.isSuccess()) {
               failureReason = String.valueOf(attempt.cause().getMessage());
-              nextConnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+              nextConnectNanos =
+                  System.nanoTime()
+                      + (attempt.cause() instanceof ConnectTimeoutException
+                          ? ThreadLocalRandom.current()
+                              .nextLong(RECONNECT_DELAY_NANOS, MAX_RECONNECT_DELAY_NANOS)
+                          : RECONNECT_DELAY_NANOS);
               Connection.reportError(attempt);
             }
           });

@@ -2,37 +2,28 @@ package io.phasegate.rpc.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.phasegate.core.config.Address;
-import io.phasegate.core.config.NodeConfig;
-import io.phasegate.core.config.StoreConfig;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class IoThreadSelectorTest {
-  private static final List<NodeConfig> CACHE_NODES =
-      IntStream.range(0, 6)
-          .mapToObj(
-              index -> new NodeConfig("cache-" + index, new Address("cache", 7000 + index), 0))
-          .toList();
-  private static final StoreConfig CACHE =
-      new StoreConfig(
-          StoreConfig.BUILT_IN, 2, 3, CACHE_NODES, JsonNodeFactory.instance.objectNode());
+  private static final List<Address> ADDRESSES =
+      IntStream.range(0, 6).mapToObj(index -> new Address("cache", 7000 + index)).toList();
+  private static final List<List<Address>> GROUPS =
+      List.of(ADDRESSES.subList(0, 3), ADDRESSES.subList(3, 6));
 
   @Test
-  void reservesOneThreadForEachCacheGroup() {
-    IoThreadSelector selector = new IoThreadSelector(4, CACHE);
+  void reservesOneThreadForEachAffinityGroup() {
+    IoThreadSelector selector = new IoThreadSelector(4, GROUPS);
 
-    assertThat(CACHE_NODES)
-        .map(node -> selector.selectThreadIndex(node.address()))
-        .containsExactly(0, 0, 0, 1, 1, 1);
+    assertThat(ADDRESSES).map(selector::selectThreadIndex).containsExactly(0, 0, 0, 1, 1, 1);
     assertThat(selectThreeOtherThreads(selector)).containsExactly(2, 3, 2);
   }
 
   @Test
-  void sharesAllThreadsIfCacheGroupsLeaveNone() {
-    assertThat(selectThreeOtherThreads(new IoThreadSelector(2, CACHE))).containsExactly(0, 1, 0);
+  void sharesAllThreadsIfAffinityGroupsLeaveNone() {
+    assertThat(selectThreeOtherThreads(new IoThreadSelector(2, GROUPS))).containsExactly(0, 1, 0);
   }
 
   private static List<Integer> selectThreeOtherThreads(IoThreadSelector selector) {

@@ -16,7 +16,9 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -101,7 +103,8 @@ public final class Barrier {
     directives.pushChanges(round, links.getCheck());
     updateAdoption();
     if (!appending) {
-      decideCommand().ifPresent(this::appendCommand);
+      Stage stage = Stage.fromSteps(steps);
+      decideStageEnd(stage).ifPresent(command -> endStage(stage, command));
     }
   }
 
@@ -237,30 +240,37 @@ public final class Barrier {
     return new Adoption(term, connections.getConnections(), timing.sessionTimeout(), maxWait);
   }
 
-  private Optional<LogCommand.Builder> decideCommand() {
+  /** Returns the command that ends {@code stage}, if its condition holds. */
+  private Optional<LogCommand.Builder> decideStageEnd(Stage stage) {
     boolean mayAdvance =
         !advanceBlocked.getAsBoolean() && isForwardStepAdopted() && hasLinkEvidence();
     boolean mayFence =
         mayAdvance || hasIncompleteOperation(operation -> !Operations.isForward(operation));
     LogCommand.Builder command = LogCommand.newBuilder();
-    boolean ready;
-    if (adoption != null) {
-      command.setFenceEpoch(adoption.getEpoch());
-      ready = mayFence && adoption.isOver();
-    } else if (steps.hasIncompleteStep()) {
-      command.setComplete(
-          Completion.newBuilder()
-              .setEpoch(steps.getFence().getEpoch())
-              .setIncludesForward(mayAdvance));
-      ready = mayFence && fenceSender.isFenceStored();
-    } else if (round != null) {
-      command.setCommitProposalId(round.getProposalId());
-      ready = mayAdvance && round.isAnswered();
-    } else {
-      // Only the end of a contract delay makes a step ready without a command.
-      command.setPropose(Empty.getDefaultInstance());
-      ready = !term.getState().getPlanner().planStep(term.getWallClockMillis()).isEmpty();
-    }
+    boolean ready =
+        switch (stage) {
+          case PROPOSE -> {
+            // Only the end of a contract delay makes a step ready without a command.
+            command.setPropose(Empty.getDefaultInstance());
+            yield !term.getState().getPlanner().planStep(term.getWallClockMillis()).isEmpty();
+          }
+          case CONFIRM -> {
+            Round confirmation = Objects.requireNonNull(round);
+            command.setCommitProposalId(confirmation.getProposalId());
+            yield mayAdvance && confirmation.isAnswered();
+          }
+          case ADOPT -> {
+            command.setFenceEpoch(steps.getCommittedEpoch());
+            yield mayFence && Objects.requireNonNull(adoption).isOver();
+          }
+          case FENCE -> {
+            command.setComplete(
+                Completion.newBuilder()
+                    .setEpoch(steps.getFence().getEpoch())
+                    .setIncludesForward(mayAdvance));
+            yield mayFence && fenceSender.isFenceStored();
+          }
+        };
     return ready ? Optional.of(command) : Optional.empty();
   }
 
@@ -281,8 +291,8 @@ public final class Barrier {
         || (forwardAdoption.isOver() && forwardAdoption.isReceivedByAll());
   }
 
-  private void appendCommand(LogCommand.Builder command) {
-    logStageEnd(command);
+  private void endStage(Stage stage, LogCommand.Builder command) {
+    logStageEnd(stage);
     lastAppendNanos = term.getNowNanos();
     appending = true;
     term.appendCommand(command)
@@ -291,8 +301,8 @@ public final class Barrier {
   }
 
   /** Logs the stages of forward steps, which make up the switch delay. */
-  private void logStageEnd(LogCommand.Builder command) {
-    if (command.hasCommitProposalId() && round != null) {
+  private void logStageEnd(Stage stage) {
+    if (stage == Stage.CONFIRM && round != null) {
       LOGGER.info(
           "stage=confirm of epoch={} took durationMillis={}; the last answer came from {}",
           round.getMessage().getProposedState().getEpoch(),
@@ -301,7 +311,7 @@ public final class Barrier {
     } else if (forwardAdoption != null) {
       LOGGER.info(
           "stage={} of epoch={} took durationMillis={}",
-          command.hasFenceEpoch() ? "adopt" : "fence",
+          stage.name().toLowerCase(Locale.ROOT),
           steps.getCommittedEpoch(),
           TimeUnit.NANOSECONDS.toMillis(term.getNowNanos() - lastAppendNanos));
     }

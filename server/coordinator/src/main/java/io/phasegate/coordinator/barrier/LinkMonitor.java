@@ -26,6 +26,18 @@ import org.jspecify.annotations.Nullable;
 public final class LinkMonitor {
   private static final int TERM_SHIFT = 40;
 
+  /** The age up to which a check is evidence. It leaves 100 ms of the promised second. */
+  private static final long MAX_AGE_MILLIS = 900;
+
+  /** Evidence stays fresh if two checks are lost. */
+  private static final long INTERVAL_MILLIS = 200;
+
+  /**
+   * With more reports outstanding than this, the next check waits. It would queue behind them, and
+   * every report of a large fleet would then be too old when the leader reads it.
+   */
+  private static final int MAX_OUTSTANDING_REPORT_COUNT = 256;
+
   /** The interval of checks while a partition is known, and of the polls of external servers. */
   private static final long SLOW_INTERVAL_MILLIS = 1000;
 
@@ -74,7 +86,7 @@ public final class LinkMonitor {
   public void recordHeartbeat(Heartbeat heartbeat) {
     MemberLinks links = linksBySessionId.get(heartbeat.getSessionId());
     if (links != null && heartbeat.getLinkEvidence().getCheckId() <= lastCheckId) {
-      links.recordEvidence(heartbeat.getLinkEvidence(), firstCheckId, getMaxAgeMillis());
+      links.recordEvidence(heartbeat.getLinkEvidence(), firstCheckId, MAX_AGE_MILLIS);
       if (heartbeat.getSessionId() == awaitedSessionId) {
         awaitedSessionId = 0;
         term.requestEvaluation();
@@ -110,7 +122,7 @@ public final class LinkMonitor {
 
   /** Returns the members that have not reported a check that is older than the maximum age. */
   public List<Member> listUnreportedMembers() {
-    long minCheckId = lastCheckId - getMaxAgeMillis() - SLOW_INTERVAL_MILLIS;
+    long minCheckId = lastCheckId - MAX_AGE_MILLIS - SLOW_INTERVAL_MILLIS;
     return linksBySessionId.values().stream()
         .filter(
             links ->
@@ -131,7 +143,7 @@ public final class LinkMonitor {
 
   /** Issues a check now, and returns its ID. */
   long issueCheck() {
-    return issueCheck(getIntervalMillis());
+    return issueCheck(INTERVAL_MILLIS);
   }
 
   private long issueCheck(long timeoutMillis) {
@@ -144,7 +156,7 @@ public final class LinkMonitor {
         LinkCheck.newBuilder()
             .setId(lastCheckId)
             .setTimeoutMillis((int) timeoutMillis)
-            .setMaxAgeMillis((int) getMaxAgeMillis())
+            .setMaxAgeMillis((int) MAX_AGE_MILLIS)
             .addAllExcludedNodeIds(term.getState().getMembers().findExcludedNodeIds())
             .addAllPausedNodeIds(
                 linksBySessionId.values().stream()
@@ -165,15 +177,24 @@ public final class LinkMonitor {
     wasAdvanceBlocked = advanceBlocked;
     boolean slow =
         advanceBlocked || linksBySessionId.values().stream().anyMatch(this::hasFailedLink);
-    long intervalMillis =
-        slow ? Math.max(SLOW_INTERVAL_MILLIS, getIntervalMillis()) : getIntervalMillis();
-    if (check == null || getNowId() - lastCheckId >= intervalMillis) {
+    long intervalMillis = slow ? SLOW_INTERVAL_MILLIS : INTERVAL_MILLIS;
+    long elapsedMillis = getNowId() - lastCheckId;
+    if (check == null
+        || elapsedMillis >= SLOW_INTERVAL_MILLIS
+        || (elapsedMillis >= intervalMillis
+            && countOutstandingReports() <= MAX_OUTSTANDING_REPORT_COUNT)) {
       issueCheck(intervalMillis);
     }
     if (!advanceBlocked) {
       pauseProber.probeOverdueMembers(
           linksBySessionId.values(), Objects.requireNonNull(check), getNowId());
     }
+  }
+
+  private long countOutstandingReports() {
+    return linksBySessionId.values().stream()
+        .filter(links -> links.getReportedCheckId() < lastCheckId)
+        .count();
   }
 
   void stopChecks() {
@@ -207,15 +228,6 @@ public final class LinkMonitor {
   }
 
   private long getMinFreshId() {
-    return getNowId() - getMaxAgeMillis();
-  }
-
-  private long getMaxAgeMillis() {
-    return timing.getMaxEvidenceAge(linksBySessionId.size()).toMillis();
-  }
-
-  /** Returns 200 ms for the usual maximum age, so evidence stays fresh if two checks are lost. */
-  private long getIntervalMillis() {
-    return getMaxAgeMillis() * 2 / 9;
+    return getNowId() - MAX_AGE_MILLIS;
   }
 }

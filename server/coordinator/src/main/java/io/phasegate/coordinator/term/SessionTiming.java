@@ -1,20 +1,12 @@
 package io.phasegate.coordinator.term;
 
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 
 /** The intervals that derive from the session timeout. */
 public record SessionTiming(Duration sessionTimeout) {
   private static final int MAX_HEARTBEATS_PER_MILLISECOND = 5;
   private static final int MAX_IDLE_HEARTBEATS_PER_MILLISECOND = 1;
   private static final Duration RECONNECT_DELAY_PER_MEMBER = Duration.ofMillis(5);
-
-  /** Leaves 100 ms of the promised second for the decision itself. */
-  private static final Duration MAX_EVIDENCE_AGE = Duration.ofMillis(900);
-
-  /** Limits the leader to about 23,000 reports a second. It takes effect above 4,500 members. */
-  private static final Duration EVIDENCE_AGE_PER_MEMBER = Duration.ofNanos(200_000);
 
   /** Returns the heartbeat interval of an application session, which is longer in a large fleet. */
   public Duration getHeartbeatInterval(int memberCount) {
@@ -39,12 +31,6 @@ public record SessionTiming(Duration sessionTimeout) {
   /** Returns the silence after which a member blocks advances and evidence on it is collected. */
   public Duration getSuspicionTimeout() {
     return sessionTimeout.dividedBy(2);
-  }
-
-  /** Returns the age up to which a link check is evidence that no partition exists. */
-  public Duration getMaxEvidenceAge(int memberCount) {
-    return Collections.max(
-        List.of(MAX_EVIDENCE_AGE, EVIDENCE_AGE_PER_MEMBER.multipliedBy(memberCount)));
   }
 
   /** Returns the time for a node to learn of a watched session, hear it and report it. */

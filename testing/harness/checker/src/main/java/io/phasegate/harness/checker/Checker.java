@@ -94,7 +94,7 @@ public final class Checker {
                 .toList());
     FaultLog faults = new FaultLog(timeline);
     new AdvanceCheck(timeline, faults, findings).checkEpochs(epochs);
-RangeCheck.checkRanges(timeline, findings);
+    RangeCheck.checkRanges(timeline, findings);
 
     List<ChangeAttempt> attempts = ChangeAttempt.findAttempts(timeline, epochs);
     List<Admission> admissions =

@@ -114,7 +114,10 @@ public final class Deployment implements AutoCloseable {
   }
 
   private void printProgress() {
-    log.printProgress("  cores: " + resources.describeRecentUsage() + machines.describeMachine().map(description -> "; " + description).orElse(""));
+    log.printProgress(
+        "  cores: "
+            + resources.describeRecentUsage()
+            + machines.describeMachine().map(description -> "; " + description).orElse(""));
     Changes.describeUnfinishedChanges(operator.getLatestStatus())
         .forEach(change -> log.printProgress("  " + change));
   }

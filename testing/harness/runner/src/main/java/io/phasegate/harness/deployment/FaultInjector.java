@@ -1,6 +1,5 @@
 package io.phasegate.harness.deployment;
 
-import java.util.concurrent.TimeUnit;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.process.ManagedProcess;
@@ -14,6 +13,7 @@ import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.FileUtils;
 
 /** Injects and ends faults of processes, disks, clocks and the network. */

@@ -1,7 +1,7 @@
 package io.phasegate.harness.deployment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.time.Instant;
+
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.history.EventLog;
 import io.phasegate.harness.history.HarnessClock;
@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Locale;
 import java.util.Optional;
@@ -25,8 +26,8 @@ import java.util.function.LongFunction;
  */
 public final class RunLog implements AutoCloseable {
   static final String LOG_DIRECTORY_NAME = "logs";
-static final String RUNNER_NAME = "runner";
-private static final int MAX_PRINTED_NAMES = 8;
+  static final String RUNNER_NAME = "runner";
+  private static final int MAX_PRINTED_NAMES = 8;
 
   private final HarnessClock clock = HarnessClock.create();
   private final long startMicros = clock.getMicros();
@@ -34,7 +35,7 @@ private static final int MAX_PRINTED_NAMES = 8;
   private final Path logDirectory;
   private final EventLog events;
   private final PrintWriter output;
-private final PrintWriter progressFile;
+  private final PrintWriter progressFile;
 
   /** Completes when the run ends, with its first failure if it has one. */
   private final CompletableFuture<Optional<String>> end = new CompletableFuture<>();
@@ -72,7 +73,8 @@ private final PrintWriter progressFile;
   }
 
   public void printProgress(String message) {
-    String line = String.format(Locale.ROOT, "%6.1fs  %s%n", getElapsedTime().toMillis() / 1000.0, message);
+    String line =
+        String.format(Locale.ROOT, "%6.1fs  %s%n", getElapsedTime().toMillis() / 1000.0, message);
     output.append(line).flush();
     progressFile.append(line).flush();
   }
@@ -110,6 +112,6 @@ private final PrintWriter progressFile;
   @Override
   public void close() throws IOException {
     progressFile.close();
-events.close();
+    events.close();
   }
 }

@@ -1,6 +1,5 @@
 package io.phasegate.harness.hosts;
 
-import org.jspecify.annotations.Nullable;
 import io.phasegate.core.config.Address;
 import io.phasegate.harness.deployment.RunLog;
 import io.phasegate.harness.hosts.Placement.Host;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The machines of a host list, as one of them sees the others. The harness never changes a real
@@ -49,8 +49,8 @@ public final class HostNetwork implements Network, Machines, AutoCloseable {
   private final Host localHost;
   private final Transport transport;
   private final ProgressExchange exchange;
-private final @Nullable ProgressForwarder forwarder;
-private final MachineSampler sampler = new MachineSampler();
+  private final @Nullable ProgressForwarder forwarder;
+  private final MachineSampler sampler = new MachineSampler();
   private final UsageRecorder usage = new UsageRecorder();
   private final Collection<Integer> lostHostIndexes = new ConcurrentLinkedQueue<>();
   private volatile List<PacketFilter> currentFilters = List.of();
@@ -67,9 +67,14 @@ private final MachineSampler sampler = new MachineSampler();
       exchange = new ProgressServer(transport, serverAddress, hosts.size(), log);
       forwarder = null;
     } else {
-      Address receiver = new Address(placement.getProgressReceiver(localHost).address(), PROGRESS_PORT);
-      exchange = new ProgressClient(transport.openChannel(receiver), options.index(), runTimeout, System::nanoTime);
-      forwarder = new ProgressForwarder(transport, new Address(localHost.address(), PROGRESS_PORT), serverAddress);
+      Address receiver =
+          new Address(placement.getProgressReceiver(localHost).address(), PROGRESS_PORT);
+      exchange =
+          new ProgressClient(
+              transport.openChannel(receiver), options.index(), runTimeout, System::nanoTime);
+      forwarder =
+          new ProgressForwarder(
+              transport, new Address(localHost.address(), PROGRESS_PORT), serverAddress);
     }
   }
 
@@ -216,8 +221,9 @@ private final MachineSampler sampler = new MachineSampler();
   /** Returns when no host needs this one's nodes. On host 0, it ends the others' timelines. */
   public void leaveTimeline(boolean recovered) throws InterruptedException {
     exchange.leaveTimeline(recovered);
-if (forwarder != null) {
-forwarder.waitForLastReports();}
+    if (forwarder != null) {
+      forwarder.waitForLastReports();
+    }
   }
 
   /** Describes a silence of host 0, which fails the run although the timeline continued. */

@@ -1,16 +1,17 @@
 package io.phasegate.harness.hosts;
 
-import java.nio.file.Path;
 import io.phasegate.rpc.CpuSampler;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.util.List;
-import java.util.regex.Pattern;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+
 /** Reads the state of the whole machine from Linux's /proc. Thread-safe. */
 final class MachineSampler {
   private static final Path MEMORY_FILE = Path.of("/proc/meminfo");
@@ -35,7 +36,8 @@ final class MachineSampler {
   static long readMemoryMiB() {
     Map<String, Long> sizesKiB = new HashMap<>();
     readRows(MEMORY_FILE).forEach(row -> sizesKiB.put(row.get(0), Long.parseLong(row.get(1))));
-    return (sizesKiB.getOrDefault("MemTotal:", 0L) - sizesKiB.getOrDefault("MemAvailable:", 0L)) >> 10;
+    return (sizesKiB.getOrDefault("MemTotal:", 0L) - sizesKiB.getOrDefault("MemAvailable:", 0L))
+        >> 10;
   }
 
   /** Returns the number of addresses to which a TCP connection is established. */
@@ -61,12 +63,17 @@ final class MachineSampler {
   }
 
   private static String readRetransmissionCount() {
-    List<List<String>> namesAndValues = readRows(Path.of("/proc/net/snmp")).filter(row -> row.get(0).equals("Tcp:")).toList();
-    return namesAndValues.size() < 2 ? "unknown" : namesAndValues.get(1).get(namesAndValues.get(0).indexOf("RetransSegs"));
+    List<List<String>> namesAndValues =
+        readRows(Path.of("/proc/net/snmp")).filter(row -> row.get(0).equals("Tcp:")).toList();
+    return namesAndValues.size() < 2
+        ? "unknown"
+        : namesAndValues.get(1).get(namesAndValues.get(0).indexOf("RetransSegs"));
   }
 
   private static List<List<String>> readSockets() {
-    return Stream.of("/proc/net/tcp", "/proc/net/tcp6").flatMap(file -> readRows(Path.of(file))).toList();
+    return Stream.of("/proc/net/tcp", "/proc/net/tcp6")
+        .flatMap(file -> readRows(Path.of(file)))
+        .toList();
   }
 
   private static Stream<String> listRemoteHosts(List<List<String>> sockets, String state) {
@@ -78,7 +85,10 @@ final class MachineSampler {
 
   private static Stream<List<String>> readRows(Path file) {
     try {
-      return Files.exists(file) ? Files.readAllLines(file).stream().map(line -> SPACES.splitAsStream(line.strip()).toList()) : Stream.empty();
+      return Files.exists(file)
+          ? Files.readAllLines(file).stream()
+              .map(line -> SPACES.splitAsStream(line.strip()).toList())
+          : Stream.empty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -19,8 +19,7 @@ import java.util.function.Predicate;
 
 /** The host of each instance. A group's instances go round robin to the hosts that list it. */
 public final class Placement {
-private static final int HOSTS_PER_FORWARDER = 16;
-
+  private static final int HOSTS_PER_FORWARDER = 16;
 
   private final List<Host> hosts = new ArrayList<>();
   private final Map<String, Host> hostsByInstance = new LinkedHashMap<>();
@@ -124,7 +123,11 @@ private static final int HOSTS_PER_FORWARDER = 16;
   Host getProgressReceiver(Host host) {
     Predicate<Host> isInZone = other -> other.index() > 0 && other.zone().equals(host.zone());
     List<Host> zoneHosts = hosts.stream().filter(isInZone).toList();
-    List<Host> forwarders = applicationHosts.stream().filter(isInZone).limit(zoneHosts.size() / HOSTS_PER_FORWARDER).toList();
+    List<Host> forwarders =
+        applicationHosts.stream()
+            .filter(isInZone)
+            .limit(zoneHosts.size() / HOSTS_PER_FORWARDER)
+            .toList();
     return host.index() == 0 || forwarders.isEmpty() || forwarders.contains(host)
         ? hosts.get(0)
         : forwarders.get(zoneHosts.indexOf(host) % forwarders.size());

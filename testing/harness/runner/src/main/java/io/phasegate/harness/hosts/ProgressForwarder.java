@@ -1,9 +1,10 @@
 package io.phasegate.harness.hosts;
 
-import io.phasegate.rpc.RpcHandlers;
-import io.phasegate.rpc.RpcChannel;
-import io.phasegate.rpc.Transport;
 import io.phasegate.core.config.Address;
+import io.phasegate.rpc.RpcChannel;
+import io.phasegate.rpc.RpcHandlers;
+import io.phasegate.rpc.Transport;
+
 /** Passes the reports of other hosts to host 0, over one connection. Thread-safe. */
 final class ProgressForwarder {
   private volatile boolean used;
@@ -12,7 +13,9 @@ final class ProgressForwarder {
   ProgressForwarder(Transport transport, Address address, Address serverAddress) {
     RpcChannel server = transport.openChannel(serverAddress);
     RpcHandlers handlers = new RpcHandlers();
-    handlers.register(ProgressExchange.REPORT_PROGRESS, (peer, report) -> {
+    handlers.register(
+        ProgressExchange.REPORT_PROGRESS,
+        (peer, report) -> {
           used = true;
           return server.call(ProgressExchange.REPORT_PROGRESS, report, ProgressClient.CALL_TIMEOUT);
         });

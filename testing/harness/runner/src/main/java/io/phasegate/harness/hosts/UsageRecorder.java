@@ -1,13 +1,7 @@
 package io.phasegate.harness.hosts;
 
-import io.phasegate.rpc.CpuSampler;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /** Measures the whole machine during each action. Records nothing except on Linux. Thread-safe. */
 public final class UsageRecorder {
@@ -19,7 +13,12 @@ public final class UsageRecorder {
    * @param memoryMiB the memory in use, without reclaimable page cache
    */
   public record Usage(
-      int actionIndex, String action, long seconds, long cpuPercent, long memoryMiB, long peerCount) {}
+      int actionIndex,
+      String action,
+      long seconds,
+      long cpuPercent,
+      long memoryMiB,
+      long peerCount) {}
 
   private final List<Usage> usages = new ArrayList<>();
   private final MachineSampler sampler = new MachineSampler();
@@ -48,10 +47,16 @@ public final class UsageRecorder {
     long cpuPercent = sampler.sampleCpuPercent();
     long seconds = Math.round((System.nanoTime() - startNanos) / 1e9);
     if (seconds >= MIN_ACTION_SECONDS) {
-      
-      usages.add(new Usage(actionIndex, action, seconds, cpuPercent, MachineSampler.readMemoryMiB(), MachineSampler.countPeers()));
+
+      usages.add(
+          new Usage(
+              actionIndex,
+              action,
+              seconds,
+              cpuPercent,
+              MachineSampler.readMemoryMiB(),
+              MachineSampler.countPeers()));
     }
     startNanos = System.nanoTime();
   }
-
 }

@@ -1,10 +1,10 @@
 package io.phasegate.harness.process;
 
-import java.util.Optional;
 import io.phasegate.protocol.FleetStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 

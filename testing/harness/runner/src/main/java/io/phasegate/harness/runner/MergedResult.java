@@ -37,7 +37,8 @@ public record MergedResult(
       long seconds,
       long medianCpuPercent,
       long maxCpuPercent,
-      long maxMemoryMiB, long maxPeerCount) {}
+      long maxMemoryMiB,
+      long maxPeerCount) {}
 
   private record UsageKey(int actionIndex, String action, String groups) {}
 
@@ -108,7 +109,8 @@ public record MergedResult(
         sortValues(usages, Usage::seconds)[medianIndex],
         cpuPercents[medianIndex],
         cpuPercents[maxIndex],
-        sortValues(usages, Usage::memoryMiB)[maxIndex], sortValues(usages, Usage::peerCount)[maxIndex]);
+        sortValues(usages, Usage::memoryMiB)[maxIndex],
+        sortValues(usages, Usage::peerCount)[maxIndex]);
   }
 
   private static long[] sortValues(List<Usage> usages, ToLongFunction<Usage> getter) {

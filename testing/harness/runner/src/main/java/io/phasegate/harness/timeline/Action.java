@@ -40,7 +40,7 @@ import java.util.stream.Stream;
   @JsonSubTypes.Type(name = "restartServer", value = FaultActions.RestartServer.class),
   @JsonSubTypes.Type(name = "pause", value = FaultActions.Pause.class),
   @JsonSubTypes.Type(name = "waitForPause", value = FaultActions.WaitForPause.class),
-@JsonSubTypes.Type(name = "resume", value = FaultActions.Resume.class),
+  @JsonSubTypes.Type(name = "resume", value = FaultActions.Resume.class),
   @JsonSubTypes.Type(name = "saveDisk", value = FaultActions.SaveDisk.class),
   @JsonSubTypes.Type(name = "jumpClock", value = FaultActions.JumpClock.class),
   @JsonSubTypes.Type(name = "slowDown", value = FaultActions.SlowDown.class),

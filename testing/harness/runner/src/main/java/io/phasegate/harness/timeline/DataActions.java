@@ -73,7 +73,8 @@ final class DataActions {
   record Verify(
       Release release,
       Integer threads,
-      Integer sampleInterval, boolean checksums,
+      Integer sampleInterval,
+      boolean checksums,
       List<String> datasets,
       List<String> jvmOptions)
       implements Action.WithRelease {
@@ -92,7 +93,11 @@ final class DataActions {
           .getFleet()
           .startProgram(
               "verify",
-              new Program(release, new Task.Verify(threads, sampleInterval, checksums), datasets, jvmOptions))
+              new Program(
+                  release,
+                  new Task.Verify(threads, sampleInterval, checksums),
+                  datasets,
+                  jvmOptions))
           .waitForExit(0);
     }
   }

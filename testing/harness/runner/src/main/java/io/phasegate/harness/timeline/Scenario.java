@@ -1,6 +1,5 @@
 package io.phasegate.harness.timeline;
 
-import io.phasegate.harness.spec.Ranges;
 import static io.phasegate.rpc.config.YamlFiles.requireSetting;
 import static java.util.Objects.requireNonNullElse;
 
@@ -9,6 +8,7 @@ import io.phasegate.harness.setup.Data;
 import io.phasegate.harness.setup.FleetGroup;
 import io.phasegate.harness.setup.Setup;
 import io.phasegate.harness.setup.Topology;
+import io.phasegate.harness.spec.Ranges;
 import io.phasegate.rpc.config.YamlFiles;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -59,8 +59,13 @@ public final class Scenario {
         new Expectations(
             document.expectedMinimums(), document.expectedMaximums(), document.benchmark());
     Action.validateAll("timeline", document.timeline(), setup);
-    Ranges.checkRange("the number of verify actions with checksums",
-        document.timeline().stream().filter(action -> action instanceof DataActions.Verify verify && verify.checksums()).count(), 0, 1);
+    Ranges.checkRange(
+        "the number of verify actions with checksums",
+        document.timeline().stream()
+            .filter(action -> action instanceof DataActions.Verify verify && verify.checksums())
+            .count(),
+        0,
+        1);
   }
 
   /** Reads {@code file}, or throws INVALID_ARGUMENT with the setting that is wrong. */

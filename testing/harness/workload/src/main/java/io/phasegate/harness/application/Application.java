@@ -1,16 +1,14 @@
 package io.phasegate.harness.application;
 
-import java.util.HashMap;
-import io.phasegate.harness.history.HistoryEntry;
-import java.util.function.Consumer;
-import io.phasegate.harness.history.EventLog;
-import io.phasegate.harness.history.HistoryFile;
 import io.phasegate.client.Phasegate;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.store.Stores;
 import io.phasegate.harness.history.Event;
+import io.phasegate.harness.history.EventLog;
 import io.phasegate.harness.history.HarnessClock;
+import io.phasegate.harness.history.HistoryEntry;
+import io.phasegate.harness.history.HistoryFile;
 import io.phasegate.harness.spec.ApplicationSpec;
 import io.phasegate.harness.spec.Task;
 import io.phasegate.harness.workload.Dataset;
@@ -25,10 +23,12 @@ import io.phasegate.store.driver.StoreConnector;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** What the sessions and tasks of one process share. */
@@ -94,17 +94,24 @@ final class Application implements Closeable {
   }
 
   /** Shows {@code visitor} the entries of {@code dataset} in the slice's other processes. */
-  void forEachEarlierEntry(RecordedDataset<?> dataset, Consumer<HistoryEntry> visitor) throws IOException {
+  void forEachEarlierEntry(RecordedDataset<?> dataset, Consumer<HistoryEntry> visitor)
+      throws IOException {
     Map<String, Integer> datasetIndexes = new HashMap<>();
     for (Event event : EventLog.readEvents(spec.historyDirectory())) {
       if (event instanceof Event.ProcessStarted started && !started.process().equals(spec.name())) {
-        datasetIndexes.put(started.process(), started.datasets().stream().map(Event.DatasetInfo::name).toList().indexOf(dataset.definition.name()));
+        datasetIndexes.put(
+            started.process(),
+            started.datasets().stream()
+                .map(Event.DatasetInfo::name)
+                .toList()
+                .indexOf(dataset.definition.name()));
       }
     }
     for (HistoryFile file : HistoryFile.openFiles(spec.historyDirectory())) {
       Integer datasetIndex = datasetIndexes.get(file.getProcess());
       if (datasetIndex != null) {
-        file.forEachEntry(entry -> {
+        file.forEachEntry(
+            entry -> {
               if (entry.getDataset() == datasetIndex) {
                 visitor.accept(entry);
               }

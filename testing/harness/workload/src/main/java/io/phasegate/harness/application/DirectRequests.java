@@ -1,14 +1,14 @@
 package io.phasegate.harness.application;
 
-import java.util.List;
-import io.phasegate.protocol.Row;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.store.TableStore;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.ListRowsRequest;
 import io.phasegate.protocol.ListRowsResponse;
-import io.phasegate.core.store.TableStore;
-import io.phasegate.core.format.Format;
-import io.phasegate.core.PhasegateException;
-import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.Row;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -18,8 +18,6 @@ final class DirectRequests {
   private static final int MAX_ATTEMPT_COUNT = 100;
   private static final long RETRY_DELAY_MILLIS = 100;
 
-  
-
   /** Receives the rows of a page that was requested at {@code invokedMicros}. */
   interface PageVisitor {
     void visitPage(List<Row> rows, long invokedMicros);
@@ -28,13 +26,24 @@ final class DirectRequests {
   private DirectRequests() {}
 
   /** Visits each page of {@code shard} while the store reads the next one. */
-  static void listRows(Session session, TableStore table, int shard, Format<?> format, int pageBytes, PageVisitor visitor) {
+  static void listRows(
+      Session session,
+      TableStore table,
+      int shard,
+      Format<?> format,
+      int pageBytes,
+      PageVisitor visitor) {
     ListRowsRequest.Builder request =
-        ListRowsRequest.newBuilder().setShard(shard).setFormat(format.getName()).addAllReadableVersions(format.getVersions()).setMaxBytes(pageBytes);
+        ListRowsRequest.newBuilder()
+            .setShard(shard)
+            .setFormat(format.getName())
+            .addAllReadableVersions(format.getVersions())
+            .setMaxBytes(pageBytes);
     Runnable visitPreviousPage = () -> {};
     do {
       long invokedMicros = session.recorder().clock.getMicros();
-      CompletableFuture<ListRowsResponse> response = sendRequest(session, header -> table.listRows(request.setHeader(header).build()));
+      CompletableFuture<ListRowsResponse> response =
+          sendRequest(session, header -> table.listRows(request.setHeader(header).build()));
       visitPreviousPage.run();
       ListRowsResponse page = response.join();
       visitPreviousPage = () -> visitor.visitPage(page.getRowsList(), invokedMicros);

@@ -1,20 +1,21 @@
 package io.phasegate.harness.application;
 
+import io.phasegate.client.result.ReadResult;
+import io.phasegate.client.table.Table;
+import io.phasegate.harness.history.Event;
+import io.phasegate.harness.history.HistoryEntry;
+import io.phasegate.harness.history.Operation;
 import io.phasegate.harness.history.RangeDigests;
 import io.phasegate.harness.history.WriteIds;
-import io.phasegate.harness.history.HistoryEntry;
-import io.phasegate.client.result.ReadResult;
-import io.phasegate.harness.history.Event;
-import io.phasegate.client.table.Table;
-import io.phasegate.harness.history.Operation;
-import io.phasegate.harness.workload.Dataset;
-import java.util.List;
 import io.phasegate.harness.spec.KeySlice;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
+import io.phasegate.harness.workload.Dataset;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** Derives the digests that the scans of all shards must find for this process's slice. */
 final class ExpectedRanges {
   private static final int READ_BATCH_SIZE = 256;
@@ -42,10 +43,16 @@ final class ExpectedRanges {
   private void recordRows(RecordedDataset<?> dataset) throws IOException {
     BitSet writtenOrdinals = new BitSet();
     long[] loadedWriteIds = new long[HistoryEntry.MAX_FIELD_GROUPS];
-    application.forEachEarlierEntry(dataset, entry -> {
+    application.forEachEarlierEntry(
+        dataset,
+        entry -> {
           switch (entry.getOperation()) {
-            case LOAD -> Arrays.setAll(loadedWriteIds, group -> entry.hasGroup(group) ? WriteIds.BULK_LOAD : WriteIds.ABSENT);
-            case TABLE_WRITE, TABLE_DELETE -> writtenOrdinals.set(Math.toIntExact(entry.getKey() / slice.count()));
+            case LOAD ->
+                Arrays.setAll(
+                    loadedWriteIds,
+                    group -> entry.hasGroup(group) ? WriteIds.BULK_LOAD : WriteIds.ABSENT);
+            case TABLE_WRITE, TABLE_DELETE ->
+                writtenOrdinals.set(Math.toIntExact(entry.getKey() / slice.count()));
             default -> {}
           }
         });
@@ -59,16 +66,24 @@ final class ExpectedRanges {
     }
     List<Long> writtenKeys = writtenOrdinals.stream().mapToObj(dataset::getKey).toList();
     for (int start = 0; start < writtenKeys.size(); start += READ_BATCH_SIZE) {
-      addCurrentRows(dataset, writtenKeys.subList(start, Math.min(writtenKeys.size(), start + READ_BATCH_SIZE)), digests);
+      addCurrentRows(
+          dataset,
+          writtenKeys.subList(start, Math.min(writtenKeys.size(), start + READ_BATCH_SIZE)),
+          digests);
     }
     recordRange(dataset, digests, List.of());
   }
 
   /** The reads enter the history, so the checker compares them with the writes to {@code keys}. */
-  private <T> void addCurrentRows(RecordedDataset<T> dataset, List<Long> keys, RangeDigests digests) {
+  private <T> void addCurrentRows(
+      RecordedDataset<T> dataset, List<Long> keys, RangeDigests digests) {
     Table<T> table = session.client().getTable(dataset.definition.format());
-    List<HistoryEntry> entries = keys.stream().map(key -> dataset.beginEntry(Operation.TABLE_READ, key, WriteIds.ABSENT)).toList();
-    List<CompletableFuture<ReadResult<T>>> reads = keys.stream().map(key -> table.getAsync(dataset.formatKey(key))).toList();
+    List<HistoryEntry> entries =
+        keys.stream()
+            .map(key -> dataset.beginEntry(Operation.TABLE_READ, key, WriteIds.ABSENT))
+            .toList();
+    List<CompletableFuture<ReadResult<T>>> reads =
+        keys.stream().map(key -> table.getAsync(dataset.formatKey(key))).toList();
     for (int index = 0; index < keys.size(); index++) {
       ReadResult<T> result = reads.get(index).join();
       dataset.completeRead(entries.get(index), result);
@@ -81,7 +96,9 @@ final class ExpectedRanges {
   private void recordMessages(RecordedDataset<?> dataset) throws IOException {
     RangeDigests digests = new RangeDigests(slice.count());
     List<Long> optionalKeys = new ArrayList<>();
-    application.forEachEarlierEntry(dataset, entry -> {
+    application.forEachEarlierEntry(
+        dataset,
+        entry -> {
           if (entry.getOperation() == Operation.LOAD) {
             dataset.getKeys(0, dataset.sliceSize).forEach(digests::addRecord);
           } else if (entry.getOperation() == Operation.ENQUEUE) {
@@ -95,8 +112,16 @@ final class ExpectedRanges {
     recordRange(dataset, digests, optionalKeys);
   }
 
-  private void recordRange(RecordedDataset<?> dataset, RangeDigests digests, List<Long> optionalKeys) {
-    application.recorder.appendEvent(micros -> new Event.RangeExpected(micros, dataset.definition.name(),
-        dataset.definition instanceof Dataset.Messages, slice, digests.getDigest(slice.index()), optionalKeys));
+  private void recordRange(
+      RecordedDataset<?> dataset, RangeDigests digests, List<Long> optionalKeys) {
+    application.recorder.appendEvent(
+        micros ->
+            new Event.RangeExpected(
+                micros,
+                dataset.definition.name(),
+                dataset.definition instanceof Dataset.Messages,
+                slice,
+                digests.getDigest(slice.index()),
+                optionalKeys));
   }
 }

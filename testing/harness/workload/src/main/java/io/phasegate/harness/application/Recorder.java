@@ -1,6 +1,5 @@
 package io.phasegate.harness.application;
 
-import java.util.function.LongFunction;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.history.EventLog;
@@ -22,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,31 +1,32 @@
 package io.phasegate.harness.application;
 
-import io.phasegate.core.store.Stores;
-import java.util.stream.IntStream;
-import io.phasegate.harness.history.RangeDigests;
-import org.slf4j.Logger;
-import io.phasegate.harness.history.WriteIds;
-import java.util.Set;
-import io.phasegate.protocol.ScannedRecord;
-import io.phasegate.core.store.FencedStore;
 import io.phasegate.client.result.ReadResult;
-import io.phasegate.core.store.TableStore;
-import org.slf4j.LoggerFactory;
 import io.phasegate.core.format.Format;
-import io.phasegate.protocol.ScanRequest;
-import io.phasegate.protocol.Row;
+import io.phasegate.core.store.FencedStore;
+import io.phasegate.core.store.QueueStore;
+import io.phasegate.core.store.Stores;
+import io.phasegate.core.store.TableStore;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.history.Operation;
-import java.util.concurrent.ConcurrentHashMap;
-import io.phasegate.harness.workload.Dataset;
-import java.util.List;
+import io.phasegate.harness.history.RangeDigests;
+import io.phasegate.harness.history.WriteIds;
 import io.phasegate.harness.spec.KeySlice;
-import java.util.Optional;
+import io.phasegate.harness.workload.Dataset;
+import io.phasegate.protocol.Row;
+import io.phasegate.protocol.ScanRequest;
+import io.phasegate.protocol.ScanResponse;
+import io.phasegate.protocol.ScannedRecord;
 import java.util.ArrayList;
 import java.util.Collections;
-import io.phasegate.protocol.ScanResponse;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import io.phasegate.core.store.QueueStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Reads every record of the shards that are assigned to this process's slice, compares each field
  * with the generator's, and logs the digests. A shard holds keys of every slice, so each record is
@@ -68,22 +69,33 @@ final class ShardScanner {
   }
 
   private List<Integer> selectShards(FencedStore store, int firstSliceIndex) {
-    return IntStream.range(0, store.getShardCount()).filter(shard -> slice.containsKey((long) firstSliceIndex + shard)).boxed().toList();
+    return IntStream.range(0, store.getShardCount())
+        .filter(shard -> slice.containsKey((long) firstSliceIndex + shard))
+        .boxed()
+        .toList();
   }
 
   private <T> void scanRows(TableStore table, int shard, RecordedDataset<T> dataset) {
     RangeDigests digests = new RangeDigests(slice.count());
     Format<T> format = dataset.definition.format();
-    DirectRequests.listRows(session, table, shard, format, PAGE_BYTES, (rows, invokedMicros) -> {
+    DirectRequests.listRows(
+        session,
+        table,
+        shard,
+        format,
+        PAGE_BYTES,
+        (rows, invokedMicros) -> {
           for (Row row : rows) {
             long key = dataset.parseKey(row.getKey());
-            findWriteIds(dataset, key, VerifyTask.decodeRow(format, row)).ifPresent(writeIds -> digests.addRecord(key, writeIds));
+            findWriteIds(dataset, key, VerifyTask.decodeRow(format, row))
+                .ifPresent(writeIds -> digests.addRecord(key, writeIds));
           }
         });
     recordScan(dataset, shard, digests, List.of());
   }
 
-  private <T> void scanMessages(Stores stores, RecordedDataset<T> dataset) throws InterruptedException {
+  private <T> void scanMessages(Stores stores, RecordedDataset<T> dataset)
+      throws InterruptedException {
     Dataset.Messages<T> messages = (Dataset.Messages<T>) dataset.definition;
     int tableShardCount = stores.getTable().getShardCount();
     for (int shard : selectShards(stores.getTable(), 0)) {
@@ -93,18 +105,34 @@ final class ShardScanner {
     List<Integer> queueShards = selectShards(stores.getQueue(), tableShardCount);
     Set<Long> handledKeys = ConcurrentHashMap.newKeySet();
     if (!queueShards.isEmpty()) {
-      ParallelRanges.processRanges(0, tableShardCount, 1, EFFECT_LISTING_THREAD_COUNT,
-          (shard, endShard) -> listEffects(application.stores.getTable(), shard, messages.effect()).forEach(handledKeys::add));
+      ParallelRanges.processRanges(
+          0,
+          tableShardCount,
+          1,
+          EFFECT_LISTING_THREAD_COUNT,
+          (shard, endShard) ->
+              listEffects(application.stores.getTable(), shard, messages.effect())
+                  .forEach(handledKeys::add));
     }
     for (int shard : queueShards) {
-      recordMessages(dataset, shard, listQueuedKeys(stores.getQueue(), shard, dataset, messages).filter(key -> !handledKeys.contains(key)));
+      recordMessages(
+          dataset,
+          shard,
+          listQueuedKeys(stores.getQueue(), shard, dataset, messages)
+              .filter(key -> !handledKeys.contains(key)));
     }
   }
 
   /** Returns the key of a message once for each time that its effect was applied. */
   private <E> LongStream listEffects(TableStore table, int shard, Dataset.Effect<E> effect) {
     LongStream.Builder keys = LongStream.builder();
-    DirectRequests.listRows(session, table, shard, effect.format(), PAGE_BYTES, (rows, invokedMicros) -> {
+    DirectRequests.listRows(
+        session,
+        table,
+        shard,
+        effect.format(),
+        PAGE_BYTES,
+        (rows, invokedMicros) -> {
           for (Row row : rows) {
             E value = VerifyTask.decodeRow(effect.format(), row).getOrThrow().orElseThrow();
             for (int count = effect.countReader().applyAsInt(value); count > 0; count--) {
@@ -115,7 +143,8 @@ final class ShardScanner {
     return keys.build();
   }
 
-  private <T> LongStream listQueuedKeys(QueueStore queue, int shard, RecordedDataset<T> dataset, Dataset.Messages<T> messages) {
+  private <T> LongStream listQueuedKeys(
+      QueueStore queue, int shard, RecordedDataset<T> dataset, Dataset.Messages<T> messages) {
     Format<T> format = messages.format();
     // A scan returns the records that lack its target version, so an unused one selects all.
     ScanRequest.Builder request =
@@ -127,10 +156,18 @@ final class ShardScanner {
             .setMaxBytes(PAGE_BYTES);
     LongStream.Builder keys = LongStream.builder();
     do {
-      ScanResponse page = DirectRequests.sendRequest(session, header -> queue.scanRecords(request.setHeader(header).build())).join();
+      ScanResponse page =
+          DirectRequests.sendRequest(
+                  session, header -> queue.scanRecords(request.setHeader(header).build()))
+              .join();
       for (ScannedRecord message : page.getRecordsList()) {
-        ReadResult<T> result = VerifyTask.decodeRow(format, Row.newBuilder().setEnvelope(message.getEnvelope()).build());
-        long key = result instanceof ReadResult.Value<T> found ? messages.keyReader().applyAsLong(found.value()) : 0;
+        ReadResult<T> result =
+            VerifyTask.decodeRow(
+                format, Row.newBuilder().setEnvelope(message.getEnvelope()).build());
+        long key =
+            result instanceof ReadResult.Value<T> found
+                ? messages.keyReader().applyAsLong(found.value())
+                : 0;
         findWriteIds(dataset, key, result).ifPresent(writeIds -> keys.add(key));
       }
       request.getRangeBuilder().setStart(page.getNextStart());
@@ -139,7 +176,8 @@ final class ShardScanner {
   }
 
   /** Returns the write IDs that generate every field of a record, or records it as invalid. */
-  private <T> Optional<long[]> findWriteIds(RecordedDataset<T> dataset, long key, ReadResult<T> result) {
+  private <T> Optional<long[]> findWriteIds(
+      RecordedDataset<T> dataset, long key, ReadResult<T> result) {
     if (result instanceof ReadResult.Value<T> found) {
       long[] writeIds = dataset.definition.model().getWriteIds(found.value());
       if (dataset.generateValue(key, writeIds).equals(found.value())) {
@@ -147,14 +185,16 @@ final class ShardScanner {
       }
     }
     if (++invalidCount <= MAX_RECORDED_INVALID_COUNT) {
-      Operation read = dataset.definition instanceof Dataset.Rows ? Operation.TABLE_READ : Operation.CONSUME;
+      Operation read =
+          dataset.definition instanceof Dataset.Rows ? Operation.TABLE_READ : Operation.CONSUME;
       dataset.completeRead(dataset.beginEntry(read, key, WriteIds.ABSENT), result);
     }
     return Optional.empty();
   }
 
   private void recordMessages(RecordedDataset<?> dataset, int shard, LongStream keys) {
-    long backlogSize = application.spec.data().recordCounts().getOrDefault(dataset.definition.name(), 0L);
+    long backlogSize =
+        application.spec.data().recordCounts().getOrDefault(dataset.definition.name(), 0L);
     RangeDigests digests = new RangeDigests(slice.count());
     List<Long> enqueuedKeyDeltas = new ArrayList<>();
     long previousKey = 0;
@@ -168,9 +208,16 @@ final class ShardScanner {
     recordScan(dataset, shard, digests, enqueuedKeyDeltas);
   }
 
-  private void recordScan(RecordedDataset<?> dataset, int shard, RangeDigests digests, List<Long> enqueuedKeyDeltas) {
-    LOGGER.info("Scanned recordCount={} of dataset={} in shard={}",
-        digests.listDigests().stream().mapToLong(RangeDigests.Digest::recordCount).sum(), dataset.definition.name(), shard);
-    application.recorder.appendEvent(micros -> new Event.ShardScanned(micros, dataset.definition.name(), digests.listDigests(), enqueuedKeyDeltas));
+  private void recordScan(
+      RecordedDataset<?> dataset, int shard, RangeDigests digests, List<Long> enqueuedKeyDeltas) {
+    LOGGER.info(
+        "Scanned recordCount={} of dataset={} in shard={}",
+        digests.listDigests().stream().mapToLong(RangeDigests.Digest::recordCount).sum(),
+        dataset.definition.name(),
+        shard);
+    application.recorder.appendEvent(
+        micros ->
+            new Event.ShardScanned(
+                micros, dataset.definition.name(), digests.listDigests(), enqueuedKeyDeltas));
   }
 }

@@ -6,22 +6,14 @@ import io.phasegate.client.table.Table;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.store.TableStore;
-import io.phasegate.harness.history.Event;
-import io.phasegate.harness.history.EventLog;
 import io.phasegate.harness.history.HistoryEntry;
-import io.phasegate.harness.history.HistoryFile;
 import io.phasegate.harness.history.Operation;
 import io.phasegate.harness.history.WriteIds;
 import io.phasegate.harness.spec.Task;
 import io.phasegate.harness.workload.Dataset;
-import io.phasegate.protocol.ListRowsRequest;
-import io.phasegate.protocol.ListRowsResponse;
 import io.phasegate.protocol.Row;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -47,14 +39,14 @@ final class VerifyTask {
   private final Session session;
   private final int threadCount;
   private final int sampleInterval;
-private final boolean checksums;
+  private final boolean checksums;
 
   VerifyTask(Application application, Session session, Task.Verify task) {
     this.application = application;
     this.session = session;
     threadCount = task.threadCount();
     sampleInterval = task.sampleInterval();
-checksums = task.checksums();
+    checksums = task.checksums();
   }
 
   void verifyDatasets() throws IOException, InterruptedException {
@@ -112,9 +104,7 @@ checksums = task.checksums();
       throws IOException, InterruptedException {
     ExpectedKeys keys =
         new ExpectedKeys(
-            dataset,
-            sampleInterval,
-            listWrittenKeys(dataset, List.of(Operation.ENQUEUE)));
+            dataset, sampleInterval, listWrittenKeys(dataset, List.of(Operation.ENQUEUE)));
     listRows(
         effect.format(),
         keys,
@@ -181,8 +171,18 @@ checksums = task.checksums();
         table.getShardCount(),
         1,
         threadCount,
-        (shard, endShard) -> DirectRequests.listRows(session, table, shard, format, PAGE_BYTES,
-   (rows, invokedMicros) -> keys.markListed(rows.stream().mapToLong(row -> recorder.recordRow(row, invokedMicros)).toArray())));
+        (shard, endShard) ->
+            DirectRequests.listRows(
+                session,
+                table,
+                shard,
+                format,
+                PAGE_BYTES,
+                (rows, invokedMicros) ->
+                    keys.markListed(
+                        rows.stream()
+                            .mapToLong(row -> recorder.recordRow(row, invokedMicros))
+                            .toArray())));
   }
 
   private void readRemainingKeys(ExpectedKeys keys, LongFunction<CompletableFuture<?>> read)
@@ -205,14 +205,15 @@ checksums = task.checksums();
     return new ExpectedKeys(
         dataset,
         sampleInterval,
-        sampleInterval == 1
-            ? new long[0]
-            : listWrittenKeys(dataset, List.of(writes)));
+        sampleInterval == 1 ? new long[0] : listWrittenKeys(dataset, List.of(writes)));
   }
 
-  private long[] listWrittenKeys(RecordedDataset<?> dataset, List<Operation> writes) throws IOException {
+  private long[] listWrittenKeys(RecordedDataset<?> dataset, List<Operation> writes)
+      throws IOException {
     LongStream.Builder keys = LongStream.builder();
-    application.forEachEarlierEntry(dataset, entry -> {
+    application.forEachEarlierEntry(
+        dataset,
+        entry -> {
           if (writes.contains(entry.getOperation())) {
             keys.add(entry.getKey());
           }

@@ -1,7 +1,7 @@
 package io.phasegate.harness.history;
 
-import io.phasegate.harness.spec.KeySlice;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.phasegate.harness.spec.KeySlice;
 import java.util.List;
 import java.util.Map;
 
@@ -128,17 +128,30 @@ public sealed interface Event {
    * The records of {@code dataset} that one shard holds after the traffic has stopped.
    *
    * @param digests by slice index
-   * @param enqueuedKeyDeltas the ascending keys of the messages that are not from the bulk load, each as
-   *     the difference from its predecessor
+   * @param enqueuedKeyDeltas the ascending keys of the messages that are not from the bulk load,
+   *     each as the difference from its predecessor
    */
-  record ShardScanned(long timeMicros, String dataset, List<RangeDigests.Digest> digests, List<Long> enqueuedKeyDeltas) implements Event {}
+  record ShardScanned(
+      long timeMicros,
+      String dataset,
+      List<RangeDigests.Digest> digests,
+      List<Long> enqueuedKeyDeltas)
+      implements Event {}
 
   /**
    * The records of {@code slice} that all shards together must hold.
    *
-   * @param optionalKeys the messages whose enqueue has an unknown outcome; {@code digest} omits them
+   * @param optionalKeys the messages whose enqueue has an unknown outcome; {@code digest} omits
+   *     them
    */
-  record RangeExpected(long timeMicros, String dataset, boolean hasMessages, KeySlice slice, RangeDigests.Digest digest, List<Long> optionalKeys) implements Event {}
+  record RangeExpected(
+      long timeMicros,
+      String dataset,
+      boolean hasMessages,
+      KeySlice slice,
+      RangeDigests.Digest digest,
+      List<Long> optionalKeys)
+      implements Event {}
 
   /** A dataset and the format of its records. */
   record DatasetInfo(String name, String format) {}

@@ -1,8 +1,9 @@
 package io.phasegate.harness.history;
 
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
 /**
  * The record count and checksum of each key slice. Both are sums, so the digests of disjoint scans
  * can be added in any order. Not thread-safe.

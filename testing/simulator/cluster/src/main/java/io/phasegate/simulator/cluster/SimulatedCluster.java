@@ -98,7 +98,14 @@ public final class SimulatedCluster {
     Transport transport = operator.createTransport();
     this.admin = new AdminClient(operator, new ChannelPool(transport), config, "operator", TIMEOUT);
     this.stores = StoreConnector.openStores(config, operator, transport);
-    simulation.runUntil(() -> nodes.values().stream().allMatch(SimulatedNode::isReady), TIMEOUT);
+    runUntilNodesAreReady();
+  }
+
+  /** Evaluates one node after each event, because a cluster can have hundreds. */
+  private void runUntilNodesAreReady() {
+    while (!nodes.values().stream().allMatch(SimulatedNode::isReady)) {
+      nodes.values().forEach(node -> simulation.runUntil(node::isReady, TIMEOUT));
+    }
   }
 
   public ClusterConfig getConfig() {

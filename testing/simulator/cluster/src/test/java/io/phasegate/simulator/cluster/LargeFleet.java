@@ -1,29 +1,30 @@
 package io.phasegate.simulator.cluster;
 
-import io.phasegate.core.format.JsonCodec;
-import io.phasegate.core.config.RelayConfig;
-import io.phasegate.simulator.Simulation;
-import java.util.concurrent.CompletableFuture;
-import java.util.TreeMap;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.phasegate.client.Phasegate;
-import java.util.stream.IntStream;
-import java.time.Duration;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.core.config.RelayConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
 import io.phasegate.protocol.Hold;
-import java.util.List;
+import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedProcess;
-import io.phasegate.protocol.Phase;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.phasegate.core.format.Format;
-import java.util.function.Predicate;
-import io.phasegate.core.config.ClusterConfig;
-import java.util.Map;
-import io.phasegate.core.config.StoreConfig;
-import io.phasegate.core.config.CoordinatorConfig;
-import java.util.ArrayList;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.phasegate.simulator.Simulation;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+
 /** The topology of scale-1000.yaml, or a fraction of it, in simulated time. */
 final class LargeFleet {
   record ItemV1(long id) {}
@@ -49,7 +50,10 @@ final class LargeFleet {
     cluster = new SimulatedCluster(simulation, ClusterOptions.DEFAULT, createConfig(scale));
     List<CompletableFuture<Phasegate>> connections = new ArrayList<>();
     for (int index = 0; index < 30 * scale * PROCESSES_PER_MACHINE; index++) {
-      connections.add(createBuilder("application-" + (1 + index / PROCESSES_PER_MACHINE)).backfill(false).connectAsync());
+      connections.add(
+          createBuilder("application-" + (1 + index / PROCESSES_PER_MACHINE))
+              .backfill(false)
+              .connectAsync());
     }
     for (int number = 1; number <= 9 * scale; number++) {
       connections.add(createBuilder("converter-" + number).backfill(true).connectAsync());
@@ -66,11 +70,17 @@ final class LargeFleet {
   }
 
   List<SimulatedProcess> listProcesses() {
-    return Stream.concat(cluster.getNodes().stream().map(SimulatedNode::getProcess), applications.stream()).toList();
+    return Stream.concat(
+            cluster.getNodes().stream().map(SimulatedNode::getProcess), applications.stream())
+        .toList();
   }
 
   List<String> listHosts(Predicate<String> selector) {
-    return listProcesses().stream().map(SimulatedProcess::getHost).distinct().filter(selector).toList();
+    return listProcesses().stream()
+        .map(SimulatedProcess::getHost)
+        .distinct()
+        .filter(selector)
+        .toList();
   }
 
   /** Starts a change that holds after its first step, and returns its format. */
@@ -97,7 +107,11 @@ final class LargeFleet {
 
   private static Format<ItemV2> defineFormat(String name) {
     return Format.define(name, 1, JsonCodec.of(ItemV1.class))
-        .addVersion(2, JsonCodec.of(ItemV2.class), item -> new ItemV2(item.id(), 0), item -> new ItemV1(item.id()));
+        .addVersion(
+            2,
+            JsonCodec.of(ItemV2.class),
+            item -> new ItemV2(item.id(), 0),
+            item -> new ItemV1(item.id()));
   }
 
   private static ClusterConfig createConfig(int scale) {
@@ -105,12 +119,18 @@ final class LargeFleet {
         "simulation",
         Path.of("/data"),
         null,
-        new CoordinatorConfig(SimulatedCluster.createNodes("coordinator", 3), CoordinatorConfig.DEFAULT_SESSION_TIMEOUT),
-        new TreeMap<>(Map.of(
-            StoreKind.TABLE, createStore("table", 36 * scale, 36 * scale),
-            StoreKind.QUEUE, createStore("queue", 3 * scale, 3 * scale),
-            StoreKind.CACHE, createStore("cache", 9 * scale, 3 * scale))),
-        new RelayConfig(SimulatedCluster.createNodes("relay", RELAY_GROUP_COUNT * (2 * scale + 1)), RELAY_GROUP_COUNT, Duration.ZERO));
+        new CoordinatorConfig(
+            SimulatedCluster.createNodes("coordinator", 3),
+            CoordinatorConfig.DEFAULT_SESSION_TIMEOUT),
+        new TreeMap<>(
+            Map.of(
+                StoreKind.TABLE, createStore("table", 36 * scale, 36 * scale),
+                StoreKind.QUEUE, createStore("queue", 3 * scale, 3 * scale),
+                StoreKind.CACHE, createStore("cache", 9 * scale, 3 * scale))),
+        new RelayConfig(
+            SimulatedCluster.createNodes("relay", RELAY_GROUP_COUNT * (2 * scale + 1)),
+            RELAY_GROUP_COUNT,
+            Duration.ZERO));
   }
 
   private static StoreConfig createStore(String name, int nodeCount, int shardCount) {
@@ -118,6 +138,11 @@ final class LargeFleet {
     if (name.equals("cache")) {
       options.put("maxMebibytes", 16);
     }
-    return new StoreConfig(StoreConfig.BUILT_IN, shardCount, 3, SimulatedCluster.createNodes(name, nodeCount), options);
+    return new StoreConfig(
+        StoreConfig.BUILT_IN,
+        shardCount,
+        3,
+        SimulatedCluster.createNodes(name, nodeCount),
+        options);
   }
 }

@@ -1,22 +1,24 @@
 package io.phasegate.simulator.cluster;
 
-import java.util.Collections;
-import java.util.function.Supplier;
-import io.phasegate.simulator.Simulation;
-import java.util.TreeMap;
-import java.util.Set;
-import java.time.Duration;
-import java.util.List;
-import io.phasegate.simulator.SimulatedProcess;
-import io.phasegate.protocol.Phase;
-import io.phasegate.core.config.ClusterConfig;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import io.phasegate.simulator.SimulatedNetwork;
-import java.util.ArrayList;
-import io.phasegate.core.config.CoordinatorConfig;
-import java.util.TreeSet;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.protocol.Phase;
+import io.phasegate.simulator.SimulatedNetwork;
+import io.phasegate.simulator.SimulatedProcess;
+import io.phasegate.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
 /**
  * Steps in a fleet that always has failed relay links and paused processes. {@code
  * -DmachineCount=1000} selects the full topology, and {@code -Dseed} another run.
@@ -44,7 +46,8 @@ class LargeFleetTest {
       durations.add(fleet.runStep());
     }
 
-    System.out.println("stepMillis=" + durations.stream().map(Duration::toMillis).sorted().toList());
+    System.out.println(
+        "stepMillis=" + durations.stream().map(Duration::toMillis).sorted().toList());
     assertThat(Collections.max(durations)).isLessThanOrEqualTo(Duration.ofSeconds(5));
   }
 
@@ -62,13 +65,17 @@ class LargeFleetTest {
             new Cut(List.of("application-5"), List.of("coordinator-1")),
             new Cut(List.of("cache-5"), List.of("coordinator-1")),
             new Cut(List.of("coordinator-2"), List.of("coordinator-3")),
-            new Cut(fleet.listHosts(host -> LargeFleet.getZone(host) == 2), fleet.listHosts(host -> LargeFleet.getZone(host) != 2)))) {
+            new Cut(
+                fleet.listHosts(host -> LargeFleet.getZone(host) == 2),
+                fleet.listHosts(host -> LargeFleet.getZone(host) != 2)))) {
       long epoch = fleet.cluster.getStatus().getCommittedState().getEpoch();
       addCut(cut);
       String format = fleet.startStep();
       simulation.runFor(CoordinatorConfig.DEFAULT_SESSION_TIMEOUT.plusSeconds(5));
 
-      assertThat(fleet.cluster.getStatus().getCommittedState().getEpoch()).as("the epoch under %s", cut).isEqualTo(epoch);
+      assertThat(fleet.cluster.getStatus().getCommittedState().getEpoch())
+          .as("the epoch under %s", cut)
+          .isEqualTo(epoch);
       removeCut(cut);
       fleet.cluster.runUntilPhase(format, Phase.EXPANDED);
     }
@@ -86,25 +93,38 @@ class LargeFleetTest {
           peersByHost.computeIfAbsent(receiver, host -> new TreeSet<>()).add(sender);
         });
     fleet.clients.stream()
-        .map(client -> client.getTable(LargeFleet.getTrafficFormat()).putAsync("key" + simulation.getRandom().nextInt(), new LargeFleet.ItemV2(1, 0)))
+        .map(
+            client ->
+                client
+                    .getTable(LargeFleet.getTrafficFormat())
+                    .putAsync(
+                        "key" + simulation.getRandom().nextInt(), new LargeFleet.ItemV2(1, 0)))
         .toList()
         .forEach(write -> simulation.awaitResult(write).getOrThrow());
     fleet.runStep();
 
-    int relaysPerGroup = fleet.cluster.getConfig().relay().nodes().size() / LargeFleet.RELAY_GROUP_COUNT;
+    int relaysPerGroup =
+        fleet.cluster.getConfig().relay().nodes().size() / LargeFleet.RELAY_GROUP_COUNT;
     assertThat(fleet.listHosts(host -> host.startsWith("application")))
         .as("one relay of each group, and the leader")
-        .allSatisfy(host -> assertThat(peersByHost.get(host)).hasSize(LargeFleet.RELAY_GROUP_COUNT + 1));
+        .allSatisfy(
+            host -> assertThat(peersByHost.get(host)).hasSize(LargeFleet.RELAY_GROUP_COUNT + 1));
     assertThat(fleet.listHosts(host -> host.matches("(table|queue|cache).*")))
         .as("the relays of one group, two replicas and the leader")
-        .allSatisfy(host -> assertThat(peersByHost.get(host)).hasSizeLessThanOrEqualTo(relaysPerGroup + 3));
+        .allSatisfy(
+            host -> assertThat(peersByHost.get(host)).hasSizeLessThanOrEqualTo(relaysPerGroup + 3));
   }
 
   private void startBackgroundFaults() {
     List<SimulatedProcess> processes =
-        fleet.listProcesses().stream().filter(process -> !process.getHost().equals("coordinator-1")).toList();
+        fleet.listProcesses().stream()
+            .filter(process -> !process.getHost().equals("coordinator-1"))
+            .toList();
     repeatFault(FAILED_LINK_COUNT, LINK_FAILURE_DURATION, this::cutRelayLink);
-    repeatFault((int) Math.ceil(processes.size() * PAUSED_FRACTION), PAUSE_DURATION, () -> pauseProcess(processes));
+    repeatFault(
+        (int) Math.ceil(processes.size() * PAUSED_FRACTION),
+        PAUSE_DURATION,
+        () -> pauseProcess(processes));
     simulation.runFor(LINK_FAILURE_DURATION);
   }
 
@@ -126,7 +146,8 @@ class LargeFleetTest {
   }
 
   private Runnable pauseProcess(List<SimulatedProcess> processes) {
-    SimulatedProcess process = chooseItem(processes.stream().filter(candidate -> !candidate.isPaused()).toList());
+    SimulatedProcess process =
+        chooseItem(processes.stream().filter(candidate -> !candidate.isPaused()).toList());
     process.pause();
     return process::resume;
   }

@@ -1,0 +1,50 @@
+package io.phasegate.rpc.netty;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * Trades latency for CPU time only on a machine that is short of it. The interval rises linearly
+ * with the utilization, and its maximum is divided by the processor count, because a wake-up takes
+ * a smaller share of a larger machine. Thread-safe.
+ */
+final class AdaptiveBatchPolicy implements BatchPolicy {
+  private static final long MAX_INTERVAL_NANOS = 24_000_000;
+  private static final double MIN_UTILIZATION = 0.25;
+  private static final double MAX_UTILIZATION = 0.75;
+  private static final long SAMPLE_INTERVAL_NANOS = 1_000_000_000;
+
+  /** A longer interval lowers the utilization, so following each sample fully would oscillate. */
+  private static final double SAMPLE_WEIGHT = 0.25;
+
+  private final DoubleSupplier utilizationSampler;
+  private final long maxIntervalNanos;
+  private final LongSupplier nanoClock;
+  private final AtomicLong lastSampleNanos;
+  private volatile long intervalNanos;
+
+  AdaptiveBatchPolicy(
+      DoubleSupplier utilizationSampler, int processorCount, LongSupplier nanoClock) {
+    this.utilizationSampler = utilizationSampler;
+    this.maxIntervalNanos = MAX_INTERVAL_NANOS / processorCount;
+    this.nanoClock = nanoClock;
+    this.lastSampleNanos = new AtomicLong(nanoClock.getAsLong());
+  }
+
+  @Override
+  public long getIntervalNanos() {
+    long nowNanos = nanoClock.getAsLong();
+    long previousNanos = lastSampleNanos.get();
+    if (nowNanos - previousNanos >= SAMPLE_INTERVAL_NANOS
+        && lastSampleNanos.compareAndSet(previousNanos, nowNanos)) {
+      double pressure =
+          (utilizationSampler.getAsDouble() - MIN_UTILIZATION)
+              / (MAX_UTILIZATION - MIN_UTILIZATION);
+      double targetNanos = maxIntervalNanos * Math.max(0, Math.min(1, pressure));
+      long currentNanos = intervalNanos;
+      intervalNanos = (long) (currentNanos + SAMPLE_WEIGHT * (targetNanos - currentNanos));
+    }
+    return intervalNanos;
+  }
+}
