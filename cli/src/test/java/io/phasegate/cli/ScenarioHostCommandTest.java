@@ -53,7 +53,7 @@ class ScenarioHostCommandTest {
         - waitForPhase: {formats: [listing, order], phase: stable}
         - stop: applications
         - drain: {release: v2}
-        - verify: {release: v2, threads: 1, sampleInterval: 10}
+        - verify: {release: v2, threads: 1, sampleInterval: 10, checksums: true}
         """,
         ExitCode.SUCCESS);
 
@@ -64,6 +64,8 @@ class ScenarioHostCommandTest {
     assertThat(report.get("changes").findValuesAsText("outcome"))
         .containsExactly("CONTRACTED", "CONTRACTED");
     assertThat(report.at("/counters/TABLE_READ").asInt()).isBetween(201, 1999);
+    assertThat(report.at("/counters/checksummed.listings").asInt()).isEqualTo(2000);
+    assertThat(report.at("/counters/checksummed.orders").asInt()).isEqualTo(200);
     assertThat(report.at("/counters/unverifiedKeyCount").asInt()).isZero();
     assertThat(mergeResults(ExitCode.FAILURE, 0, 1).get("failures").toString())
         .contains("firstHostIndex=2: the histories were not checked");

@@ -118,7 +118,7 @@ class MarketplaceTest {
 
     List<HostReport> hosts = new ArrayList<>();
     for (KeySlice slice : slices) {
-      runProcess(slice, new Task.Verify(2, 1));
+      runProcess(slice, new Task.Verify(2, 1, /* checksums= */ true));
       hosts.add(
           Checker.checkHost(
               getHistoryDirectory(slice), slice, CoordinatorConfig.DEFAULT_SESSION_TIMEOUT));

@@ -36,7 +36,7 @@ final class RelayGroup implements AutoCloseable {
   private static final Duration CANDIDATE_TIMEOUT = Duration.ofSeconds(3);
 
   /** After this many candidates have timed out, a whole zone is likely to be unreachable. */
-  private static final int QUICK_ATTEMPT_COUNT = 3;
+  private static final int QUICK_ATTEMPT_COUNT = 4;
 
   private static final Duration MAX_ATTEMPT_DELAY = Duration.ofSeconds(8);
 

@@ -8,6 +8,7 @@ import io.phasegate.consensus.protocol.SnapshotFile;
 import io.phasegate.consensus.protocol.SnapshotManifest;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.DiskFile;
+import io.phasegate.core.runtime.Futures;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.RpcMethod;
@@ -22,6 +23,9 @@ final class SnapshotDownload {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_ATTEMPTS = 12;
   private static final int STREAM_COUNT = 4;
+
+  /** Long enough for a ping of a running leader to arrive. */
+  private static final Duration RECONNECT_DELAY = Duration.ofMillis(300);
 
   /** Regular syncs keep a large file's dirty pages from delaying the log's fsync. */
   private static final int SYNC_INTERVAL_BYTES = 8 * SnapshotExporter.CHUNK_BYTES;
@@ -78,7 +82,7 @@ final class SnapshotDownload {
       done.complete(null);
       return done;
     }
-    callLeader(RaftMethods.READ_CHUNK, request, MAX_ATTEMPTS)
+    readChunk(request, MAX_ATTEMPTS)
         .thenAcceptAsync(
             chunk ->
                 writeChunk(manifest.getFiles(request.getFileIndex()), request.getOffset(), chunk),
@@ -111,6 +115,22 @@ final class SnapshotDownload {
       offset = 0;
     }
     return request;
+  }
+
+  /** Repeats {@code request} after a disconnection, which so does not restart the download. */
+  private CompletableFuture<Chunk> readChunk(ChunkRequest request, int attemptCount) {
+    return callLeader(RaftMethods.READ_CHUNK, request, MAX_ATTEMPTS)
+        .exceptionallyCompose(
+            error ->
+                attemptCount > 1
+                        && PhasegateException.from(error).getCode() == ErrorCode.UNAVAILABLE
+                    ? Futures.createDelay(host.environment(), RECONNECT_DELAY)
+                        .thenCompose(
+                            unused ->
+                                host.peerMonitor().isSuspected(leaderId)
+                                    ? CompletableFuture.failedFuture(error)
+                                    : readChunk(request, attemptCount - 1))
+                    : CompletableFuture.failedFuture(error));
   }
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeader(

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.rpc.Priority;
+import io.phasegate.simulator.SimulatedNetwork;
 import io.phasegate.simulator.Simulation;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -276,6 +278,27 @@ final class ReplicationTest {
           .hasSizeBetween(1, 4);
       assertThat(cluster.disks.get(node).listNames(directory.resolve("transfers"))).isEmpty();
     }
+  }
+
+  @Test
+  void continuesSnapshotDownloadAfterDisconnection() {
+    cluster.stopNodes(2);
+    cluster.commitValues(2000);
+    SimulatedNetwork network = cluster.simulation.getNetwork();
+    AtomicInteger snapshotCount = new AtomicInteger();
+    network.addCallObserver(
+        call -> {
+          if (call.method().equals(RaftMethods.OPEN_SNAPSHOT)
+              && snapshotCount.incrementAndGet() == 1) {
+            network.rejectTraffic("host2", call.receiver().getHost());
+            cluster.simulation.schedule(Duration.ofMillis(50), network::healPartitions);
+          }
+        });
+
+    cluster.startNodes(2);
+    cluster.verifyGroups();
+
+    assertThat(snapshotCount).hasValue(1);
   }
 
   @Test

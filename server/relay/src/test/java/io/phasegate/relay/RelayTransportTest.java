@@ -22,12 +22,14 @@ import io.phasegate.protocol.LinkCheck;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.ForwardingTransport;
 import io.phasegate.rpc.Peer;
 import io.phasegate.rpc.Priority;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.RpcHandlers;
 import io.phasegate.rpc.RpcMethod;
+import io.phasegate.rpc.Transport;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
 import io.phasegate.store.driver.StoreMethods;
@@ -301,7 +303,56 @@ class RelayTransportTest {
     relays.forEach(relay -> simulation.getNetwork().dropTraffic(relay.id(), "cache-29"));
 
     assertThat(findUnreachableNodes(2)).containsExactlyInAnyOrder("cache-0", "cache-29");
-    assertThat(findUnreachableNodes(3)).containsExactly("cache-29");
+    assertThat(findUnreachableNodes(402)).containsExactly("cache-29");
+  }
+
+  @Test
+  void oneLateLinkCheckCallsNoAlternateRelay() {
+    Set<String> calledHosts = new HashSet<>();
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              if (call.sender().equals(application)) {
+                calledHosts.add(call.receiver().getHost());
+              }
+            });
+    processes.get("cache-0").pause();
+    assertThat(findUnreachableNodes(2)).containsExactly("cache-0");
+    processes.get("cache-0").resume();
+
+    assertThat(findUnreachableNodes(202)).isEmpty();
+    assertThat(calledHosts).containsExactlyInAnyOrder("relay-0", "relay-1", "relay-2");
+  }
+
+  @Test
+  void searchForRelaySlowsDownInLongPartition() {
+    List<Address> openedAddresses = new ArrayList<>();
+    Transport counting =
+        new ForwardingTransport(application.createTransport()) {
+          @Override
+          public RpcChannel openChannel(Address address, RpcHandlers pushHandlers) {
+            openedAddresses.add(address);
+            return delegate.openChannel(address, pushHandlers);
+          }
+
+          @Override
+          public void close() {}
+        };
+    RpcChannel channel =
+        new RelayTransport(cluster, application, counting, /* affinity= */ 0)
+            .openChannel(nodes.get(0).address());
+    simulation
+        .getNetwork()
+        .partitionHosts(List.of("web"), relays.stream().map(NodeConfig::id).toList());
+    simulation.runFor(Duration.ofSeconds(30));
+    openedAddresses.clear();
+    simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(openedAddresses).as("one attempt per group every 4 to 8 s").hasSizeBetween(20, 45);
+    simulation.getNetwork().healPartitions();
+    assertThat(simulation.awaitResult(channel.call(ECHO, REQUEST, Duration.ofSeconds(1))))
+        .isEqualTo(REQUEST);
   }
 
   @Test

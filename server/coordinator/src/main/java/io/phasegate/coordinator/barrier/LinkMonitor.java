@@ -41,6 +41,15 @@ public final class LinkMonitor {
   /** The interval of checks while a partition is known, and of the polls of external servers. */
   private static final long SLOW_INTERVAL_MILLIS = 1000;
 
+  /**
+   * Checks become slow only for a link that has failed this long. Slow checks also delay the use of
+   * alternate relays, so with a lower value the brief faults of a large fleet would keep them slow.
+   */
+  private static final long LASTING_FAILURE_MILLIS = 5000;
+
+  /** A partitioned zone of a large cluster fails hundreds of thousands of links. */
+  private static final int MAX_LISTED_LINK_COUNT = 256;
+
   private final LeaderTerm term;
   private final SessionTiming timing;
   private final PauseProber pauseProber;
@@ -103,20 +112,20 @@ public final class LinkMonitor {
         .toList();
   }
 
-  /** Returns, for each node or external server, the members that cannot reach it. */
+  /** Returns the members that cannot reach each node or external server, for the first links. */
   public Map<String, List<Member>> findFailedLinks() {
     Map<String, List<Member>> membersByNodeId = new TreeMap<>();
-    for (MemberLinks links : linksBySessionId.values()) {
-      if (hasFailedLink(links)) {
-        links
-            .getFailedNodeIds()
-            .forEach(
-                nodeId ->
-                    membersByNodeId
-                        .computeIfAbsent(nodeId, key -> new ArrayList<>())
-                        .add(links.member));
-      }
-    }
+    linksBySessionId.values().stream()
+        .filter(this::hasFailedLink)
+        .flatMap(
+            links ->
+                links.getFailedNodeIds().stream().map(nodeId -> Map.entry(nodeId, links.member)))
+        .limit(MAX_LISTED_LINK_COUNT)
+        .forEach(
+            link ->
+                membersByNodeId
+                    .computeIfAbsent(link.getKey(), key -> new ArrayList<>())
+                    .add(link.getValue()));
     return membersByNodeId;
   }
 
@@ -176,7 +185,11 @@ public final class LinkMonitor {
     }
     wasAdvanceBlocked = advanceBlocked;
     boolean slow =
-        advanceBlocked || linksBySessionId.values().stream().anyMatch(this::hasFailedLink);
+        advanceBlocked
+            || linksBySessionId.values().stream()
+                .anyMatch(
+                    links ->
+                        hasFailedLink(links) && links.getMaxLagMillis() >= LASTING_FAILURE_MILLIS);
     long intervalMillis = slow ? SLOW_INTERVAL_MILLIS : INTERVAL_MILLIS;
     long elapsedMillis = getNowId() - lastCheckId;
     if (check == null

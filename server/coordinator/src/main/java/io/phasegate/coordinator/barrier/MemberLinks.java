@@ -12,6 +12,7 @@ final class MemberLinks {
   boolean probing;
   private LinkEvidence evidence = LinkEvidence.getDefaultInstance();
   private long passedCheckId;
+  private long maxLagMillis;
   private long silentProbeId;
   private List<String> failedNodeIds = List.of();
 
@@ -39,6 +40,11 @@ final class MemberLinks {
       }
     }
     passedCheckId = oldestCheckId;
+    maxLagMillis = evidence.getCheckId() - Math.max(firstCheckId, oldestCheckId);
+  }
+
+  long getMaxLagMillis() {
+    return maxLagMillis;
   }
 
   /** Records that the member's kernel accepted a probe that the process did not answer. */

@@ -10,8 +10,12 @@ import io.phasegate.harness.timeline.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +66,24 @@ class PlacementTest {
         .contains(placement.getHost("web-2"));
     assertThatThrownBy(() -> placement.findSeparatedHost(hub, List.of(withinZone)))
         .hasMessage("host=hub is on both sides of the partition");
+  }
+
+  @Test
+  void hostsOfLargeZoneReportThroughApplicationHostsOfThatZone() {
+    List<String> lines =
+        new ArrayList<>(
+            List.of("hub a", "first a coordinator", "second a web", "third a web", "remote b web"));
+    IntStream.range(0, 40).forEach(index -> lines.add("idle" + index + " a"));
+    Placement placement = new Placement(setup, lines);
+
+    assertThat(
+            placement.getHosts().stream()
+                .skip(1)
+                .collect(
+                    Collectors.groupingBy(
+                        host -> placement.getProgressReceiver(host).address(),
+                        Collectors.counting())))
+        .isEqualTo(Map.of("hub", 3L, "second", 21L, "third", 20L));
   }
 
   @ParameterizedTest

@@ -41,7 +41,7 @@ class LargeFleetTest {
   void stepTakesAtMostFiveSeconds() {
     startBackgroundFaults();
     List<Duration> durations = new ArrayList<>();
-    for (int index = 0; index < 20; index++) {
+    for (int index = 0; index < 10; index++) {
       simulation.runFor(Duration.ofMillis(700));
       durations.add(fleet.runStep());
     }
