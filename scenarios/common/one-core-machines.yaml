@@ -91,6 +91,7 @@ timeline:
   - partition: {from: "zone:c", to: all}
   - sleep: 10s
   - start: {formats: [order], version: 3}
+  - throttle: {formats: [order], recordsPerSecond: 1000} # The backfill must outlast the faults.
   - sleep: 20s
   - expectPhase: {formats: [order], phase: pending}
   - heal: {}
@@ -98,6 +99,7 @@ timeline:
   - kill: [queue-2, relay-2, web-1, worker-2, converter-2]
   - waitForMachineLoss: [table-2, table-6, cache-1]
   - evict: previous
+  - expectPhase: {formats: [order], phase: migrating}
   - throttle: {formats: [order], unthrottled: true}
   - kill: coordinator-1 # The preferred leader.
   - restart: {targets: previous}

@@ -288,7 +288,7 @@ final class ReplicationTest {
     AtomicInteger snapshotCount = new AtomicInteger();
     network.addCallObserver(
         call -> {
-          if (call.method().equals(RaftMethods.OPEN_SNAPSHOT)
+          if (call.method().id() == RaftMethods.OPEN_SNAPSHOT.id()
               && snapshotCount.incrementAndGet() == 1) {
             network.rejectTraffic("host2", call.receiver().getHost());
             cluster.simulation.schedule(Duration.ofMillis(50), network::healPartitions);

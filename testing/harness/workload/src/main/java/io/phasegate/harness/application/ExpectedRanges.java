@@ -41,6 +41,7 @@ final class ExpectedRanges {
   }
 
   private void recordRows(RecordedDataset<?> dataset) throws IOException {
+    int readableGroupMask = dataset.definition.model().getGroupMask();
     BitSet writtenOrdinals = new BitSet();
     long[] loadedWriteIds = new long[HistoryEntry.MAX_FIELD_GROUPS];
     application.forEachEarlierEntry(
@@ -50,7 +51,10 @@ final class ExpectedRanges {
             case LOAD ->
                 Arrays.setAll(
                     loadedWriteIds,
-                    group -> entry.hasGroup(group) ? WriteIds.BULK_LOAD : WriteIds.ABSENT);
+                    group ->
+                        (entry.getGroupMask() & readableGroupMask & (1 << group)) != 0
+                            ? WriteIds.BULK_LOAD
+                            : WriteIds.ABSENT);
             case TABLE_WRITE, TABLE_DELETE ->
                 writtenOrdinals.set(Math.toIntExact(entry.getKey() / slice.count()));
             default -> {}

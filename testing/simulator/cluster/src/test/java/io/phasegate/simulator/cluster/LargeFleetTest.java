@@ -24,8 +24,8 @@ import org.junit.jupiter.api.Test;
  * -DmachineCount=1000} selects the full topology, and {@code -Dseed} another run.
  */
 class LargeFleetTest {
-  private static final int MACHINE_COUNT = Integer.getInteger("machineCount", 200);
-  private static final int FAILED_LINK_COUNT = MACHINE_COUNT / 100;
+  private static final int MACHINE_COUNT = Integer.getInteger("machineCount", 100);
+  private static final int FAILED_LINK_COUNT = 10;
   private static final Duration LINK_FAILURE_DURATION = Duration.ofSeconds(10);
   private static final double PAUSED_FRACTION = 0.005;
   private static final Duration PAUSE_DURATION = Duration.ofSeconds(2);
