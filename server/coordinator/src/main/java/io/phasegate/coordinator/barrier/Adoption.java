@@ -10,13 +10,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * The wait for application sessions to finish their operations of older epochs. It only avoids
- * retries: the fence is safe without it, so it ends at a deadline.
+ * retries: the fence is safe without it, so it ends at a deadline, and does not include paused
+ * sessions.
  */
 final class Adoption {
   private final LeaderTerm term;
+  private final LongPredicate isPaused;
   private final long epoch;
   private final long startNanos;
   private Duration maxWait;
@@ -27,9 +30,11 @@ final class Adoption {
       LeaderTerm term,
       Collection<Connection> connections,
       Duration sessionTimeout,
-      Duration maxWait) {
+      Duration maxWait,
+      LongPredicate isPaused) {
     long nowNanos = term.getNowNanos();
     this.term = term;
+    this.isPaused = isPaused;
     this.epoch = term.getState().getSteps().getCommittedEpoch();
     this.startNanos = nowNanos;
     this.maxWait = maxWait;
@@ -62,9 +67,13 @@ final class Adoption {
     }
   }
 
-  /** Returns whether every session has reported that it received the epoch. */
+  /** Returns whether every running session has reported that it received the epoch. */
   boolean isReceivedByAll() {
-    return awaitedSessions.values().stream().allMatch(session -> session.getKnownEpoch() >= epoch);
+    return awaitedSessions.values().stream()
+        .allMatch(
+            session ->
+                session.getKnownEpoch() >= epoch
+                    || isPaused.test(session.getMember().getSessionId()));
   }
 
   void limitWait(Duration limit) {
@@ -72,6 +81,7 @@ final class Adoption {
   }
 
   boolean isOver() {
-    return awaitedSessions.isEmpty() || term.getNowNanos() - startNanos >= maxWait.toNanos();
+    return awaitedSessions.keySet().stream().allMatch(isPaused::test)
+        || term.getNowNanos() - startNanos >= maxWait.toNanos();
   }
 }

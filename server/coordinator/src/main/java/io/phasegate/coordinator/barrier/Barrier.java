@@ -237,7 +237,8 @@ public final class Barrier {
   }
 
   private Adoption startAdoption(Duration maxWait) {
-    return new Adoption(term, connections.getConnections(), timing.sessionTimeout(), maxWait);
+    return new Adoption(
+        term, connections.getConnections(), timing.sessionTimeout(), maxWait, links::isPaused);
   }
 
   /** Returns the command that ends {@code stage}, if its condition holds. */

@@ -3,7 +3,6 @@ package io.phasegate.coordinator.barrier;
 import io.phasegate.coordinator.liveness.Prober;
 import io.phasegate.coordinator.state.Member;
 import io.phasegate.coordinator.term.LeaderTerm;
-import io.phasegate.coordinator.term.SessionTiming;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.membership.ExternalServer;
 import io.phasegate.protocol.Heartbeat;
@@ -51,7 +50,7 @@ public final class LinkMonitor {
   private static final int MAX_LISTED_LINK_COUNT = 256;
 
   private final LeaderTerm term;
-  private final SessionTiming timing;
+
   private final PauseProber pauseProber;
   private final List<ServerPoller> servers;
   private final long termStartNanos;
@@ -73,7 +72,7 @@ public final class LinkMonitor {
       List<ExternalServer> servers,
       Consumer<MemberIdentity> announcementListener) {
     this.term = term;
-    this.timing = new SessionTiming(config.sessionTimeout());
+
     this.pauseProber = new PauseProber(term, prober, config.probeEviction());
     this.servers =
         servers.stream()
@@ -234,6 +233,12 @@ public final class LinkMonitor {
     }
     return servers.stream()
         .allMatch(server -> server.isConnected(Math.max(minCheckId, minFreshId)));
+  }
+
+  /** Returns whether a fresh probe shows that the member is paused, and so not partitioned. */
+  boolean isPaused(long sessionId) {
+    MemberLinks links = linksBySessionId.get(sessionId);
+    return links != null && links.isPaused(getMinFreshId());
   }
 
   private long getNowId() {
