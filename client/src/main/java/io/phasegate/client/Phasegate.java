@@ -521,8 +521,12 @@ public final class Phasegate implements AutoCloseable {
           clusterSource.needsDiscovery() && stores == null
               ? clusterSource.discoverConfig(connectTimeout)
               : clusterSource.getLocalConfig();
-      String host = identity.getHost().isEmpty() ? LocalHost.findSourceAddress(config.coordinator().nodes()) : identity.getHost();
-      ClientResources resources = new ClientResources(config, host, environment, transport, stores, dataSource);
+      String host =
+          identity.getHost().isEmpty()
+              ? LocalHost.findSourceAddress(config.coordinator().nodes())
+              : identity.getHost();
+      ClientResources resources =
+          new ClientResources(config, host, environment, transport, stores, dataSource);
       try {
         RegisterRequest registration = createRegistration(host, resources.environment);
         ClientSession session =
