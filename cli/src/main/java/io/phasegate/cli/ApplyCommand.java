@@ -4,11 +4,15 @@ import io.phasegate.membership.AdminClient;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.AdminResult;
 import io.phasegate.protocol.ApplyBuild;
+import io.phasegate.protocol.Blocker;
 import io.phasegate.protocol.CanDeployResponse;
 import io.phasegate.protocol.ServiceBuild;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,10 +45,15 @@ final class ApplyCommand extends OperatorCommand {
   @Override
   int runCommand(AdminClient admin) throws InterruptedException {
     ServiceBuild build = buildOptions.readBuildWithService();
-    CanDeployResponse check = waitUntilDecided(admin, build);
-    if (!check.getDeployable()) {
-      printResult(check, CanDeployCommand.formatResponse(build, check));
-      return check.getTemporary() ? ExitCode.TIMEOUT : ExitCode.REFUSED;
+    long startNanos = System.nanoTime();
+    CanDeployResponse check =
+        pollCheck(
+            admin,
+            build,
+            startNanos,
+            response -> response.getTemporary() && !response.getNeedsApply());
+    if (!check.getDeployable() && !check.getNeedsApply()) {
+      return printRefusal(build, check);
     }
     AdminResult result =
         admin
@@ -55,23 +64,45 @@ final class ApplyCommand extends OperatorCommand {
                             .setBuild(build)
                             .setRevertWindowMillis(revertWindow.toMillis())))
             .join();
+    if (check.getNeedsApply()) {
+      check = pollCheck(admin, build, startNanos, CanDeployResponse::getTemporary);
+      if (!check.getDeployable()) {
+        return printRefusal(build, check);
+      }
+    }
     List<String> lines = new ArrayList<>(List.of(result.getMessage()));
     lines.addAll(CanDeployCommand.formatResponse(build, check));
     printResult(result, lines);
     return ExitCode.SUCCESS;
   }
 
-  private CanDeployResponse waitUntilDecided(AdminClient admin, ServiceBuild build)
+  private int printRefusal(ServiceBuild build, CanDeployResponse check) {
+    printResult(check, CanDeployCommand.formatResponse(build, check));
+    return check.getTemporary() ? ExitCode.TIMEOUT : ExitCode.REFUSED;
+  }
+
+  /**
+   * Repeats the check while {@code isPending} holds, until the timeout since {@code startNanos}.
+   */
+  private CanDeployResponse pollCheck(
+      AdminClient admin,
+      ServiceBuild build,
+      long startNanos,
+      Predicate<CanDeployResponse> isPending)
       throws InterruptedException {
-    long startNanos = System.nanoTime();
+    Set<String> printedReasons = new HashSet<>();
     CanDeployResponse check = admin.checkDeployment(build).join();
-    if (check.getTemporary()) {
-      check.getBlockersList().forEach(blocker -> printProgress("waiting: " + blocker.getReason()));
-    }
-    while (check.getTemporary()
-        && Duration.ofNanos(System.nanoTime() - startNanos)
-                .compareTo(options.getTimeout(DEFAULT_TIMEOUT))
-            < 0) {
+    while (isPending.test(check)) {
+      for (Blocker blocker : check.getBlockersList()) {
+        if (printedReasons.add(blocker.getReason())) {
+          printProgress("waiting: " + blocker.getReason());
+        }
+      }
+      if (Duration.ofNanos(System.nanoTime() - startNanos)
+              .compareTo(options.getTimeout(DEFAULT_TIMEOUT))
+          >= 0) {
+        break;
+      }
       Thread.sleep(POLL_INTERVAL.toMillis());
       check = admin.checkDeployment(build).join();
     }

@@ -2,7 +2,9 @@ package io.phasegate.cli;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
+import io.phasegate.core.format.SqlTable;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatCapability;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -64,10 +66,28 @@ final class BuildJar implements AutoCloseable {
   Map<String, Format<?>> loadFormats() {
     Map<String, Format<?>> formats = new TreeMap<>();
     for (String className : classNames.split(",", -1)) {
-      readStaticFormats(className.strip())
+      readDeclarations(className.strip()).stream()
+          .filter(Format.class::isInstance)
+          .<Format<?>>map(Format.class::cast)
           .forEach(format -> formats.merge(format.getName(), format, this::mergeDefinitions));
     }
     return formats;
+  }
+
+  /** Like {@link #loadFormats}, for the SQL tables. */
+  Map<String, FormatCapability> loadSqlTables() {
+    Map<String, FormatCapability> tables = new TreeMap<>();
+    for (String className : classNames.split(",", -1)) {
+      for (Object declaration : readDeclarations(className.strip())) {
+        if (declaration instanceof SqlTable table
+            && !tables
+                .computeIfAbsent(table.getName(), name -> table.getCapability())
+                .equals(table.getCapability())) {
+          throw createError(jarFile, "has two definitions of table=" + table.getName());
+        }
+      }
+    }
+    return tables;
   }
 
   /** Guessing which definition the application registers could pass an undeployable build. */
@@ -81,8 +101,8 @@ final class BuildJar implements AutoCloseable {
     return first;
   }
 
-  private List<Format<?>> readStaticFormats(String className) {
-    List<Format<?>> formats = new ArrayList<>();
+  private List<Object> readDeclarations(String className) {
+    List<Object> formats = new ArrayList<>();
     try {
       for (Field field : Class.forName(className, true, loader).getDeclaredFields()) {
         if (Modifier.isStatic(field.getModifiers()) && field.trySetAccessible()) {
@@ -100,10 +120,10 @@ final class BuildJar implements AutoCloseable {
     return formats;
   }
 
-  private static void collectFormats(@Nullable Object value, List<Format<?>> formats)
+  private static void collectFormats(@Nullable Object value, List<Object> formats)
       throws ReflectiveOperationException {
-    if (value instanceof Format<?> format) {
-      formats.add(format);
+    if (value instanceof Format<?> || value instanceof SqlTable) {
+      formats.add(value);
     } else if (value instanceof Collection<?> elements) {
       for (Object element : elements) {
         collectFormats(element, formats);

@@ -42,6 +42,7 @@ final class BuildOptions {
           jar.loadFormats()
               .values()
               .forEach(format -> build.addCapabilities(format.getCapability()));
+          build.addAllCapabilities(jar.loadSqlTables().values());
         }
         build.setBuild(String.valueOf(file.getFileName()).replaceFirst("\\.jar$", ""));
       }

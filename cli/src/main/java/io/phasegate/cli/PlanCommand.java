@@ -4,11 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.phasegate.cli.plan.DryRun;
 import io.phasegate.cli.plan.PlanReport;
+import io.phasegate.cli.plan.TableTrial;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.membership.AdminClient;
+import io.phasegate.postgres.ColumnChangeReport;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatCapability;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,7 +29,8 @@ import picocli.CommandLine.Parameters;
     name = "plan",
     description = {
       "Converts stored records up and down with the converters of a jar, and writes nothing.",
-      "It exits with 1 if a record fails to convert."
+      "It exits with 1 if a record fails to convert.",
+      "For a SQL table, it lists the affected objects and the DDL, and exits with 3 on a refusal."
     },
     footer = {
       "%nExamples:",
@@ -89,15 +93,17 @@ final class PlanCommand extends OperatorCommand {
           ErrorCode.INVALID_ARGUMENT, "--all excludes --sample=" + sampleSize);
     }
     try (BuildJar jar = jarOptions.openJar(jarFile)) {
+      FormatCapability sqlTable = jar.loadSqlTables().get(formatName);
+      if (sqlTable != null) {
+        return planSqlTable(sqlTable);
+      }
       Format<?> format = selectFormat(jar.loadFormats());
       FleetState state = admin.getStatus(formatName).join().getCommittedState();
       DryRun dryRun =
           new DryRun(
               format,
               Objects.requireNonNullElse(targetVersion, format.getNewestVersion()),
-              allRecords
-                  ? Long.MAX_VALUE
-                  : Objects.requireNonNullElse(sampleSize, DEFAULT_SAMPLE_SIZE),
+              getMaxRecordCount(),
               threadCount,
               recordsPerSecond,
               options.getTimeout(DEFAULT_TIMEOUT));
@@ -105,6 +111,31 @@ final class PlanCommand extends OperatorCommand {
       printResult(new ObjectMapper().<JsonNode>valueToTree(report), PlanText.formatReport(report));
       return report.failureCount() == 0 ? ExitCode.SUCCESS : ExitCode.FAILURE;
     }
+  }
+
+  private long getMaxRecordCount() {
+    return allRecords
+        ? Long.MAX_VALUE
+        : Objects.requireNonNullElse(sampleSize, DEFAULT_SAMPLE_SIZE);
+  }
+
+  private int planSqlTable(FormatCapability declared) {
+    FormatCapability table =
+        declared.toBuilder()
+            .clearVersions()
+            .addAllVersions(
+                declared.getVersionsList().stream()
+                    .filter(layout -> targetVersion == null || layout.getVersion() <= targetVersion)
+                    .toList())
+            .build();
+    List<ColumnChangeReport> reports =
+        callStores(
+            (environment, stores) ->
+                TableTrial.planColumnChanges(stores, table, getMaxRecordCount()));
+    printResult(
+        new ObjectMapper().<JsonNode>valueToTree(Map.of("changes", reports)),
+        PlanText.formatColumnChanges(formatName, reports));
+    return ExitCode.SUCCESS;
   }
 
   private Format<?> selectFormat(Map<String, Format<?>> formats) {

@@ -1,12 +1,38 @@
 package io.phasegate.cli;
 
 import io.phasegate.cli.plan.PlanReport;
+import io.phasegate.postgres.ColumnChangeReport;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Formats the report of a dry run for a terminal. */
 final class PlanText {
   private PlanText() {}
+
+  static List<String> formatColumnChanges(String table, List<ColumnChangeReport> reports) {
+    List<String> lines = new ArrayList<>();
+    for (ColumnChangeReport report : reports) {
+      lines.add(
+          "%s v%d to v%d: %,d rows checked"
+              .formatted(table, report.version() - 1, report.version(), report.checkedRowCount()));
+      report.objects().forEach(object -> lines.add("  " + object));
+      report
+          .contractBlockers()
+          .forEach(blocker -> lines.add("  the contract waits while " + blocker));
+      report
+          .lossyRowCounts()
+          .forEach(
+              (column, rowCount) ->
+                  lines.add(
+                      "  lossy: down does not restore column=%s in %,d rows"
+                          .formatted(column, rowCount)));
+      lines.add("  Before the build is admitted:");
+      report.expandStatements().forEach(statement -> lines.add("    " + statement + ";"));
+      lines.add("  At the contract:");
+      report.contractStatements().forEach(statement -> lines.add("    " + statement + ";"));
+    }
+    return lines.isEmpty() ? List.of(table + " has no change to make") : lines;
+  }
 
   static List<String> formatReport(PlanReport report) {
     List<String> lines = new ArrayList<>();

@@ -28,6 +28,11 @@ final class PostgresCluster implements AutoCloseable {
   /** Keeps the queue on {@code queueServer}, or beside the table if that is null. */
   PostgresCluster(Path directory, @Nullable PostgresServer queueServer)
       throws IOException, InterruptedException {
+    this(directory, queueServer, /* coordinatorCount= */ 1);
+  }
+
+  PostgresCluster(Path directory, @Nullable PostgresServer queueServer, int coordinatorCount)
+      throws IOException, InterruptedException {
     ServerAssumptions.assumeServersInstalled();
     this.directory = directory;
     server = PostgresServer.start(directory, ProcessBuilder::start, List.of("search_path=public"));
@@ -39,7 +44,7 @@ final class PostgresCluster implements AutoCloseable {
         queue: {type: postgres, options: {url: '%4$s'}}
         """
             .formatted(
-                TestCluster.formatNodes("coordinator", 1),
+                TestCluster.formatNodes("coordinator", coordinatorCount),
                 TestCluster.formatNodes("cache", 1),
                 server.getUri(),
                 Objects.requireNonNullElse(queueServer, server).getUri());

@@ -32,6 +32,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.format.Format;
+import io.phasegate.core.format.SqlTable;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.RecordPasses;
 import io.phasegate.core.store.Stores;
@@ -42,6 +43,7 @@ import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.MemberKind;
 import io.phasegate.protocol.RegisterRequest;
@@ -302,6 +304,7 @@ public final class Phasegate implements AutoCloseable {
   public static final class Builder {
     private final MemberIdentity.Builder identity = MemberIdentity.newBuilder();
     private final Map<String, Format<?>> formats = new TreeMap<>();
+    private final Map<String, FormatCapability> sqlTables = new TreeMap<>();
     private final Set<CacheBinding> cacheBindings = new LinkedHashSet<>();
     private final Map<List<String>, RowJob<?>> jobs = new LinkedHashMap<>();
     private final ClusterSource clusterSource = new ClusterSource();
@@ -407,6 +410,16 @@ public final class Phasegate implements AutoCloseable {
       checkArgument(
           declared.getCapability().equals(format.getCapability()),
           "format=" + format + " differs from the already declared " + declared);
+      return this;
+    }
+
+    /** Declares a table that the application uses with its own SQL. */
+    public Builder sqlTable(SqlTable table) {
+      checkArgument(
+          sqlTables
+              .computeIfAbsent(table.getName(), name -> table.getCapability())
+              .equals(table.getCapability()),
+          "table=" + table + " differs from its earlier declaration");
       return this;
     }
 
@@ -573,6 +586,7 @@ public final class Phasegate implements AutoCloseable {
       return registration
           .setKind(MemberKind.APPLICATION)
           .addAllCapabilities(formats.values().stream().map(Format::getCapability).toList())
+          .addAllCapabilities(sqlTables.values())
           .addAllCacheBindings(cacheBindings)
           .build();
     }

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
  * Hides conversions from the application's triggers by extending their WHEN conditions. Unlike
  * session_replication_role, this needs no superuser and keeps foreign keys checked.
  */
-record ApplicationTriggers(TableMapping mapping) {
+record ApplicationTriggers(TableName table) {
   private static final String CONDITION_NAME = "a trigger would fire for a conversion";
 
   /** A cascade runs at a depth above 0, and changes a row's value. */
@@ -34,7 +34,7 @@ record ApplicationTriggers(TableMapping mapping) {
       throws SQLException {
     while (true) {
       // The lock conflicts with that of CREATE TRIGGER.
-      pipeline.addStatement(Sql.of("LOCK $1 IN ROW EXCLUSIVE MODE", mapping.quoteTableName()));
+      pipeline.addStatement(Sql.of("LOCK $1 IN ROW EXCLUSIVE MODE", table.quoteTableName()));
       pipeline.addCondition(
           CONDITION_NAME, Sql.of("NOT EXISTS (SELECT FROM $1)", selectUnguardedTriggers()));
       pipeline.addSetting("phasegate.converting", "on");
@@ -73,7 +73,7 @@ record ApplicationTriggers(TableMapping mapping) {
                     row.getString(3),
                     ResultColumns.readList(row, 4, String[].class)));
     for (Trigger trigger : triggers) {
-      TableDdl.addTableLock(pipeline, mapping);
+      TableDdl.addTableLocks(pipeline, List.of(table));
       pipeline.addCondition(
           "a trigger changed",
           Sql.of("pg_get_triggerdef($1::oid) = $2", trigger.id(), trigger.definition()));
@@ -96,7 +96,7 @@ record ApplicationTriggers(TableMapping mapping) {
           AND CASE WHEN tgname !~ '^.?phasegate_'
             THEN strpos(pg_get_triggerdef(t.oid), 'phasegate.converting') = 0 END
         """,
-        mapping.getTableId());
+        table.getTableId());
   }
 
   private static String addGuard(String definition) {

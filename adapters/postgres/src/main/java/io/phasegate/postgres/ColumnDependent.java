@@ -22,12 +22,12 @@ record ColumnDependent(String column, Kind kind, long objectId, String descripti
   }
 
   static List<ColumnDependent> listDependents(
-      Pipeline pipeline, TableMapping mapping, Collection<String> columns) throws SQLException {
+      Pipeline pipeline, TableName table, Collection<String> columns) throws SQLException {
     List<ColumnDependent> dependents = new ArrayList<>();
     for (String column : columns) {
       dependents.addAll(
           pipeline.commitQuery(
-              createQuery(mapping, column),
+              createQuery(table, column),
               row ->
                   new ColumnDependent(
                       column, Kind.valueOf(row.getString(1)), row.getLong(2), row.getString(3))));
@@ -36,7 +36,7 @@ record ColumnDependent(String column, Kind kind, long objectId, String descripti
   }
 
   /** The server records no dependency of a function's text or a trigger's arguments. */
-  private static Sql createQuery(TableMapping mapping, String column) {
+  private static Sql createQuery(TableName table, String column) {
     return Sql.of(
         """
         WITH columns AS (SELECT attrelid, attnum, attnotnull FROM pg_attribute WHERE attname = $2
@@ -64,15 +64,17 @@ record ColumnDependent(String column, Kind kind, long objectId, String descripti
           FROM pg_proc
           WHERE prosrc ~* $3 AND (oid IN (SELECT tgfoid FROM triggers) OR prosrc ~* $4
             AND pronamespace::regnamespace::text NOT IN ('pg_catalog', 'information_schema', 'phasegate'))
+            AND prosrc !~ $5
         ORDER BY 3
         """,
-        mapping.getTableId(),
+        table.getTableId(),
         column,
         createWordPattern(column),
-        createWordPattern(mapping.table()));
+        createWordPattern(table.table()),
+        createWordPattern("phasegate: does not use " + table.table() + "." + column));
   }
 
-  private static String createWordPattern(String identifier) {
+  static String createWordPattern(String identifier) {
     return "(?<!\\w)" + identifier.replaceAll("[\\p{Punct}&&[^_]]", "\\\\$0") + "(?!\\w)";
   }
 

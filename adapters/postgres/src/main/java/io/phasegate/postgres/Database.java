@@ -41,7 +41,8 @@ final class Database implements AutoCloseable {
     FOREGROUND,
     BACKGROUND,
     CONTROL,
-    COUNT
+    COUNT,
+    COLUMNS
   }
 
   /** Whether an attempt is repeated after a failure with an unknown outcome. */
@@ -80,7 +81,7 @@ final class Database implements AutoCloseable {
     for (CallClass callClass : CallClass.values()) {
       int threadCount =
           switch (callClass) {
-            case FOREGROUND, BACKGROUND -> concurrentCallCount;
+            case FOREGROUND, BACKGROUND, COLUMNS -> concurrentCallCount;
             case CONTROL, COUNT -> CONTROL_THREAD_COUNT;
           };
       pools.put(
@@ -213,7 +214,10 @@ final class Database implements AutoCloseable {
 
     private R runWork(Connection connection) throws SQLException {
       try {
-        Duration timeout = callClass == CallClass.COUNT ? COUNT_RESPONSE_TIMEOUT : RESPONSE_TIMEOUT;
+        Duration timeout =
+            callClass == CallClass.COUNT || callClass == CallClass.COLUMNS
+                ? COUNT_RESPONSE_TIMEOUT
+                : RESPONSE_TIMEOUT;
         connection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
         if (!prepared) {
           Schema.prepareDatabase(Pipeline.createUnchecked(connection));

@@ -112,6 +112,15 @@ abstract class PostgresStore implements FencedStore {
 
   @Override
   public final CompletableFuture<Empty> resumeShard(ResumeShardRequest request) {
+    return awaitRestoredSchema().thenCompose(unused -> endSuspension(request));
+  }
+
+  /** Completes when a restored database has what the admitted builds need. */
+  CompletableFuture<Void> awaitRestoredSchema() {
+    return CompletableFuture.allOf();
+  }
+
+  private CompletableFuture<Empty> endSuspension(ResumeShardRequest request) {
     return callUnchecked(
         CallClass.CONTROL,
         Repetition.IDEMPOTENT,

@@ -6,6 +6,8 @@ import io.phasegate.core.store.SqlSession;
 import io.phasegate.core.store.SqlStore;
 import io.phasegate.postgres.Database.CallClass;
 import io.phasegate.postgres.Database.Repetition;
+import io.phasegate.protocol.AdvanceColumnsRequest;
+import io.phasegate.protocol.AdvanceColumnsResponse;
 import io.phasegate.protocol.AdvanceWatermarksRequest;
 import io.phasegate.protocol.AdvanceWatermarksResponse;
 import io.phasegate.protocol.CommitRequest;
@@ -16,6 +18,7 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FenceDeliveriesRequest;
 import io.phasegate.protocol.FenceDeliveriesResponse;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.GetRowResponse;
 import io.phasegate.protocol.ListOutboxRequest;
@@ -45,9 +48,11 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
   private static final int ROW_TABLE_INDEX = 2;
 
   private final RowReads reads = new RowReads();
+  private final SqlTableColumns sqlTables;
 
   PostgresTable(Database database) {
     super(database, StoreKind.TABLE, new RowTableChanges());
+    sqlTables = new SqlTableColumns(database);
   }
 
   /**
@@ -133,6 +138,25 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
           RowTableChanges.cleanUpColumns(pipeline, format);
           return Empty.getDefaultInstance();
         });
+  }
+
+  /**
+   * Describes the uncontracted changes of a SQL table, or fails with the reason why one would be
+   * refused. Converts up to {@code maxRowCount} rows in a trial, and changes nothing.
+   */
+  public CompletableFuture<List<ColumnChangeReport>> planColumnChanges(
+      FormatCapability table, long maxRowCount) {
+    return sqlTables.planChanges(table, maxRowCount);
+  }
+
+  @Override
+  public CompletableFuture<AdvanceColumnsResponse> advanceColumns(AdvanceColumnsRequest request) {
+    return sqlTables.advanceColumns(request);
+  }
+
+  @Override
+  CompletableFuture<Void> awaitRestoredSchema() {
+    return sqlTables.awaitLiveColumns();
   }
 
   /** A baseline can replace a generated table only while its format has one live version. */

@@ -14,7 +14,7 @@ final class RecordConversion {
    */
   private static final String ROW_LOCK_TIMEOUT = "50ms";
 
-  private static final Sql REPLICATION_LAG_QUERY =
+  static final Sql REPLICATION_LAG_QUERY =
       Sql.of(
           """
       SELECT least(coalesce(extract(epoch FROM max(greatest(flush_lag, replay_lag))), 0) * 1000,
@@ -42,7 +42,7 @@ final class RecordConversion {
             .map(TableDefinition::mapping)
             .filter(rows -> rows.quoteTableName().equals(table.name()));
     if (mapping.isPresent()) {
-      return new ApplicationTriggers(mapping.get())
+      return new ApplicationTriggers(mapping.get().toTableName())
           .commitConversion(pipeline, () -> addUpdate(pipeline, table, tables.size(), request))
           .get(0);
     }

@@ -41,6 +41,8 @@ final class RowTableChanges implements SchemaChanges {
     if (columns.isPresent()) {
       columns.get().checkChange(liveVersions);
       columns.get().addMissingColumns(liveVersions);
+    } else {
+      SqlTableSnapshot.load(pipeline, format).checkLiveVersions(pipeline, liveVersions);
     }
   }
 
@@ -65,6 +67,9 @@ final class RowTableChanges implements SchemaChanges {
     new TreeMap<>(state.getFormatsMap())
         .forEach(
             (format, formatState) -> {
+              if (formatState.getSqlTable()) {
+                return;
+              }
               TableDefinition definition =
                   catalog
                       .findDefinition(format)

@@ -32,7 +32,8 @@ record SchemaMigrator(List<String> scripts) {
                   "deliveries.sql",
                   "removed-queues.sql",
                   "recovery.sql",
-                  "sql-commits.sql")
+                  "sql-commits.sql",
+                  "column-changes.sql")
               .map(SchemaMigrator::readScript)
               .toList());
 

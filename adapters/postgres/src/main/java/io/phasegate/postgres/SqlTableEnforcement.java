@@ -34,12 +34,7 @@ final class SqlTableEnforcement {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT, "table=" + name + " " + problems.get(0));
     }
-    TableDdl.addTableLock(
-        pipeline,
-        Sql.ofVerbatim(
-            pipeline
-                .commitTextQuery(Sql.of("SELECT phasegate.find_sql_table($1)::text", name))
-                .get(0)));
+    TableDdl.addTableLocks(pipeline, List.of(TableName.ofSqlTable(name)));
     pipeline.addStatement(Sql.of("SELECT phasegate.enforce_sql_table($1)", name));
     pipeline.commit();
     return true;

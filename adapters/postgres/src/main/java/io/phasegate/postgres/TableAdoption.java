@@ -44,7 +44,7 @@ final class TableAdoption {
       checkProblems(
           mapping,
           TableProperties.listAdditionProblems(
-              pipeline, mapping, RowTableChanges.METADATA_COLUMN_COUNT));
+              pipeline, mapping.toTableName(), RowTableChanges.METADATA_COLUMN_COUNT));
       TableDefinition definition = inspection.createDefinition();
       checkProblems(mapping, listKeyProblems(pipeline, definition));
       adoptTable(pipeline, catalog, definition);

@@ -1,5 +1,7 @@
 package io.phasegate.postgres;
 
+import java.util.Collection;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** DDL on a table that applications are using. */
@@ -9,20 +11,26 @@ final class TableDdl {
    */
   private static final String LOCK_TIMEOUT = "50ms";
 
+  /** The lock timeout applies to each table and partition separately. */
+  private static final String TOTAL_LOCK_TIMEOUT = "60ms";
+
   private TableDdl() {}
 
   /**
-   * Takes the table's exclusive lock. The first lock blocks no reader or writer, so it can wait
+   * Takes each table's exclusive lock. The first lock blocks no reader or writer, so it can wait
    * long enough for the server to cancel an autovacuum.
    */
-  static void addTableLock(Pipeline pipeline, TableMapping mapping) {
-    addTableLock(pipeline, mapping.quoteTableName());
+  static void addTableLocks(Pipeline pipeline, Collection<TableName> tables) {
+    Sql names = Sql.join(", ", tables.stream().map(TableName::quoteTableName));
+    pipeline.addStatement(Sql.of("LOCK $1 IN SHARE UPDATE EXCLUSIVE MODE", names));
+    pipeline.addSetting("lock_timeout", LOCK_TIMEOUT);
+    pipeline.addSetting("statement_timeout", TOTAL_LOCK_TIMEOUT);
+    pipeline.addStatement(Sql.of("LOCK $1 IN ACCESS EXCLUSIVE MODE", names));
+    pipeline.addSetting("statement_timeout", "0");
   }
 
-  static void addTableLock(Pipeline pipeline, Sql tableName) {
-    pipeline.addStatement(Sql.of("LOCK $1 IN SHARE UPDATE EXCLUSIVE MODE", tableName));
-    pipeline.addSetting("lock_timeout", LOCK_TIMEOUT);
-    pipeline.addStatement(Sql.of("LOCK $1 IN ACCESS EXCLUSIVE MODE", tableName));
+  static void addTableLock(Pipeline pipeline, TableMapping mapping) {
+    addTableLocks(pipeline, List.of(mapping.toTableName()));
   }
 
   /** Adds one ALTER TABLE statement, unless {@code actions} is empty. */

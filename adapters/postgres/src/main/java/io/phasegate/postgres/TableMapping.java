@@ -77,13 +77,17 @@ public record TableMapping(
     }
   }
 
+  TableName toTableName() {
+    return new TableName(schema, table);
+  }
+
   Sql quoteTableName() {
-    return Sql.of("$1.$2", Sql.quoteIdentifier(schema), Sql.quoteIdentifier(table));
+    return toTableName().quoteTableName();
   }
 
   /** Returns the table's regclass, which is NULL if the table does not exist. */
   Sql getTableId() {
-    return Sql.of("to_regclass($1)", quoteTableName().text());
+    return toTableName().getTableId();
   }
 
   /** Returns the declared type of each column of {@code selectedVersions}, sorted by name. */

@@ -56,8 +56,8 @@ final class TableProperties {
   }
 
   /** Returns why {@code addedColumnCount} columns cannot be added to the table. */
-  static List<String> listAdditionProblems(
-      Pipeline pipeline, TableMapping mapping, int addedColumnCount) throws SQLException {
+  static List<String> listAdditionProblems(Pipeline pipeline, TableName table, int addedColumnCount)
+      throws SQLException {
     // to_jsonb reads prattrs, the column list, which PostgreSQL 14 lacks.
     return pipeline.commitTextQuery(
         Sql.of(
@@ -73,7 +73,7 @@ final class TableProperties {
                 || 'exceed the limit of 1600; copy the rows to a new table'
               FROM pg_class WHERE oid = $1 AND relnatts + $2 > 1600
             """,
-            mapping.getTableId(), addedColumnCount));
+            table.getTableId(), addedColumnCount));
   }
 
   /** Returns why new columns cannot have {@code types}. */

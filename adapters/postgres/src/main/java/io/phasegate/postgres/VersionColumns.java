@@ -43,11 +43,11 @@ record VersionColumns(Pipeline pipeline, Catalog catalog, TableDefinition defini
             getMissingColumns(liveVersions), definition.obsoleteColumns()));
     problems.addAll(
         TableProperties.listAdditionProblems(
-            pipeline, mapping, getMissingColumns(liveVersions).size()));
+            pipeline, mapping.toTableName(), getMissingColumns(liveVersions).size()));
     Set<String> droppedColumns =
         new TreeSet<>(mapping.subtractColumns(getFencedVersions(), liveVersions).keySet());
     droppedColumns.addAll(getReusedColumns(liveVersions));
-    ColumnDependent.listDependents(pipeline, mapping, droppedColumns)
+    ColumnDependent.listDependents(pipeline, mapping.toTableName(), droppedColumns)
         .forEach(
             dependent -> problems.add(dependent.describeDependency() + ", which would be dropped"));
     // Such a trigger would have no effect on the columns from which converted rows are read.
@@ -83,7 +83,7 @@ record VersionColumns(Pipeline pipeline, Catalog catalog, TableDefinition defini
   private List<ColumnDependent> listContractBlockers(int targetVersion) throws SQLException {
     return ColumnDependent.listDependents(
         pipeline,
-        definition.mapping(),
+        definition.mapping().toTableName(),
         definition.mapping().subtractColumns(getFencedVersions(), List.of(targetVersion)).keySet());
   }
 
@@ -173,7 +173,8 @@ record VersionColumns(Pipeline pipeline, Catalog catalog, TableDefinition defini
       return;
     }
     List<String> problems = new ArrayList<>();
-    ColumnDependent.listDependents(pipeline, mapping, definition.obsoleteColumns()).stream()
+    ColumnDependent.listDependents(pipeline, mapping.toTableName(), definition.obsoleteColumns())
+        .stream()
         .filter(
             dependent ->
                 dependent.kind() == ColumnDependent.Kind.TRIGGER

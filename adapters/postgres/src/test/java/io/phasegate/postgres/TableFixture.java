@@ -45,9 +45,7 @@ abstract class TableFixture extends FencedStoreFixture {
 
   /** Returns a connection with an open transaction in which {@code sql} has run. */
   static Connection beginTransaction(String isolationLevel, String sql) throws SQLException {
-    Connection connection = POSTGRES.database.openConnection();
-    TestDatabase.executeSql(connection, "BEGIN ISOLATION LEVEL " + isolationLevel + "; " + sql);
-    return connection;
+    return POSTGRES.database.beginTransaction(isolationLevel, sql);
   }
 
   final CompletableFuture<CommitResponse> sendWrite(long epoch, RowWrite.Builder write) {

@@ -50,6 +50,13 @@ final class TestDatabase implements AutoCloseable {
     return DriverManager.getConnection(server.getUri());
   }
 
+  /** Returns a connection with an open transaction in which {@code sql} has run. */
+  Connection beginTransaction(String isolationLevel, String sql) throws SQLException {
+    Connection connection = openConnection();
+    executeSql(connection, "BEGIN ISOLATION LEVEL " + isolationLevel + "; " + sql);
+    return connection;
+  }
+
   /** Runs {@code sql} on a new connection, and returns the first column of its first result. */
   List<String> executeSql(String sql) throws SQLException {
     try (Connection connection = openConnection()) {

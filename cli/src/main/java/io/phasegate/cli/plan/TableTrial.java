@@ -1,10 +1,14 @@
 package io.phasegate.cli.plan;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.Stores;
+import io.phasegate.postgres.ColumnChangeReport;
 import io.phasegate.postgres.PostgresTable;
 import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.StoreKind;
 import java.util.LinkedHashMap;
@@ -30,6 +34,17 @@ public final class TableTrial {
     return stores.getAll().get(StoreKind.TABLE) instanceof PostgresTable table
         ? table.inspectChange(format, targetVersion).join()
         : List.of();
+  }
+
+  /** Calls {@link PostgresTable#planColumnChanges}. */
+  public static List<ColumnChangeReport> planColumnChanges(
+      Stores stores, FormatCapability sqlTable, long maxRowCount) {
+    if (stores.getAll().get(StoreKind.TABLE) instanceof PostgresTable table) {
+      return table.planColumnChanges(sqlTable, maxRowCount).join();
+    }
+    throw new PhasegateException(
+        ErrorCode.FAILED_PRECONDITION,
+        "table=" + sqlTable.getFormat() + " needs a table store of type=postgres");
   }
 
   void addRecord(ScannedRecord stored, Envelope converted) {

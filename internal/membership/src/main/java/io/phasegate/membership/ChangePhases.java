@@ -1,10 +1,19 @@
 package io.phasegate.membership;
 
 import io.phasegate.protocol.Change;
+import io.phasegate.protocol.HaltCause;
 
 /** Interprets the phase of a change. */
 public final class ChangePhases {
   private ChangePhases() {}
+
+  /**
+   * Returns whether a pause stops every forward step of {@code change}, and not only its contract.
+   */
+  public static boolean isFullyPaused(Change change) {
+    return !change.getPauseReason().isEmpty()
+        && change.getHaltCause() != HaltCause.OLD_COLUMNS_IN_USE;
+  }
 
   public static boolean isFinished(Change change) {
     return switch (change.getPhase()) {

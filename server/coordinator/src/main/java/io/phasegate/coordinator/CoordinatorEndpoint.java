@@ -16,6 +16,7 @@ import io.phasegate.protocol.DeregisterRequest;
 import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.MemberKind;
 import io.phasegate.protocol.QueueName;
 import io.phasegate.protocol.RegisterRequest;
@@ -134,6 +135,15 @@ final class CoordinatorEndpoint {
               leader -> leader.getRemovals().prepareFormatRemoval(command.getRemoveFormat()))
           .thenCompose(prepared -> prepared)
           .thenCompose(unused -> replica.appendCommand(logCommand));
+    } else if (command.getApply().getBuild().getCapabilitiesList().stream()
+        .anyMatch(FormatCapability::getSqlTable)) {
+      return replica
+          .callLeader(
+              leader -> {
+                leader.getSqlTables().retryFailures();
+                return logCommand;
+              })
+          .thenCompose(replica::appendCommand);
     } else if (command.hasRemoveQueue()) {
       return removeQueue(command.getRemoveQueue(), logCommand);
     } else if (command.hasReplaceCacheReplica()) {

@@ -21,6 +21,7 @@ import io.phasegate.coordinator.status.DeploymentCheck;
 import io.phasegate.coordinator.status.FailureRateMonitor;
 import io.phasegate.coordinator.status.HealthMonitor;
 import io.phasegate.coordinator.status.QueueMonitor;
+import io.phasegate.coordinator.status.SqlTableCheck;
 import io.phasegate.coordinator.status.StaleWriterLog;
 import io.phasegate.coordinator.status.StatusReporter;
 import io.phasegate.coordinator.status.UnconsumedMessages;
@@ -70,6 +71,7 @@ final class Leader implements MembershipListener, AutoCloseable {
   private final Removals removals;
   private final HealthMonitor health;
   private final Optional<SchemaMonitor> schemaMonitor;
+  private final SqlTableDriver sqlTables;
   private final StatusReporter statusReporter;
 
   Leader(NodeContext context, LeaderTerm term, Stores stores, OrchestratorHook hook) {
@@ -119,6 +121,7 @@ final class Leader implements MembershipListener, AutoCloseable {
     removals = new Removals(term, stores, queues);
     health = new HealthMonitor(term, roster, detector, stores.getAll());
     schemaMonitor = SchemaMonitor.start(term, stores);
+    sqlTables = new SqlTableDriver(term, stores, backfill);
     statusReporter = new StatusReporter(term, roster, detector, barrier, links, backfill);
     RecoveryMonitor.start(term, stores.getAll());
     state.getMembers().setListener(this);
@@ -174,8 +177,8 @@ final class Leader implements MembershipListener, AutoCloseable {
   }
 
   FleetStatus getStatus(StatusRequest request) {
-    return statusReporter
-        .createStatus(request.getFormat())
+    return sqlTables
+        .addProgress(statusReporter.createStatus(request.getFormat()))
         .setLeaderNodeId(nodeId)
         .addAllUnreadyNodes(health.listUnreadyNodes())
         .addAllStoreErrors(health.listStoreErrors())
@@ -195,11 +198,18 @@ final class Leader implements MembershipListener, AutoCloseable {
   }
 
   CanDeployResponse checkDeployment(ServiceBuild build) {
-    return DeploymentCheck.checkBuild(state, build, backfill::hasUncheckedFailures).toBuilder()
-        .addAllWarnings(
-            UnconsumedMessages.listWarnings(
-                queues.listQueues(""), build, state.getMembers().streamBuilds().toList()))
-        .build();
+    return new SqlTableCheck(state, sqlTables::describePreparation)
+            .checkBuild(
+                build, DeploymentCheck.checkBuild(state, build, backfill::hasUncheckedFailures))
+            .toBuilder()
+            .addAllWarnings(
+                UnconsumedMessages.listWarnings(
+                    queues.listQueues(""), build, state.getMembers().streamBuilds().toList()))
+            .build();
+  }
+
+  SqlTableDriver getSqlTables() {
+    return sqlTables;
   }
 
   Removals getRemovals() {
@@ -247,6 +257,7 @@ final class Leader implements MembershipListener, AutoCloseable {
     barrier.advanceStep();
     zeroCounts.submitProofs();
     backfill.updateTargets(state.getSteps().getCompletedState(), backfillControl.getPolicies());
+    sqlTables.advanceTables();
   }
 
   private void checkTimeouts() {

@@ -12,6 +12,7 @@ import io.phasegate.core.store.SchemaStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.HaltCause;
 import io.phasegate.protocol.PauseChange;
 import io.phasegate.protocol.ResumeChange;
 import io.phasegate.protocol.StoreKind;
@@ -128,7 +129,11 @@ final class SchemaMonitor {
               .setPause(
                   PauseChange.newBuilder()
                       .setFormat(format)
-                      .setReason(PAUSE_REASON_PREFIX + reason)));
+                      .setReason(PAUSE_REASON_PREFIX + reason)
+                      .setHaltCause(
+                          term.getState().getSteps().isSqlTable(format)
+                              ? HaltCause.OLD_COLUMNS_IN_USE
+                              : HaltCause.NOT_HALTED)));
       term.appendCommand(LogCommand.newBuilder().setCancelProposalId(proposal.get().getId()));
     }
   }

@@ -98,7 +98,10 @@ public final class FenceRules {
   /** Returns why a build with {@code capabilities} cannot run in {@code state}, if it cannot. */
   public static Optional<String> findIncompatibility(
       FleetState state, List<FormatCapability> capabilities) {
-    return findMissingCodec(state, capabilities)
+    return capabilities.stream()
+        .flatMap(capability -> SqlTableRules.findIncompatibility(state, capability).stream())
+        .findFirst()
+        .or(() -> findMissingCodec(state, capabilities))
         .or(
             () ->
                 capabilities.stream()
@@ -119,8 +122,9 @@ public final class FenceRules {
       FormatState format =
           state.getFormatsOrDefault(capability.getFormat(), FormatState.getDefaultInstance());
       for (int version : format.getLiveVersionsList()) {
-        if (capability.getVersionsList().stream()
-            .noneMatch(layout -> layout.getVersion() == version)) {
+        if (!capability.getSqlTable()
+            && capability.getVersionsList().stream()
+                .noneMatch(layout -> layout.getVersion() == version)) {
           return Optional.of(
               "the build has no codec for version="
                   + version

@@ -1,10 +1,12 @@
 package io.phasegate.core.store;
 
+import io.phasegate.protocol.AdvanceColumnsRequest;
+import io.phasegate.protocol.AdvanceColumnsResponse;
 import io.phasegate.protocol.Empty;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A store whose own schema changes with a format's versions. Both calls are safe to repeat. */
+/** A store whose own schema changes with a format's versions. Every call is safe to repeat. */
 public interface SchemaStore extends FencedStore {
   /**
    * Does for one format what {@link #confirmProposal} does for all: makes the schema ready for
@@ -14,4 +16,10 @@ public interface SchemaStore extends FencedStore {
 
   /** Removes what only the removed versions of {@code format} used. No step waits for this. */
   CompletableFuture<Empty> cleanUpVersions(String format);
+
+  /**
+   * Takes the next step that makes the columns of a SQL table match the store's fence: some DDL, or
+   * about a second of a backfill. The store keeps the progress. Concurrent calls are safe.
+   */
+  CompletableFuture<AdvanceColumnsResponse> advanceColumns(AdvanceColumnsRequest request);
 }

@@ -130,6 +130,17 @@ public final class BackfillService implements AutoCloseable {
     return passes.listStatuses(format);
   }
 
+  /** Returns the budget of a backfill that runs inside a store, as a mean number of statements. */
+  public double getStoreConcurrency() {
+    return budget.isStopped() ? 0 : budget.getShardConcurrency(1);
+  }
+
+  /** Notes that a backfill has run inside a store, whose replicas are {@code lagMillis} behind. */
+  public void recordStoreBackfill(int lagMillis) {
+    budget.recordActivity();
+    budget.recordStoreLag(lagMillis);
+  }
+
   public void recordLatencies(List<LatencyReport> reports) {
     reports.forEach(budget::recordLatency);
   }

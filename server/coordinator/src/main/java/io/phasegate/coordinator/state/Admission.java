@@ -5,6 +5,7 @@ import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.core.store.LayoutComparison;
+import io.phasegate.core.store.SqlTableRules;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
@@ -53,6 +54,12 @@ public final class Admission {
           new PhasegateException(ErrorCode.FINGERPRINT_MISMATCH, layoutConflict.get()));
     }
     return FenceRules.findIncompatibility(state, build.getCapabilitiesList())
+        .or(
+            () ->
+                build.getCapabilitiesList().stream()
+                    .flatMap(
+                        capability -> SqlTableRules.findUnreadyVersion(state, capability).stream())
+                    .findFirst())
         .or(() -> ConverterRules.findChainConflict(build, state, members, versions))
         .map(reason -> new PhasegateException(ErrorCode.NOT_ADMITTED, reason));
   }
@@ -83,7 +90,18 @@ public final class Admission {
 
   /** Registers the formats and versions of a build that is about to run, or throws its refusal. */
   void registerBuild(ServiceBuild build, long timeMillis) {
-    Optional<PhasegateException> refusal = findRefusal(build);
+    FleetState state = steps.getStateForBuild(build.getCapabilitiesList());
+    // The changes that this command starts will make the columns of a SQL table ready.
+    List<FormatCapability> checkedCapabilities =
+        build.getCapabilitiesList().stream()
+            .filter(
+                capability ->
+                    !capability.getSqlTable()
+                        || SqlTableRules.findConflict(state, capability).isPresent())
+            .toList();
+    Optional<PhasegateException> refusal =
+        findRefusal(
+            build.toBuilder().clearCapabilities().addAllCapabilities(checkedCapabilities).build());
     if (refusal.isPresent()) {
       throw refusal.get();
     }
@@ -190,7 +208,11 @@ public final class Admission {
       int version = capability.getVersions(0).getVersion();
       state.putFormats(
           capability.getFormat(),
-          FormatState.newBuilder().addLiveVersions(version).setWriteVersion(version).build());
+          FormatState.newBuilder()
+              .addLiveVersions(version)
+              .setWriteVersion(version)
+              .setSqlTable(capability.getSqlTable())
+              .build());
     }
     request.getCapabilitiesList().forEach(capability -> registerVersions(state, capability));
     if (state.build().equals(steps.getCommittedState())) {

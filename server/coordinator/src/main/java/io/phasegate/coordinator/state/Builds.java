@@ -1,11 +1,13 @@
 package io.phasegate.coordinator.state;
 
+import io.phasegate.core.store.SqlTableRules;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.ServiceBuild;
 import io.phasegate.protocol.VersionLayout;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** Queries on the capabilities of a build. */
 public final class Builds {
@@ -13,7 +15,19 @@ public final class Builds {
 
   /** Returns whether {@code build} uses {@code format} but has no codec for {@code version}. */
   public static boolean lacksCodec(ServiceBuild build, String format, int version) {
+    OptionalInt tableVersion = findTableVersion(build, format);
+    if (tableVersion.isPresent()) {
+      return tableVersion.getAsInt() < version;
+    }
     return !listLayouts(build, format).isEmpty() && findLayout(build, format, version).isEmpty();
+  }
+
+  /** Returns the version that {@code build} uses, if it declares {@code format} as a SQL table. */
+  public static OptionalInt findTableVersion(ServiceBuild build, String format) {
+    return build.getCapabilitiesList().stream()
+        .filter(capability -> capability.getSqlTable() && capability.getFormat().equals(format))
+        .mapToInt(SqlTableRules::getUsedVersion)
+        .findFirst();
   }
 
   public static Optional<VersionLayout> findLayout(ServiceBuild build, String format, int version) {

@@ -37,6 +37,7 @@ final class ChangeCommands {
   private final MemberRegistry members;
   private final ChangeRegistry changes;
   private final StepTransitions transitions;
+  private final SqlTableChanges sqlTables;
 
   ChangeCommands(
       Steps steps, MemberRegistry members, ChangeRegistry changes, StepTransitions transitions) {
@@ -44,6 +45,7 @@ final class ChangeCommands {
     this.members = members;
     this.changes = changes;
     this.transitions = transitions;
+    sqlTables = new SqlTableChanges(steps, members, changes);
   }
 
   AdminResult.Builder startChange(StartChange command, long timeMillis) {
@@ -70,6 +72,9 @@ final class ChangeCommands {
               .formatted(targetVersion, format, fromVersion));
     }
     checkChainLength(format, 1);
+    if (steps.isSqlTable(format)) {
+      sqlTables.startDeclaredChange(format, fromVersion, targetVersion);
+    }
     Set<Hold> holds = new TreeSet<>(command.getHoldsList());
     if (!command.hasContractDelayMillis()) {
       holds.add(Hold.BEFORE_CONTRACT);
@@ -126,7 +131,11 @@ final class ChangeCommands {
         command.getFormat(),
         selector.and(ChangeCommands::isAdvancing),
         "approved the contract",
-        change -> releaseHold(change, Hold.BEFORE_CONTRACT).clearContractDelayMillis());
+        change -> {
+          Change.Builder approved =
+              releaseHold(change, Hold.BEFORE_CONTRACT).clearContractDelayMillis();
+          return steps.isSqlTable(change.getFormat()) ? approved.clearRevertWindow() : approved;
+        });
   }
 
   AdminResult.Builder pauseChange(PauseChange command) {
@@ -191,6 +200,7 @@ final class ChangeCommands {
     if (selectedChanges.isEmpty()) {
       return describeUnchanged(latestChange);
     }
+    sqlTables.checkRollback(format, toVersion);
     Optional<Change> expandedChange = selectedChanges.stream().filter(this::isExpanded).findFirst();
     steps.cancelProposal();
     for (Change change : selectedChanges) {
@@ -213,6 +223,7 @@ final class ChangeCommands {
             transitions.commitRollbackOperation(
                 Operations.createOperation(Operation.Kind.ROLLBACK_SWITCH, change, writeVersion),
                 timeMillis));
+    sqlTables.removeEndedChanges(format);
     return createChanged("requested a rollback to version=" + toVersion)
         .setChange(changes.getChange(selectedChanges.get(selectedChanges.size() - 1).getId()));
   }

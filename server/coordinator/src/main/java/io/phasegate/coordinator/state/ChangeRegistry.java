@@ -48,10 +48,16 @@ public final class ChangeRegistry {
     return unfinishedChanges.values().stream().map(Change::getFormat).distinct().toList();
   }
 
-  /** Returns the PENDING changes that have a revert window, running or not. */
+  /**
+   * Returns the changes that have a revert window, running or not. It precedes the expand, or the
+   * contract of a SQL table.
+   */
   public List<Change> listChangesInRevertWindow() {
     return unfinishedChanges.values().stream()
-        .filter(change -> change.getPhase() == Phase.PENDING && change.hasRevertWindow())
+        .filter(
+            change ->
+                change.hasRevertWindow()
+                    && (change.getPhase() == Phase.PENDING || steps.isSqlTable(change.getFormat())))
         .toList();
   }
 

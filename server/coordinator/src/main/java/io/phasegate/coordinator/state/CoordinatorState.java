@@ -115,6 +115,10 @@ public final class CoordinatorState {
     return planner;
   }
 
+  public SqlTableChanges getSqlTables() {
+    return new SqlTableChanges(steps, members, changes);
+  }
+
   public Admission getAdmission() {
     return admission;
   }
@@ -193,6 +197,7 @@ public final class CoordinatorState {
       }
       case ZERO_COUNT -> transitions.recordZeroCount(command.getZeroCount(), timeMillis);
       case BACKFILL -> applyBackfillCommand(command.getBackfill(), timeMillis);
+      case COLUMNS_READY -> getSqlTables().recordReadyColumns(command.getColumnsReady());
       case WINDOW_PROGRESS -> releases.recordProgress(command.getWindowProgress());
       case NEW_GENERATION -> recoveryCommands.recoverShards(command.getNewGeneration(), timeMillis);
       case OBSERVED_FENCE_EPOCH -> {

@@ -2,6 +2,7 @@ package io.phasegate.coordinator.state;
 
 import io.phasegate.coordinator.log.Operation;
 import io.phasegate.protocol.Change;
+import io.phasegate.protocol.ColumnChange;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import java.util.List;
@@ -54,6 +55,14 @@ public final class Operations {
       }
       format.clearLiveVersions().addAllLiveVersions(liveVersions);
       ConverterRules.updatePins(format, operation);
+      if (operation.getKind() == Operation.Kind.CONTRACT
+          || operation.getKind() == Operation.Kind.ROLLBACK_CONTRACT) {
+        List<ColumnChange> columnChanges =
+            format.getColumnChangesList().stream()
+                .filter(change -> change.getVersion() != operation.getVersion())
+                .toList();
+        format.clearColumnChanges().addAllColumnChanges(columnChanges);
+      }
       next.putFormats(operation.getFormat(), format.build());
     }
     return next;

@@ -101,6 +101,9 @@ record RecoveryCommands(
         "",
         "%s was recovered from older state; began generation=%d".formatted(subject, generation));
     for (Change change : changes.listUnfinishedChanges()) {
+      if (change.getColumnsReady()) {
+        changes.putChange(change.toBuilder().clearColumnsReady().build());
+      }
       if (change.getPhase() == Phase.MIGRATED && !steps.hasIncompleteOperation(change)) {
         changes.setPhase(change.getId(), Phase.MIGRATING, timeMillis);
       }

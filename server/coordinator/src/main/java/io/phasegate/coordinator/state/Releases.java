@@ -12,6 +12,7 @@ import io.phasegate.protocol.StartChange;
 import io.phasegate.protocol.VersionLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Applies builds, and keeps the revert windows of the changes that they start. */
 final class Releases {
@@ -20,6 +21,7 @@ final class Releases {
   private final ChangeRegistry changes;
   private final Admission admission;
   private final ChangeCommands commands;
+  private final SqlTableChanges sqlTables;
 
   Releases(
       Steps steps,
@@ -32,6 +34,7 @@ final class Releases {
     this.changes = changes;
     this.admission = admission;
     this.commands = commands;
+    sqlTables = new SqlTableChanges(steps, members, changes);
   }
 
   AdminResult.Builder applyBuild(ApplyBuild command, long timeMillis) {
@@ -42,6 +45,12 @@ final class Releases {
             capability ->
                 commands.checkChainLength(
                     capability.getFormat(), capability.getVersionsCount() - 1));
+    for (FormatCapability capability : build.getCapabilitiesList()) {
+      Optional<String> refusal = sqlTables.findStartRefusal(build, capability);
+      if (refusal.isPresent()) {
+        throw AdminResults.createRefusal(refusal.get());
+      }
+    }
     admission.registerBuild(build, timeMillis);
     boolean changed = members.recordBuild(build);
     List<String> messages =
@@ -52,10 +61,13 @@ final class Releases {
       String format = capability.getFormat();
       for (VersionLayout layout : capability.getVersionsList()) {
         int version = layout.getVersion();
+        if (capability.getSqlTable() && layout.hasColumnChange()) {
+          sqlTables.replaceChange(format, layout.getColumnChange(), timeMillis);
+        }
         if (version <= getNewestTargetVersion(format)) {
           continue;
         }
-        if (isRolledBack(format, version)) {
+        if (!capability.getSqlTable() && isRolledBack(format, version)) {
           // A change to a later version would run the converters of this one.
           messages.add(
               "format=%s stays rolled back until `phasegate start %s --to %d`"

@@ -5,6 +5,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.core.store.RecordPasses;
+import io.phasegate.core.store.SqlTableRules;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.ErrorCode;
@@ -71,6 +72,9 @@ public final class RequestChecks {
               + " of format="
               + format
               + " must be non-empty, positive and ascending");
+      if (capability.getSqlTable()) {
+        SqlTableRules.checkCapability(capability);
+      }
     }
   }
 

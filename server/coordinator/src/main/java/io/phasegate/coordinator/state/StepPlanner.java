@@ -4,6 +4,7 @@ import io.phasegate.coordinator.backfill.BackfillState;
 import io.phasegate.coordinator.log.Operation;
 import io.phasegate.coordinator.log.VersionRecord;
 import io.phasegate.core.store.StagingRules;
+import io.phasegate.membership.ChangePhases;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.Hold;
@@ -50,6 +51,9 @@ public final class StepPlanner {
 
   /** Returns the layout that an expand would pin, preferring that of the running builds. */
   public Optional<VersionLayout> findTargetLayout(Change change) {
+    if (steps.isSqlTable(change.getFormat())) {
+      return Optional.of(VersionLayout.newBuilder().setVersion(change.getTargetVersion()).build());
+    }
     return findLayout(members.getRunningBuilds(), change)
         .or(() -> findLayout(members.getRememberedBuilds(), change));
   }
@@ -66,8 +70,7 @@ public final class StepPlanner {
 
   private Optional<Operation> planFormat(String format, long nowMillis) {
     List<Change> chain = changes.listUnfinishedChanges(format);
-    if (changes.isRollingBack(format)
-        || chain.stream().anyMatch(change -> !change.getPauseReason().isEmpty())) {
+    if (changes.isRollingBack(format) || chain.stream().anyMatch(ChangePhases::isFullyPaused)) {
       return Optional.empty();
     }
     return chain.stream().flatMap(change -> planChange(change, nowMillis).stream()).findFirst();
@@ -113,7 +116,7 @@ public final class StepPlanner {
    */
   public Optional<StagingTarget> findEarlyStagingTarget(String format) {
     List<Change> chain = changes.listUnfinishedChanges(format);
-    if (chain.size() != 1) {
+    if (chain.size() != 1 || steps.isSqlTable(format)) {
       return Optional.empty();
     }
     Change change = chain.get(0);
@@ -158,6 +161,11 @@ public final class StepPlanner {
   }
 
   private boolean canExpand(Change change) {
+    if (steps.isSqlTable(change.getFormat())) {
+      return change.getColumnsReady()
+          && !change.getHoldsList().contains(Hold.BEFORE_EXPAND)
+          && steps.getNewestLiveVersion(change.getFormat()) == change.getFromVersion();
+    }
     return !change.getHoldsList().contains(Hold.BEFORE_EXPAND)
         && !isInRevertWindow(change)
         && countBlockingRecords(change) == 0
@@ -197,6 +205,17 @@ public final class StepPlanner {
   }
 
   private boolean canContract(Change change, long nowMillis) {
+    if (steps.isSqlTable(change.getFormat())
+        && (!change.getPauseReason().isEmpty()
+            || change.getRevertWindow().getElapsedMillis()
+                < change.getRevertWindow().getDurationMillis()
+            || members
+                .streamBuilds()
+                .anyMatch(
+                    build ->
+                        Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion())))) {
+      return false;
+    }
     return !change.getHoldsList().contains(Hold.BEFORE_CONTRACT)
         && contractDelays.getRemainingMillis(change, nowMillis) == 0
         && steps.getFormatState(change.getFormat()).getLiveVersions(0) == change.getFromVersion();

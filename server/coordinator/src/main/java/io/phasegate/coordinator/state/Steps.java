@@ -6,6 +6,7 @@ import io.phasegate.coordinator.log.Proposal;
 import io.phasegate.coordinator.log.StepsSnapshot;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.Generations;
+import io.phasegate.core.store.SqlTableRules;
 import io.phasegate.protocol.Change;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
@@ -126,6 +127,10 @@ public final class Steps {
   public FormatState getFormatState(String format) {
     checkFormat(format);
     return committedState.getFormatsOrThrow(format);
+  }
+
+  public boolean isSqlTable(String format) {
+    return SqlTableRules.isSqlTable(committedState, format);
   }
 
   int getNewestLiveVersion(String format) {

@@ -68,6 +68,10 @@ final class ChangeBlockers {
 
   private void addExpandBlockers() {
     addHold(Hold.BEFORE_EXPAND, "promote");
+    if (state.getSteps().isSqlTable(format)) {
+      addHold(Hold.BEFORE_BACKFILL, "promote --hold before-backfill");
+      return;
+    }
     addRevertWindow();
     addQuarantine(state.getPlanner().countBlockingRecords(change));
     if (state.getPlanner().hasUncheckedFailure(change)) {
@@ -77,17 +81,26 @@ final class ChangeBlockers {
           "wait for the check; if it has no worker, run `phasegate worker` with the new build's jar");
     }
     addConverterBlocker();
+    addOldBuildBlockers();
+  }
+
+  private void addOldBuildBlockers() {
     MemberRegistry members = state.getMembers();
     int version = change.getTargetVersion();
+    boolean isSqlTable = state.getSteps().isSqlTable(format);
+    String problem =
+        (isSqlTable ? "uses columns older than version=" : "has no codec for version=") + version;
     Predicate<ServiceBuild> lacksCodec = build -> Builds.lacksCodec(build, format, version);
-    String deployAction = "deploy a build with a codec for version=" + version;
+    String deployAction =
+        (isSqlTable ? "deploy a build with version=" : "deploy a build with a codec for version=")
+            + version;
     blockers.addMembers(
         members.getRunningBuilds().stream()
             .filter(lacksCodec)
             .flatMap(build -> members.listMembers(build).stream())
             .toList(),
         Blocker.Kind.MISSING_CODEC,
-        "the running build has no codec for version=" + version,
+        "the running build " + problem,
         deployAction);
     members.getRememberedBuilds().stream()
         .filter(lacksCodec)
@@ -96,8 +109,7 @@ final class ChangeBlockers {
                 blockers.add(
                     Blockers.createBlocker(
                             Blocker.Kind.REMEMBERED_BUILD,
-                            "the last or recorded build of the service has no codec for version="
-                                + version,
+                            "the last or recorded build of the service " + problem,
                             deployAction
                                 + " and record it, or run `phasegate retire "
                                 + build.getService()
@@ -197,6 +209,10 @@ final class ChangeBlockers {
 
   private void addContractBlockers(long nowMillis) {
     addHold(Hold.BEFORE_CONTRACT, "contract");
+    if (state.getSteps().isSqlTable(format)) {
+      addRevertWindow();
+      addOldBuildBlockers();
+    }
     long remainingMillis = state.getContractDelays().getRemainingMillis(change, nowMillis);
     if (remainingMillis > 0) {
       blockers.add(

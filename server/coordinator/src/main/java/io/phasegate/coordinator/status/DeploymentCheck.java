@@ -20,7 +20,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
-/** Answers whether a build can be deployed, or rolled back to, now. */
+/**
+ * Answers whether a build can be deployed, or rolled back to, now. {@link SqlTableCheck} adds its
+ * SQL tables.
+ */
 public final class DeploymentCheck {
   private DeploymentCheck() {}
 
@@ -32,6 +35,9 @@ public final class DeploymentCheck {
     CanDeployResponse.Builder response = CanDeployResponse.newBuilder();
     boolean temporary = true;
     for (FormatCapability capability : build.getCapabilitiesList()) {
+      if (capability.getSqlTable()) {
+        continue;
+      }
       String format = capability.getFormat();
       List<Change> unsupportedChanges =
           state.getChanges().listUnfinishedChanges(format).stream()

@@ -110,7 +110,13 @@ public final class StatusReporter {
             capability ->
                 capability
                     .getVersionsBuilderList()
-                    .forEach(layout -> layout.clearFields().clearEncodings().clearConverter()));
+                    .forEach(
+                        layout ->
+                            layout
+                                .clearFields()
+                                .clearEncodings()
+                                .clearConverter()
+                                .clearColumnChange()));
     return BuildStatus.newBuilder()
         .setBuild(summary)
         .addAllDeletableCodecs(listDeletableCodecs(build))

@@ -1,0 +1,321 @@
+package io.phasegate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.phasegate.client.Phasegate;
+import io.phasegate.core.format.SqlTable;
+import io.phasegate.node.http.AdminJson;
+import io.phasegate.protocol.ServiceBuild;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Ships column changes with {@code apply}, while builds of several versions run their own SQL. */
+class SqlTableChangeTest {
+  private static final int ROW_COUNT = 20_000;
+  private static final SqlTable ORIGINAL = SqlTable.of("products");
+  private static final SqlTable RENAMED =
+      ORIGINAL.addVersion(2, columns -> columns.renameColumn("title", "name"));
+
+  /** The declarations that {@code plan} reads. */
+  static final class NewestBuild {
+    static final SqlTable PRODUCTS =
+        RENAMED.addVersion(
+            3,
+            columns ->
+                columns
+                    .addColumn("brand", "text", "split_part(name, ' ', 1)")
+                    .addColumn("model", "text", "split_part(name, ' ', 2)")
+                    .dropColumn("name", "brand || ' ' || model")
+                    .addColumn("cents", "bigint", "price * 100")
+                    .dropColumn("price", "cents / 100.0"));
+
+    private NewestBuild() {}
+  }
+
+  /** The SQL of one version. An INSERT stores one cent, and an UPDATE adds one. */
+  private record Statements(String select, String update, String insert) {}
+
+  private static final List<Statements> STATEMENTS =
+      List.of(
+          new Statements(
+              "title, (price * 100)::bigint",
+              "price = price + 0.01, title = 'acme ' || (price * 100 + 1)::bigint",
+              "(title, price) VALUES ('acme 1', 0.01)"),
+          new Statements(
+              "name, (price * 100)::bigint",
+              "price = price + 0.01, name = 'acme ' || (price * 100 + 1)::bigint",
+              "(name, price) VALUES ('acme 1', 0.01)"),
+          new Statements(
+              "brand || ' ' || model, cents",
+              "cents = cents + 1, model = cents + 1",
+              "(brand, model, cents) VALUES ('acme', '1', 1)"));
+
+  @TempDir private Path directory;
+  @AutoClose private PostgresCluster cluster;
+  private final AtomicLong committedCents = new AtomicLong();
+
+  private void startCluster(int coordinatorCount) throws Exception {
+    cluster = new PostgresCluster(directory, /* queueServer= */ null, coordinatorCount);
+    cluster.executeSql(
+        """
+        CREATE TABLE products (id serial PRIMARY KEY, title text NOT NULL, price numeric(10,2) NOT NULL CHECK (price >= 0));
+        CREATE INDEX by_title ON products (title);
+        INSERT INTO products (title, price) SELECT 'acme 0', 0 FROM generate_series(1, %d)
+        """
+            .formatted(ROW_COUNT));
+  }
+
+  @Test
+  void shipsRenameSplitAndTypeChangeThroughFailoverAndRevert() throws Exception {
+    startCluster(3);
+    applyBuild(ORIGINAL);
+    try (Build original = new Build(ORIGINAL)) {
+      assertThatThrownBy(() -> new Build(RENAMED))
+          .hasMessageContaining("NOT_ADMITTED")
+          .hasMessageContaining("phasegate apply");
+      cluster.nodes.runSuccessfully("record-build " + writeManifest(RENAMED));
+      cluster.nodes.runSuccessfully("start products --hold before-backfill --contract-after 0s");
+      cluster.nodes.runSuccessfully("throttle products --rate 2000");
+      cluster.nodes.runSuccessfully("promote products --hold before-backfill");
+      waitForStatus("converting rows, [1-9]");
+      cluster
+          .nodes
+          .runCommand("can-deploy " + writeManifest(RENAMED))
+          .expectExitCode(ExitCode.REFUSED);
+      cluster.nodes.stopNode(waitForStatus("coordinator-\\d"));
+      cluster.nodes.runSuccessfully("throttle products --unlimited");
+
+      applyBuild(RENAMED);
+      try (Build renamed = new Build(RENAMED)) {
+        applyBuild(NewestBuild.PRODUCTS);
+        try (Build newest = new Build(NewestBuild.PRODUCTS)) {
+          for (Build build : List.of(original, renamed, newest)) {
+            build.waitForTransactions();
+          }
+        }
+      }
+    }
+    try (Build unused = new Build(NewestBuild.PRODUCTS)) {
+      waitForStatus("live versions \\[2, 3]");
+      assertThatThrownBy(() -> new Build(ORIGINAL))
+          .hasMessageContaining("below liveVersions=[2, 3]");
+      waitForStatus("the revert window ends");
+    }
+
+    applyBuild(RENAMED);
+    try (Build reverted = new Build(RENAMED)) {
+      reverted.waitForTransactions();
+      applyBuild(NewestBuild.PRODUCTS);
+      cluster.nodes.runSuccessfully("contract products");
+      waitForStatus("the running build uses columns older than version=3");
+    }
+    try (Build newest = new Build(NewestBuild.PRODUCTS)) {
+      waitForColumns("id", "brand", "model", "cents");
+      newest.waitForTransactions();
+    }
+    assertThat(cluster.executeSql("SELECT sum(cents) FROM products WHERE model = cents::text"))
+        .containsExactly(committedCents.toString());
+    assertThat(cluster.executeSql("SELECT pg_get_indexdef('by_title'::regclass)").get(0))
+        .endsWith("(brand, model)");
+  }
+
+  @Test
+  void replacesRefusedChangeAndRollsBackOnlyUnusedColumns() throws Exception {
+    startCluster(1);
+    SqlTable partial =
+        ORIGINAL.addVersion(2, columns -> columns.addColumn("code", "integer", "title::integer"));
+    try (Build original = new Build(ORIGINAL)) {
+      assertThat(runRefused("apply " + writeManifest(partial)))
+          .contains("invalid input syntax for type integer");
+      applyBuild(RENAMED);
+      assertThat(runRefused("apply " + writeManifest(partial)))
+          .contains("differ from those that were applied");
+      assertThat(runRefused("rollback products")).contains("uses version=2 of table=products");
+
+      applyBuild(ORIGINAL);
+      cluster.nodes.runSuccessfully("rollback products");
+      assertThatThrownBy(() -> new Build(RENAMED)).hasMessageContaining("NOT_ADMITTED");
+      waitForColumns("id", "title", "price");
+      applyBuild(RENAMED);
+      original.waitForTransactions();
+    }
+    assertThat(
+            cluster.executeSql(
+                "SELECT (sum(price) * 100)::bigint FROM products WHERE name = title"))
+        .containsExactly(committedCents.toString());
+  }
+
+  @Test
+  void plansChangesAndAppliesLaterOneWhileViewHoldsContract() throws Exception {
+    startCluster(1);
+    cluster.executeSql("CREATE VIEW titles AS SELECT title FROM products");
+    Path jarFile = directory.resolve("shop.jar");
+    new JarOutputStream(Files.newOutputStream(jarFile), new Manifest()).close();
+    String jar = jarFile + " --formats-class " + NewestBuild.class.getName();
+    assertThat(cluster.nodes.runSuccessfully("plan products " + jar))
+        .contains(
+            "products v1 to v2: 20,000 rows checked",
+            "index=by_title is copied",
+            "the contract waits while view titles depends on column=title",
+            "ADD \"cents\" bigint");
+
+    cluster.nodes.runSuccessfully("apply --revert-window 0s " + writeManifest(RENAMED));
+    waitForStatus("view titles depends on column=title");
+    cluster.nodes.runSuccessfully("apply --revert-window 0s --service shop " + jar);
+    cluster.executeSql("DROP VIEW titles");
+    waitForColumns("id", "brand", "model", "cents");
+  }
+
+  @Test
+  void refusesChangeWhileRunningBuildDoesNotDeclareTable() throws Exception {
+    startCluster(1);
+    try (Phasegate unused = cluster.createBuilder("0").connect()) {
+      assertThat(runRefused("apply " + writeManifest(RENAMED)))
+          .contains("build=0 does not declare table=products");
+    }
+  }
+
+  @Test
+  void fillsColumnsAgainAfterRestoreOfEarlierBackup() throws Exception {
+    startCluster(1);
+    applyBuild(ORIGINAL);
+    new Build(ORIGINAL).close();
+    Path backup = cluster.server.createBackup(directory);
+    applyBuild(NewestBuild.PRODUCTS);
+
+    cluster.server.restoreBackup(backup);
+    TestCluster.waitUntil(
+        () ->
+            !cluster
+                .executeSql(
+                    "SELECT 1 FROM phasegate.heartbeats WHERE store = 'TABLE' AND suspension = 'NONE' AND recovery_id <> 0")
+                .isEmpty());
+
+    assertThat(cluster.executeSql("SELECT DISTINCT model = cents::text FROM products"))
+        .containsExactly("t");
+  }
+
+  private Path writeManifest(SqlTable table) throws IOException {
+    ServiceBuild build =
+        ServiceBuild.newBuilder()
+            .setService("shop")
+            .setBuild("v" + table.getVersion())
+            .addCapabilities(table.getCapability())
+            .build();
+    return Files.writeString(directory.resolve("build.json"), AdminJson.toJson(build).toString());
+  }
+
+  private void applyBuild(SqlTable table) throws IOException {
+    cluster.nodes.runSuccessfully("apply " + writeManifest(table));
+  }
+
+  private String runRefused(String commandLine) {
+    return cluster.nodes.runCommand(commandLine).expectExitCode(ExitCode.REFUSED).toString();
+  }
+
+  /** Waits until the status has a match of {@code regex}, and returns the first one. */
+  private String waitForStatus(String regex) {
+    Pattern pattern = Pattern.compile(regex);
+    String status =
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> cluster.nodes.runSuccessfully("status"), pattern.asPredicate());
+    return pattern.matcher(status).results().findFirst().orElseThrow().group();
+  }
+
+  private void waitForColumns(String... expectedNames) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () ->
+                cluster.executeSql(
+                    "SELECT column_name FROM information_schema.columns WHERE table_name = 'products' ORDER BY ordinal_position"),
+            List.of(expectedNames)::equals);
+  }
+
+  /**
+   * An admitted process that runs transactions, and checks each row that it reads, until it is
+   * closed.
+   */
+  private final class Build implements AutoCloseable {
+    private final Phasegate client;
+    private final CompletableFuture<Void> traffic;
+    private final AtomicLong transactionCount = new AtomicLong();
+    private volatile boolean closed;
+
+    Build(SqlTable table) {
+      client = cluster.createBuilder("v" + table.getVersion()).sqlTable(table).connect();
+      traffic =
+          CompletableFuture.runAsync(
+              () -> runTransactions(table.getVersion()), task -> new Thread(task).start());
+    }
+
+    private void runTransactions(int version) {
+      Statements statements = STATEMENTS.get(version - 1);
+      Random random = new Random(version);
+      try (Connection connection = DriverManager.getConnection(cluster.server.getUri());
+          PreparedStatement select =
+              connection.prepareStatement(
+                  "SELECT " + statements.select() + " FROM products WHERE id IN (?, ?)");
+          PreparedStatement update =
+              connection.prepareStatement(
+                  "UPDATE products SET " + statements.update() + " WHERE id = ?");
+          PreparedStatement insert =
+              connection.prepareStatement(
+                  "/*phasegate products="
+                      + version
+                      + " */INSERT INTO products "
+                      + statements.insert())) {
+        connection.setAutoCommit(false);
+        while (!closed) {
+          int id = 1 + random.nextInt(random.nextBoolean() ? 3 : ROW_COUNT);
+          update.setInt(1, id);
+          int addedCents = update.executeUpdate() + insert.executeUpdate();
+          select.setInt(1, id);
+          select.setInt(2, 1 + random.nextInt(ROW_COUNT));
+          for (ResultSet rows = select.executeQuery(); rows.next(); ) {
+            assertThat(rows.getString(1)).isEqualTo("acme " + rows.getString(2));
+          }
+          connection.commit();
+          committedCents.addAndGet(addedCents);
+          transactionCount.incrementAndGet();
+          LockSupport.parkNanos(1_000_000);
+        }
+      } catch (SQLException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+
+    void waitForTransactions() throws Exception {
+      long expectedCount = transactionCount.get() + 200;
+      TestCluster.waitUntil(() -> traffic.isDone() || transactionCount.get() >= expectedCount);
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+      try (client) {
+        traffic.join();
+      }
+    }
+  }
+}
