@@ -81,14 +81,16 @@ public final class NamespaceNetwork implements Network {
     }
     String address = "10.200.%d.%d".formatted(index / 250, index % 250 + 1);
     namespaces.put(instance, new Namespace(address, holder.pid()));
+    // A namespace inherits arp_ignore, under which a link answers ARP only for its own addresses.
     SystemCommand.runCommand(
         List.of("ip", "-batch", "-"),
         """
         link add name veth%1$d type veth peer name eth0 netns %2$d
         link set veth%1$d up
+        address add %4$s/32 dev veth%1$d
         route add %3$s/32 dev veth%1$d
         """
-            .formatted(index, holder.pid(), address));
+            .formatted(index, holder.pid(), address, ROUTER_ADDRESS));
     SystemCommand.runCommand(
         wrapCommand(instance, List.of("ip", "-batch", "-")),
         """
