@@ -8,6 +8,7 @@ variables:
   formats: [listing]
   downtime: 5s
   backfillRate: 10000
+  cacheRetention: 15s
   slowdowns:
     - slowDown: {targets: [table-1, queue-1, cache-1, coordinator-1], fault: cpu, duration: 13s}
     - slowDown: {targets: [table-2, queue-2, cache-2, coordinator-1], fault: delay, duration: 13s}
@@ -16,17 +17,20 @@ variables:
 
 topology:
   network: namespaces
-  cache: {options: {maxMebibytes: 256}}
+  table: {jvmOptions: [-Xmx2g]}
+  queue: {jvmOptions: [-Xmx1g]}
+  cache: {jvmOptions: [-Xmx2g], options: {maxMebibytes: 256}}
 
 data:
   records: {listings: 4000000, logins: 1500000, orders: 300000}
 
 timeline:
+  - expectEvictionAfter: $cacheRetention
   - load: {release: v1, threads: $bulkThreads}
   - deploy: {release: v1-v2}
-  - sleep: $windowDuration
+  - sleep: $baselineDuration
   - stage: baseline
-  - sleep: $windowDuration
+  - sleep: $baselineDuration
   - stage: change
   - start: {formats: $formats, version: 2}
   - throttle: {formats: $formats, recordsPerSecond: $backfillRate}

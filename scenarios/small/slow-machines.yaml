@@ -8,6 +8,8 @@ variables:
   windowDuration: 1s
   downtime: 1s
   backfillRate: 5
+  baselineDuration: 1s
+  cacheRetention: 1h
   slowdowns:
     - slowDown: {targets: table-1, fault: cpu, duration: 4s}
     - slowDown: {targets: queue-1, fault: disk, duration: 4s}

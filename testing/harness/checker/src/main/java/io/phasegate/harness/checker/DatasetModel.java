@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DatasetModel {
   private final KeySlice slice;
+  private final FaultLog faults;
   private final List<FaultLog.Fault> cacheFaults;
   private final Findings findings;
   private final List<Map<Long, Register>> registersByGroup = new ArrayList<>();
@@ -31,6 +32,7 @@ final class DatasetModel {
 
   DatasetModel(KeySlice slice, FaultLog faults, Findings findings) {
     this.slice = slice;
+    this.faults = faults;
     this.cacheFaults = faults.getCacheFaults();
     this.findings = findings;
     for (int group = 0; group < HistoryEntry.MAX_FIELD_GROUPS; group++) {
@@ -172,13 +174,20 @@ final class DatasetModel {
     return successor == null ? null : () -> "has " + source + ", replaced by " + successor;
   }
 
-  /** Only a delete that no acknowledged write followed, or a cache fault, explains a miss. */
+  /**
+   * Only a delete that no acknowledged write followed, a cache fault or an eviction explains a
+   * miss.
+   */
   private @Nullable Supplier<String> findLostCacheEntry(Register register, HistoryEntry read) {
     Write last = register.findLatestAcknowledgedWrite(read);
     Write delete = register.findDelete(read);
     if (last == null
         || (delete != null && delete.acknowledgedMicros >= last.invokedMicros)
         || FaultLog.mayAffect(cacheFaults, last.invokedMicros, read.getCompletedMicros())) {
+      return null;
+    }
+    if (faults.permitsCacheEviction(last.invokedMicros, read.getCompletedMicros())) {
+      findings.addCount("evictedEntryMissCount", 1);
       return null;
     }
     return () -> "is absent after " + last + ", with no delete or cache fault";

@@ -30,9 +30,11 @@ final class FaultLog {
   }
 
   private final List<Fault> faults;
+  private final List<Event.EvictionExpected> expectedEvictions;
 
   /** Where several hosts logged a fault, it is in effect only while it is on all of them. */
   FaultLog(Timeline timeline) {
+    expectedEvictions = timeline.getEvents(Event.EvictionExpected.class);
     Map<Integer, Event.FaultStarted> starts = new LinkedHashMap<>();
     Map<Integer, Long> injections = new HashMap<>();
     Map<Integer, Long> ends = new HashMap<>();
@@ -123,6 +125,17 @@ final class FaultLog {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether a full cache may lack, at {@code readMicros}, what was set at {@code
+   * writeMicros}.
+   */
+  boolean permitsCacheEviction(long writeMicros, long readMicros) {
+    return expectedEvictions.stream()
+        .anyMatch(
+            event ->
+                readMicros - Math.max(writeMicros, event.timeMicros()) >= event.retentionMicros());
   }
 
   /** Returns the faults that can make the cache lose an entry. */

@@ -99,6 +99,17 @@ class CacheCheckTest extends CheckerTestBase {
   }
 
   @Test
+  void fullCacheExcusesOnlyMissesOfOldEntries() throws IOException {
+    run.expectEvictionAfter(1000);
+    newProcess.recordSuccess(CACHE_WRITE, 100, 10, 20);
+    newProcess.recordSuccess(CACHE_WRITE, 200, 2000, 2010);
+    newProcess.recordSuccess(CACHE_READ, ABSENT, 2900, 2910);
+    newProcess.recordSuccess(CACHE_READ, ABSENT, 3100, 3110);
+    newProcess.recordSuccess(CACHE_READ, 100, 3200, 3210);
+    run.assertViolations(Promise.P2, Promise.P2);
+  }
+
+  @Test
   void acceptsMissAfterCacheFault() throws IOException {
     run.logFault(FaultKind.KILL, "cache-1", 30, 40);
     newProcess.recordSuccess(CACHE_READ, ABSENT, 50_000, 50_001);

@@ -64,6 +64,10 @@ final class RecordedRun {
     log.appendEvent(new Event.PhaseObserved(millis * 1000, FORMAT, phase, completedEpoch));
   }
 
+  void expectEvictionAfter(long retentionMillis) {
+    log.appendEvent(new Event.EvictionExpected(0, retentionMillis * 1000));
+  }
+
   void logStage(long millis, Event.Stage stage) {
     log.appendEvent(new Event.StageStarted(millis * 1000, stage));
   }

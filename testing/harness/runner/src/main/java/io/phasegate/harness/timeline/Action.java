@@ -52,6 +52,9 @@ import java.util.stream.Stream;
       name = "waitForMachineRecovery",
       value = FaultActions.WaitForMachineRecovery.class),
   @JsonSubTypes.Type(name = "stage", value = ControlActions.StartStage.class),
+  @JsonSubTypes.Type(
+      name = "expectEvictionAfter",
+      value = ControlActions.ExpectEvictionAfter.class),
   @JsonSubTypes.Type(name = "sleep", value = ControlActions.Sleep.class),
   @JsonSubTypes.Type(name = "sleepAtMost", value = ControlActions.SleepAtMost.class),
   @JsonSubTypes.Type(name = "sleepUntil", value = ControlActions.SleepUntil.class),

@@ -23,6 +23,16 @@ final class ControlActions {
     }
   }
 
+  record ExpectEvictionAfter(@JsonValue Duration retention) implements Action {
+    @Override
+    public void run(Branch branch) {
+      branch
+          .deployment
+          .getLog()
+          .appendEvent(micros -> new Event.EvictionExpected(micros, retention.toMillis() * 1000));
+    }
+  }
+
   record Sleep(@JsonValue Duration duration) implements Action {
     @Override
     public void run(Branch branch) throws InterruptedException {

@@ -72,6 +72,9 @@ public sealed interface Event {
   /** Logged when a slowdown begins. {@code fault} names the node and the resource. */
   record NodeSlowed(long timeMicros, String fault, long durationMicros) implements Event {}
 
+  /** The cache is too small for the data, but must keep an entry for {@code retentionMicros}. */
+  record EvictionExpected(long timeMicros, long retentionMicros) implements Event {}
+
   /** Logged before a heal. The partition ends between this event and its {@link FaultEnded}. */
   record HealStarted(long timeMicros, int faultId) implements Event {}
 
