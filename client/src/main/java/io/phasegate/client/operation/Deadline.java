@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The time limit of one application operation, waiting and retries included. Thread-safe. */
-public final class Deadline {
+final class Deadline {
   /** A write makes up to four store calls in sequence, and each has a timeout of 15 s. */
   static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(60);
 
@@ -33,7 +33,7 @@ public final class Deadline {
    * Must precede each request that can have an effect. Throws TIMEOUT after the expiry, because the
    * caller may already have been told that the operation was refused.
    */
-  public synchronized void recordSend() {
+  synchronized void recordSend() {
     if (expired) {
       throw createTimeout();
     }

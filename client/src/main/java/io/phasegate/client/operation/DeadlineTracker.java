@@ -7,9 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,28 +27,6 @@ final class DeadlineTracker {
 
   DeadlineTracker(Environment environment) {
     this.environment = environment;
-  }
-
-  <R> CompletableFuture<R> enforceDeadline(
-      Destination destination, Function<Deadline, CompletableFuture<R>> operation) {
-    CompletableFuture<R> result = new CompletableFuture<>();
-    Deadline deadline =
-        addDeadline(destination, environment.getMonotonicNanos(), result::completeExceptionally);
-    if (deadline == null) {
-      return result;
-    }
-    operation
-        .apply(deadline)
-        .whenComplete(
-            (value, error) -> {
-              finishDeadline(deadline);
-              if (error == null) {
-                result.complete(value);
-              } else {
-                result.completeExceptionally(error);
-              }
-            });
-    return result;
   }
 
   /** Returns null, and calls {@code failureHandler}, if {@code destination} has no free slot. */

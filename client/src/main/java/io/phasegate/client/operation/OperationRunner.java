@@ -12,21 +12,17 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the store operations of one session, and repeats each one that a fence refuses, so that no
  * phase change reaches the application. Thread-safe.
  */
 public final class OperationRunner {
-  private static final int MAX_ATTEMPT_COUNT = 1500;
-  private static final Duration UNCHANGED_STATE_BACKOFF = Duration.ofMillis(20);
-
   private final Environment environment;
   private final EpochTracker epochs;
   private final FenceHandler fenceHandler;
   private final ClientMetrics metrics;
-  private final DeadlineTracker deadlines;
+  final DeadlineTracker deadlines;
   private final ReferenceCount openOperations = new ReferenceCount();
 
   public OperationRunner(
@@ -42,54 +38,78 @@ public final class OperationRunner {
   }
 
   /**
-   * Calls {@code operation} with the current state, and again with a newer state each time it fails
-   * with STALE_EPOCH or STALE_REPLICA_MAP. It must therefore encode its records in each call, and
-   * must not fail with those codes after an effect that it cannot repeat.
+   * Runs {@code operation} with the current state, and repeats it by the {@link RetryPolicy} after
+   * a fence refusal or a conflict.
    *
    * @return a future that fails only with a {@code PhasegateException}; with NOT_ADMITTED, and
    *     without a call of {@code operation}, if the build is no longer capable
    */
-  public <R> CompletableFuture<R> run(Function<Attempt, CompletableFuture<R>> operation) {
-    return new Execution<>(operation, null, null).start();
+  public <R> CompletableFuture<R> run(Operation<R> operation) {
+    return new Execution<>(operation, Unavailability.REPORTED).start();
   }
 
-  /** Like {@link #run(Function)}, with a {@link Deadline} for which each attempt counts as sent. */
-  public <R> CompletableFuture<R> runWithDeadline(
-      Destination destination, Function<Attempt, CompletableFuture<R>> operation) {
-    return new Execution<>(operation, null, null).startWithDeadline(destination);
-  }
-
-  /** Starts {@code operation}, and fails with TIMEOUT unless it ends before its deadline. */
-  public <R> CompletableFuture<R> enforceDeadline(
-      Destination destination, Function<Deadline, CompletableFuture<R>> operation) {
-    return deadlines.enforceDeadline(destination, operation);
+  /** Like {@link #run(Operation)}, with a deadline for which each attempt counts as sent. */
+  public <R> CompletableFuture<R> runWithDeadline(Destination destination, Operation<R> operation) {
+    return new Execution<>(operation, Unavailability.REPORTED).startWithDeadline(destination);
   }
 
   /** Like {@link #runWithDeadline}, and records the latency as foreground latency. */
-  public <R> CompletableFuture<R> run(
-      Destination destination, Function<Attempt, CompletableFuture<R>> operation) {
-    return new Execution<>(operation, destination.type(), null).startWithDeadline(destination);
+  public <R> CompletableFuture<R> run(Destination destination, Operation<R> operation) {
+    return new Execution<>(operation, Unavailability.REPORTED).startInForeground(destination);
   }
 
-  /** Like {@link #run(Destination, Function)}, with {@code errorMapper}'s result for a failure. */
+  /** Like {@link #run(Destination, Operation)}, with {@code errorMapper}'s result for a failure. */
   public <R> CompletableFuture<R> run(
-      Destination destination,
-      Function<Attempt, CompletableFuture<R>> operation,
-      Function<Throwable, R> errorMapper) {
-    return new Execution<>(operation, destination.type(), errorMapper)
-        .startWithDeadline(destination);
+      Destination destination, Operation<R> operation, Function<Throwable, R> errorMapper) {
+    Execution<R> execution = new Execution<>(operation, Unavailability.REPORTED);
+    execution.mapErrors(errorMapper);
+    return execution.startInForeground(destination);
   }
 
   /**
-   * Like {@link #run(Destination, Function, Function)}, and also repeats {@code operation} by the
-   * {@link RetryPolicy}. It holds no epoch during a backoff, so an overload does not delay a step.
+   * Like {@link #run(Destination, Operation, Function)}, and also repeats {@code operation} while
+   * its store is unavailable.
    */
   public <R> CompletableFuture<R> runWithRetries(
-      Destination destination,
-      Function<Attempt, CompletableFuture<R>> operation,
-      Function<Throwable, R> errorMapper) {
-    return new Execution<>(operation, destination.type(), errorMapper)
-        .startWithRetries(destination);
+      Destination destination, Operation<R> operation, Function<Throwable, R> errorMapper) {
+    Execution<R> execution = new Execution<>(operation, Unavailability.RETRIED);
+    execution.mapErrors(errorMapper);
+    return execution.startInForeground(destination);
+  }
+
+  /**
+   * Opens the result of a foreground call that shares its {@link Operation} with other calls. It is
+   * already complete if {@code destination} has no free slot.
+   */
+  public <R> PendingResult<R> openResult(
+      Destination destination, Function<Throwable, R> errorMapper) {
+    PendingResult<R> result = new PendingResult<>(this);
+    result.measureLatency(destination.type());
+    result.mapErrors(errorMapper);
+    result.startDeadline(destination);
+    return result;
+  }
+
+  /**
+   * Starts {@code work}, and fails with TIMEOUT unless it ends before its deadline. The work must
+   * run its argument before each request that can have an effect.
+   */
+  public <R> CompletableFuture<R> enforceDeadline(
+      Destination destination, Function<Runnable, CompletableFuture<R>> work) {
+    PendingResult<R> result = new PendingResult<>(this);
+    result.startDeadline(destination);
+    if (!result.getFuture().isDone()) {
+      work.apply(result::recordSend)
+          .whenComplete(
+              (value, error) -> {
+                if (error == null) {
+                  result.complete(value);
+                } else {
+                  result.completeExceptionally(PhasegateException.from(error));
+                }
+              });
+    }
+    return result.getFuture();
   }
 
   /** One blocking attempt of {@link #runBlocking}. */
@@ -99,19 +119,20 @@ public final class OperationRunner {
   }
 
   /**
-   * Like {@link #run(Function)}, with every attempt on the calling thread, and also repeats an
+   * Like {@link #run(Operation)}, with every attempt on the calling thread, and also repeats an
    * attempt that fails with LAGGING. An interrupt does not end the bounded wait for a newer state.
    */
   public <R, E extends Exception> R runBlocking(BlockingOperation<R, E> operation) throws E {
     BlockingCalls.checkBlockingAllowed();
-    for (int attemptCount = 1; ; attemptCount++) {
+    RetryPolicy retryPolicy = new RetryPolicy(environment);
+    while (true) {
       Epoch epoch = epochs.acquireEpoch();
       FleetState fence;
       try {
         return operation.run(epoch.attempt());
       } catch (PhasegateException e) {
         if ((e.getCode() != ErrorCode.STALE_EPOCH && e.getCode() != ErrorCode.LAGGING)
-            || attemptCount == MAX_ATTEMPT_COUNT) {
+            || !retryPolicy.recordFenceRefusal()) {
           throw e;
         }
         fence = e.getFailure().getFence();
@@ -121,7 +142,7 @@ public final class OperationRunner {
       if (fence.getEpoch() > getState().getEpoch()) {
         fenceHandler.handleFence(fence).join();
       } else if (getState().getEpoch() == epoch.attempt().state().getEpoch()) {
-        LockSupport.parkNanos(UNCHANGED_STATE_BACKOFF.toNanos());
+        LockSupport.parkNanos(RetryPolicy.UNCHANGED_STATE_BACKOFF.toNanos());
       }
     }
   }
@@ -177,49 +198,42 @@ public final class OperationRunner {
     return epochs.findRefusal().isEmpty();
   }
 
+  private enum Unavailability {
+    /** The store's driver has already tried every replica. */
+    REPORTED,
+    RETRIED
+  }
+
   /**
-   * One operation with its deadline and latency. A separate stage of the future for each would cost
-   * the I/O thread several cache misses, because the calling thread wrote them.
+   * The attempts of one operation. It holds no epoch during a backoff, so it delays no fleet step.
    */
-  private final class Execution<R> {
-    private final CompletableFuture<R> result = new CompletableFuture<>();
-    private final long startNanos = environment.getMonotonicNanos();
-    private final Function<Attempt, CompletableFuture<R>> operation;
-    private final @Nullable OperationType type;
-    private final @Nullable Function<Throwable, R> errorMapper;
-    private @Nullable Deadline deadline;
-    private @Nullable RetryPolicy retryPolicy;
-    private int attemptCount;
+  private final class Execution<R> extends PendingResult<R> {
+    private final Operation<R> operation;
+    private final Unavailability unavailability;
+    private final RetryPolicy retryPolicy = new RetryPolicy(environment, startNanos);
+    private long attemptStartNanos = startNanos;
     private boolean outcomeUnknown;
 
-    Execution(
-        Function<Attempt, CompletableFuture<R>> operation,
-        @Nullable OperationType type,
-        @Nullable Function<Throwable, R> errorMapper) {
+    Execution(Operation<R> operation, Unavailability unavailability) {
+      super(OperationRunner.this);
       this.operation = operation;
-      this.type = type;
-      this.errorMapper = errorMapper;
+      this.unavailability = unavailability;
     }
 
     CompletableFuture<R> start() {
       openOperations.retain();
       startAttempt();
-      return result;
+      return getFuture();
     }
 
     CompletableFuture<R> startWithDeadline(Destination destination) {
-      deadline = deadlines.addDeadline(destination, startNanos, this::reportFailure);
-      return deadline == null ? result : start();
+      startDeadline(destination);
+      return getFuture().isDone() ? getFuture() : start();
     }
 
-    CompletableFuture<R> startWithRetries(Destination destination) {
-      retryPolicy = new RetryPolicy(environment, startNanos);
+    CompletableFuture<R> startInForeground(Destination destination) {
+      measureLatency(destination.type());
       return startWithDeadline(destination);
-    }
-
-    /** An attempt under a new state runs converters, so an I/O thread must not start it. */
-    private void submitAttempt() {
-      getApplicationExecutor().execute(this::startAttempt);
     }
 
     private void startAttempt() {
@@ -227,7 +241,7 @@ public final class OperationRunner {
       try {
         epoch = epochs.acquireEpoch();
       } catch (PhasegateException refusal) {
-        fail(refusal);
+        failOperation(refusal);
         return;
       }
       invokeOperation(epoch.attempt())
@@ -235,7 +249,7 @@ public final class OperationRunner {
               (value, error) -> {
                 epoch.references().release();
                 if (error == null) {
-                  succeed(value);
+                  handleResult(value);
                 } else {
                   handleFailure(epoch.attempt(), PhasegateException.from(error));
                 }
@@ -244,89 +258,79 @@ public final class OperationRunner {
 
     private CompletableFuture<R> invokeOperation(Attempt attempt) {
       try {
-        if (deadline != null) {
-          deadline.recordSend();
-        }
-        return operation.apply(attempt);
+        recordSend();
+        return operation.startAttempt(attempt);
       } catch (RuntimeException | Error e) {
         // An epoch reference that is never released would delay every later step.
         return CompletableFuture.failedFuture(e);
       }
     }
 
+    private void handleResult(R value) {
+      Optional<String> conflictingKey = operation.findConflictingKey(value);
+      if (conflictingKey.isEmpty()) {
+        complete(value);
+        openOperations.release();
+        return;
+      }
+      long attemptNanos = environment.getMonotonicNanos() - attemptStartNanos;
+      try {
+        scheduleAttempt(retryPolicy.recordConflict(conflictingKey.get(), attemptNanos));
+      } catch (PhasegateException refusal) {
+        failOperation(refusal);
+      }
+    }
+
     private void handleFailure(Attempt attempt, PhasegateException failure) {
-      boolean stale =
-          failure.getCode() == ErrorCode.STALE_EPOCH
-              || failure.getCode() == ErrorCode.STALE_REPLICA_MAP;
       outcomeUnknown |= failure.isOutcomeUnknown();
-      if (!stale) {
-        retryAfterBackoff(failure);
-        return;
+      if (failure.getCode() == ErrorCode.STALE_EPOCH
+          || failure.getCode() == ErrorCode.STALE_REPLICA_MAP) {
+        handleFenceRefusal(attempt, failure);
+      } else if (unavailability == Unavailability.RETRIED) {
+        retryPolicy
+            .findBackoff(failure)
+            .ifPresentOrElse(this::scheduleAttempt, () -> failOperation(failure));
+      } else {
+        failOperation(failure);
       }
-      if (++attemptCount >= MAX_ATTEMPT_COUNT) {
-        fail(failure);
-        return;
-      }
-      FleetState fence = failure.getFailure().getFence();
-      if (fence.getEpoch() > getState().getEpoch()) {
+    }
+
+    private void handleFenceRefusal(Attempt attempt, PhasegateException refusal) {
+      FleetState fence = refusal.getFailure().getFence();
+      if (!retryPolicy.recordFenceRefusal()) {
+        failOperation(refusal);
+      } else if (fence.getEpoch() > getState().getEpoch()) {
         fenceHandler.handleFence(fence).whenComplete((unused, error) -> retryAttempt(attempt));
       } else {
         retryAttempt(attempt);
       }
     }
 
-    private void retryAfterBackoff(PhasegateException failure) {
-      Optional.ofNullable(retryPolicy)
-          .flatMap(policy -> policy.findBackoff(failure))
-          .ifPresentOrElse(
-              backoff -> environment.schedule(backoff, this::submitAttempt), () -> fail(failure));
-    }
-
     private void retryAttempt(Attempt refusedAttempt) {
-      if (retryPolicy != null) {
-        // The time that a fence cost does not count towards the policy's timeout.
-        retryPolicy = new RetryPolicy(environment);
-      }
       if (!isAdmitted() || getState().getEpoch() > refusedAttempt.state().getEpoch()) {
         submitAttempt();
       } else {
-        // A sealed cache replica map refuses operations until the next step replaces it.
-        environment.schedule(UNCHANGED_STATE_BACKOFF, this::submitAttempt);
+        scheduleAttempt(RetryPolicy.UNCHANGED_STATE_BACKOFF);
       }
     }
 
-    private void succeed(R value) {
-      if (finishBeforeDeadline()) {
-        recordLatency();
-        result.complete(value);
-      }
+    private void scheduleAttempt(Duration backoff) {
+      environment.schedule(backoff, this::submitAttempt);
+    }
+
+    /** A repeated attempt runs converters, so an I/O thread must not start it. */
+    private void submitAttempt() {
+      getApplicationExecutor()
+          .execute(
+              () -> {
+                attemptStartNanos = environment.getMonotonicNanos();
+                startAttempt();
+              });
+    }
+
+    private void failOperation(PhasegateException failure) {
+      completeExceptionally(outcomeUnknown ? failure.withUnknownOutcome() : failure);
       openOperations.release();
-    }
-
-    private void fail(PhasegateException failure) {
-      if (finishBeforeDeadline()) {
-        reportFailure(outcomeUnknown ? failure.withUnknownOutcome() : failure);
-      }
-      openOperations.release();
-    }
-
-    private boolean finishBeforeDeadline() {
-      return deadline == null || deadlines.finishDeadline(deadline);
-    }
-
-    private void reportFailure(PhasegateException failure) {
-      recordLatency();
-      if (errorMapper == null) {
-        result.completeExceptionally(failure);
-      } else {
-        result.complete(errorMapper.apply(failure));
-      }
-    }
-
-    private void recordLatency() {
-      if (type != null) {
-        metrics.recordLatency(type, environment.getMonotonicNanos() - startNanos);
-      }
     }
   }
 }

@@ -2,7 +2,7 @@ package io.phasegate.client.queue;
 
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
-import io.phasegate.client.table.RowCommitter;
+import io.phasegate.client.operation.RetryPolicy;
 import io.phasegate.client.table.RowMutation;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
@@ -32,8 +32,8 @@ final class Step<R> {
   private final int shard;
   private final @Nullable Format<R> resultFormat;
   private final StepLocks locks;
+  private final RetryPolicy retryPolicy;
   private int conflictCount;
-  private int backoffCount;
 
   Step(
       QueueClient client,
@@ -50,6 +50,7 @@ final class Step<R> {
             .findCommittedShard(name)
             .orElseGet(() -> client.getStores().getTable().getShard(key));
     this.resultFormat = resultFormat;
+    this.retryPolicy = new RetryPolicy(runner.getEnvironment());
     this.locks = new StepLocks(client.getRowLocks());
   }
 
@@ -177,7 +178,7 @@ final class Step<R> {
   }
 
   private CompletableFuture<Void> waitAfterConflict(RowMutation mutation, long commitStartNanos) {
-    if (++conflictCount == RowCommitter.MAX_CONFLICT_COUNT) {
+    if (++conflictCount == RetryPolicy.MAX_CONFLICT_COUNT) {
       throw new PhasegateException(
           ErrorCode.OVERLOADED,
           "step=%s of messageId=%s lost key=%s to concurrent writes conflictCount=%d times"
@@ -186,10 +187,10 @@ final class Step<R> {
     }
     return locks.lockAfterConflict(mutation)
         ? CompletableFuture.allOf()
-        : client
-            .getCommitter()
-            .startConflictBackoff(
-                runner.getEnvironment().getMonotonicNanos() - commitStartNanos, backoffCount++);
+        : Futures.createDelay(
+            runner.getEnvironment(),
+            retryPolicy.recordConflict(
+                mutation.getKey(), runner.getEnvironment().getMonotonicNanos() - commitStartNanos));
   }
 
   private List<Integer> getResultVersions() {

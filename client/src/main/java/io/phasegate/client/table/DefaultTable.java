@@ -158,9 +158,7 @@ public final class DefaultTable<T> extends Table<T> {
       return writeRow(
           new RowMutation(format, key, new RowAction.Write(encoder, combiner.equals(updates))));
     }
-    return committer.runForegroundWrite(
-        Destination.forKey(OperationType.TABLE_WRITE, format, key, store.getShardCount()),
-        deadline -> combiner.submitUpdate(key, encoder, deadline));
+    return combiner.submitUpdate(key, encoder);
   }
 
   @Override

@@ -2,15 +2,16 @@ package io.phasegate.client.table;
 
 import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.operation.BlockingCalls;
-import io.phasegate.client.operation.Deadline;
 import io.phasegate.client.operation.Destination;
+import io.phasegate.client.operation.Operation;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.client.operation.OperationType;
+import io.phasegate.client.operation.PendingResult;
+import io.phasegate.client.operation.RetryPolicy;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
-import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.RowReader;
 import io.phasegate.core.store.SqlSession;
@@ -20,30 +21,21 @@ import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.RowWrite;
-import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The one path by which tables and message handlers write rows. Thread-safe. */
 public final class RowCommitter {
-  /** The lost exchanges after which a write fails with OVERLOADED. */
-  public static final int MAX_CONFLICT_COUNT = 1000;
-
-  private static final int MIN_BACKOFF_CONFLICT_COUNT = 32;
-  private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
-
   private final OperationRunner runner;
-  private final Environment environment;
   private final TableStore table;
   private final CacheInvalidator invalidator;
 
   public RowCommitter(OperationRunner runner, TableStore table, CacheInvalidator invalidator) {
     this.runner = runner;
-    this.environment = runner.getEnvironment();
     this.table = table;
     this.invalidator = invalidator;
   }
@@ -62,11 +54,8 @@ public final class RowCommitter {
       BiConsumer<Attempt, CommitRequest.Builder> extension) {
     return runner.enforceDeadline(
         new Destination(OperationType.HANDLER_STEP, /* format= */ "", shard),
-        deadline ->
-            new Commit(
-                    shard,
-                    mutations,
-                    extension.andThen((attempt, request) -> deadline.recordSend()))
+        beforeSend ->
+            new Commit(shard, mutations, extension.andThen((attempt, request) -> beforeSend.run()))
                 .start()
                 .thenApply(Exchange::response));
   }
@@ -120,7 +109,8 @@ public final class RowCommitter {
                         () -> commit.createRequest(attempt, reader, Runnable::run));
                 return new Exchange(request, session.writeRows(request));
               });
-    } while (commit.isRetryableConflict(exchange) && ++commit.conflictCount < MAX_CONFLICT_COUNT);
+    } while (commit.isRetryableConflict(exchange)
+        && ++commit.conflictCount < RetryPolicy.MAX_CONFLICT_COUNT);
     return exchange;
   }
 
@@ -138,41 +128,22 @@ public final class RowCommitter {
           new WriteResult.Refused(ErrorCode.INVALID_ARGUMENT, "mutations is empty"));
     }
     RowMutation first = mutations.get(0);
-    return runForegroundWrite(
-        Destination.forKey(
-            OperationType.TABLE_WRITE, first.getFormat(), first.getKey(), table.getShardCount()),
-        deadline -> commitRows(mutations, deadline::recordSend));
+    PendingResult<WriteResult> result = openWrite(first.getFormat(), first.getKey());
+    if (!result.getFuture().isDone()) {
+      commitRows(mutations, result::recordSend).thenAccept(result::complete);
+    }
+    return result.getFuture();
   }
 
-  /** Runs {@code write} with a deadline, and records its latency. The future never fails. */
-  CompletableFuture<WriteResult> runForegroundWrite(
-      Destination destination, Function<Deadline, CompletableFuture<WriteResult>> write) {
-    return runner
-        .getMetrics()
-        .measureLatency(OperationType.TABLE_WRITE, () -> runner.enforceDeadline(destination, write))
-        .exceptionally(WriteResult::fromError);
-  }
-
-  /**
-   * Completes after a random backoff. A key admits one winner per exchange, so the backoff is
-   * measured in exchanges. After one immediate retry it shrinks, so that the writer that has waited
-   * longest is the most likely to win. Later it grows, which bounds the load of very many writers.
-   */
-  public CompletableFuture<Void> startConflictBackoff(long exchangeNanos, int conflictCount) {
-    int exchangeCount =
-        conflictCount == 0
-            ? 0
-            : Math.max(
-                MIN_BACKOFF_CONFLICT_COUNT / conflictCount,
-                conflictCount - MIN_BACKOFF_CONFLICT_COUNT);
-    long boundNanos = Math.min(MAX_BACKOFF_NANOS, exchangeNanos * exchangeCount);
-    return Futures.createDelay(
-        environment, Duration.ofNanos(Math.floorMod(environment.nextRandomLong(), boundNanos + 1)));
+  /** Starts the deadline and the latency of a foreground write. Its future never fails. */
+  PendingResult<WriteResult> openWrite(Format<?> format, String key) {
+    return runner.openResult(
+        Destination.forKey(OperationType.TABLE_WRITE, format, key, table.getShardCount()),
+        WriteResult::fromError);
   }
 
   /** {@code beforeSend} precedes each commit request, and refuses the write by throwing. */
   CompletableFuture<WriteResult> commitRows(List<RowMutation> mutations, Runnable beforeSend) {
-
     return new Commit(
             table.getShard(mutations.get(0).getKey()),
             mutations,
@@ -183,8 +154,7 @@ public final class RowCommitter {
                 error == null ? exchange.toResult() : WriteResult.fromError(error));
   }
 
-  private final class Commit {
-    private final CompletableFuture<Exchange> decided = new CompletableFuture<>();
+  private final class Commit implements Operation<Exchange> {
     private final int shard;
     private final List<RowMutation> mutations;
     private final BiConsumer<Attempt, CommitRequest.Builder> extension;
@@ -205,36 +175,30 @@ public final class RowCommitter {
     }
 
     private CompletableFuture<Exchange> commitAndInvalidate() {
-      runExchange();
-      return decided.thenCompose(
-          exchange ->
-              invalidator
-                  .invalidateCommit(exchange.request(), exchange.response())
-                  .thenCompose(
-                      unused ->
-                          invalidator.invalidateChangedRows(
-                              runner.getState(), shard, exchange.response().getChangedRows()))
-                  .thenApply(unused -> exchange));
+      return runner
+          .run(this)
+          .thenCompose(
+              exchange ->
+                  invalidator
+                      .invalidateCommit(exchange.request(), exchange.response())
+                      .thenCompose(
+                          unused ->
+                              invalidator.invalidateChangedRows(
+                                  runner.getState(), shard, exchange.response().getChangedRows()))
+                      .thenApply(unused -> exchange));
     }
 
-    private void runExchange() {
-      long startNanos = environment.getMonotonicNanos();
-      runner
-          .run(
-              attempt ->
-                  createRequest(attempt, table, runner.getApplicationExecutor())
-                      .thenCompose(this::sendRequest))
-          .whenComplete(
-              (exchange, error) -> {
-                if (error != null) {
-                  decided.completeExceptionally(error);
-                } else if (isRetryableConflict(exchange)) {
-                  conflictIndex = exchange.response().getConflictIndex();
-                  retryExchange(environment.getMonotonicNanos() - startNanos);
-                } else {
-                  decided.complete(exchange);
-                }
-              });
+    @Override
+    public CompletableFuture<Exchange> startAttempt(Attempt attempt) {
+      return createRequest(attempt, table, runner.getApplicationExecutor())
+          .thenCompose(this::sendRequest);
+    }
+
+    @Override
+    public Optional<String> findConflictingKey(Exchange exchange) {
+      return isRetryableConflict(exchange)
+          ? Optional.of(mutations.get(conflictIndex).getKey())
+          : Optional.empty();
     }
 
     private CompletableFuture<CommitRequest> createRequest(
@@ -290,7 +254,16 @@ public final class RowCommitter {
     }
 
     private CompletableFuture<Exchange> sendRequest(CommitRequest request) {
-      return table.commit(request).thenApply(response -> new Exchange(request, response));
+      return table
+          .commit(request)
+          .thenApply(
+              response -> {
+                if (response.getOutcome() == CommitResponse.Outcome.CONFLICT) {
+                  conflictCount++;
+                  conflictIndex = response.getConflictIndex();
+                }
+                return new Exchange(request, response);
+              });
     }
 
     /** Returns whether the failed condition may be one that {@link RowEncoder} added. */
@@ -299,19 +272,6 @@ public final class RowCommitter {
       return exchange.response().getOutcome() == CommitResponse.Outcome.CONFLICT
           && (mutations.get(index).getExpectedRevision().isEmpty()
               || exchange.request().getWrites(index).getReplaceableVersionsCount() > 0);
-    }
-
-    private void retryExchange(long exchangeNanos) {
-      if (++conflictCount < MAX_CONFLICT_COUNT) {
-        startConflictBackoff(exchangeNanos, conflictCount - 1)
-            .thenRunAsync(this::runExchange, runner.getApplicationExecutor());
-      } else {
-        decided.completeExceptionally(
-            new PhasegateException(
-                ErrorCode.OVERLOADED,
-                "the commit of key=%s lost to concurrent writes conflictCount=%d times"
-                    .formatted(mutations.get(0).getKey(), conflictCount)));
-      }
     }
   }
 

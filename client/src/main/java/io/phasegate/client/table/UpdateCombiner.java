@@ -1,6 +1,6 @@
 package io.phasegate.client.table;
 
-import io.phasegate.client.operation.Deadline;
+import io.phasegate.client.operation.PendingResult;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
@@ -44,26 +44,28 @@ final class UpdateCombiner {
     this.format = format;
   }
 
-  CompletableFuture<WriteResult> submitUpdate(
-      String key, RowAction.Encoder encoder, Deadline deadline) {
+  CompletableFuture<WriteResult> submitUpdate(String key, RowAction.Encoder encoder) {
+    Update update = new Update(encoder, committer.openWrite(format, key));
+    if (!update.result.getFuture().isDone() && !startOrAppend(key, update)) {
+      update.result.complete(
+          new WriteResult.Refused(
+              ErrorCode.OVERLOADED,
+              "key=" + key + " has waitingUpdateCount=" + MAX_WAITING_UPDATE_COUNT));
+    }
+    return update.result.getFuture();
+  }
 
-    Update update = new Update(encoder, deadline);
+  /** Returns false if the queue of {@code key} is full. */
+  private boolean startOrAppend(String key, Update update) {
     synchronized (this) {
       Queue<Update> waiting = waitingUpdates.get(key);
       if (waiting != null) {
-        if (waiting.size() >= MAX_WAITING_UPDATE_COUNT) {
-          return CompletableFuture.completedFuture(
-              new WriteResult.Refused(
-                  ErrorCode.OVERLOADED,
-                  "key=" + key + " has waitingUpdateCount=" + waiting.size()));
-        }
-        waiting.add(update);
-        return update.result;
+        return waiting.size() < MAX_WAITING_UPDATE_COUNT && waiting.add(update);
       }
       waitingUpdates.put(key, new ArrayDeque<>(0));
     }
     new Batch(key, update).start();
-    return update.result;
+    return true;
   }
 
   private synchronized @Nullable Update pollUpdate(String key) {
@@ -115,7 +117,7 @@ final class UpdateCombiner {
       for (Update update : updates) {
         try {
           update.refusal = null;
-          update.deadline.recordSend();
+          update.result.recordSend();
           updated = update.encoder.encodeRow(state, updated == null ? previous : updated, monitor);
           lastApplied = update;
         } catch (PhasegateException refusal) {
@@ -157,13 +159,12 @@ final class UpdateCombiner {
 
   private static final class Update {
     final RowAction.Encoder encoder;
-    final Deadline deadline;
-    final CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    final PendingResult<WriteResult> result;
     @Nullable PhasegateException refusal;
 
-    Update(RowAction.Encoder encoder, Deadline deadline) {
+    Update(RowAction.Encoder encoder, PendingResult<WriteResult> result) {
       this.encoder = encoder;
-      this.deadline = deadline;
+      this.result = result;
     }
   }
 }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -150,6 +151,32 @@ class OperationRunnerTest {
 
     assertThat(simulation.awaitResult(result))
         .isEqualTo(new WriteResult.Unknown(ErrorCode.OVERLOADED, "shed"));
+  }
+
+  @Test
+  void repeatsConflictWithoutHoldingEpochUntilConflictLimit() {
+    List<Long> attemptedEpochs = new ArrayList<>();
+
+    CompletableFuture<String> result =
+        runner.run(
+            new Operation<>() {
+              @Override
+              public CompletableFuture<String> startAttempt(Attempt attempt) {
+                attemptedEpochs.add(attempt.header().getEpoch());
+                return CompletableFuture.completedFuture("hot");
+              }
+
+              @Override
+              public Optional<String> findConflictingKey(String key) {
+                return Optional.of(key);
+              }
+            });
+
+    assertThat(epochs.adoptState(createState(1))).isCompleted();
+    assertThatThrownBy(() -> simulation.awaitResult(result))
+        .hasMessageStartingWith("OVERLOADED: the commit of key=hot");
+    assertThat(attemptedEpochs).hasSize(RetryPolicy.MAX_CONFLICT_COUNT).startsWith(0L, 1L);
+    assertThat(runner.closeAsync()).isCompleted();
   }
 
   @Test

@@ -127,9 +127,7 @@ class SafeguardTest {
             "retry after a stale epoch",
             Property.P8,
             new MethodPatch(
-                "client.operation.OperationRunner$Execution",
-                "handleFailure",
-                "attemptCount = 1000000;")));
+                "client.operation.RetryPolicy", "recordFenceRefusal", "return false;")));
   }
 
   @ParameterizedTest(name = "{0}")
