@@ -24,6 +24,7 @@ public final class LeaderClient {
   private static final long MAX_BACKOFF_MILLIS = 50;
   private static final long BULK_BACKOFF_MILLIS = 500;
   private static final int MAX_OVERLOADED_ATTEMPTS = 4;
+  private static final Duration MIN_CONCLUSIVE_ATTEMPT = Duration.ofSeconds(1);
 
   private final Environment environment;
   private final LeaderLocator locator;
@@ -81,6 +82,7 @@ public final class LeaderClient {
     private int failureCount;
     private int overloadedCount;
     private boolean outcomeUnknown;
+    private @Nullable PhasegateException previousFailure;
 
     Call(
         RpcMethod<Q, R> method,
@@ -171,10 +173,21 @@ public final class LeaderClient {
           || overloadedCount >= getMaxOverloadedAttempts()
           || deadlineNanos - environment.getMonotonicNanos() <= backoff.toNanos()) {
         monitor.removeCall(this);
-        result.completeExceptionally(outcomeUnknown ? failure.withUnknownOutcome() : failure);
+        PhasegateException cause = selectCause(failure);
+        result.completeExceptionally(outcomeUnknown ? cause.withUnknownOutcome() : cause);
       } else {
+        previousFailure = failure;
         environment.schedule(backoff, this::resendRequest);
       }
+    }
+
+    /** The timeout of an attempt that began just before the deadline would hide the real cause. */
+    private synchronized PhasegateException selectCause(PhasegateException lastFailure) {
+      return previousFailure != null
+              && lastFailure.getCode() == ErrorCode.TIMEOUT
+              && deadlineNanos - attemptNanos < MIN_CONCLUSIVE_ATTEMPT.toNanos()
+          ? previousFailure
+          : lastFailure;
     }
 
     /** Retries of application requests would multiply the load on a node that is refusing it. */
