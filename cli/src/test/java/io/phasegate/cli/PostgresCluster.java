@@ -1,7 +1,10 @@
 package io.phasegate.cli;
 
 import io.phasegate.client.Phasegate;
+import io.phasegate.core.format.SqlTable;
 import io.phasegate.harness.servers.PostgresServer;
+import io.phasegate.node.http.AdminJson;
+import io.phasegate.protocol.ServiceBuild;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** A coordinator in this JVM, with its table and queue on PostgreSQL and a built-in cache. */
 final class PostgresCluster implements AutoCloseable {
@@ -61,6 +65,23 @@ final class PostgresCluster implements AutoCloseable {
                 "format: %1$s\ntable: %1$s\nkeyColumns: [id]\nbaselineVersion: 1\n%2$s"
                     .formatted(format, columnSettings)));
     nodes.runSuccessfully("enforce " + format);
+  }
+
+  Path writeManifest(SqlTable table) throws IOException {
+    ServiceBuild build =
+        ServiceBuild.newBuilder()
+            .setService("shop")
+            .setBuild("v" + table.getVersion())
+            .addCapabilities(table.getCapability())
+            .build();
+    return Files.writeString(directory.resolve("build.json"), AdminJson.toJson(build).toString());
+  }
+
+  /** Connects a build whose DataSource opens a new connection for each call. */
+  Phasegate connectSqlBuild(SqlTable table) {
+    PGSimpleDataSource dataSource = new PGSimpleDataSource();
+    dataSource.setUrl(server.getUri());
+    return createBuilder("v" + table.getVersion()).sqlTable(table).dataSource(dataSource).connect();
   }
 
   Path writeFile(String text) throws IOException {

@@ -6,13 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import io.phasegate.client.Phasegate;
 import io.phasegate.core.format.SqlTable;
-import io.phasegate.node.http.AdminJson;
-import io.phasegate.protocol.ServiceBuild;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -82,6 +79,7 @@ class SqlTableChangeTest {
         INSERT INTO products (title, price) SELECT 'acme 0', 0 FROM generate_series(1, %d)
         """
             .formatted(ROW_COUNT));
+    cluster.nodes.runSuccessfully("enforce products");
   }
 
   @Test
@@ -92,14 +90,14 @@ class SqlTableChangeTest {
       assertThatThrownBy(() -> new Build(RENAMED))
           .hasMessageContaining("NOT_ADMITTED")
           .hasMessageContaining("phasegate apply");
-      cluster.nodes.runSuccessfully("record-build " + writeManifest(RENAMED));
+      cluster.nodes.runSuccessfully("record-build " + cluster.writeManifest(RENAMED));
       cluster.nodes.runSuccessfully("start products --hold before-backfill --contract-after 0s");
       cluster.nodes.runSuccessfully("throttle products --rate 2000");
       cluster.nodes.runSuccessfully("promote products --hold before-backfill");
       waitForStatus("converting rows, [1-9]");
       cluster
           .nodes
-          .runCommand("can-deploy " + writeManifest(RENAMED))
+          .runCommand("can-deploy " + cluster.writeManifest(RENAMED))
           .expectExitCode(ExitCode.REFUSED);
       cluster.nodes.stopNode(waitForStatus("coordinator-\\d"));
       cluster.nodes.runSuccessfully("throttle products --unlimited");
@@ -144,10 +142,10 @@ class SqlTableChangeTest {
     SqlTable partial =
         ORIGINAL.addVersion(2, columns -> columns.addColumn("code", "integer", "title::integer"));
     try (Build original = new Build(ORIGINAL)) {
-      assertThat(runRefused("apply " + writeManifest(partial)))
+      assertThat(runRefused("apply " + cluster.writeManifest(partial)))
           .contains("invalid input syntax for type integer");
       applyBuild(RENAMED);
-      assertThat(runRefused("apply " + writeManifest(partial)))
+      assertThat(runRefused("apply " + cluster.writeManifest(partial)))
           .contains("differ from those that were applied");
       assertThat(runRefused("rollback products")).contains("uses version=2 of table=products");
 
@@ -178,7 +176,7 @@ class SqlTableChangeTest {
             "the contract waits while view titles depends on column=title",
             "ADD \"cents\" bigint");
 
-    cluster.nodes.runSuccessfully("apply --revert-window 0s " + writeManifest(RENAMED));
+    cluster.nodes.runSuccessfully("apply --revert-window 0s " + cluster.writeManifest(RENAMED));
     waitForStatus("view titles depends on column=title");
     cluster.nodes.runSuccessfully("apply --revert-window 0s --service shop " + jar);
     cluster.executeSql("DROP VIEW titles");
@@ -189,9 +187,52 @@ class SqlTableChangeTest {
   void refusesChangeWhileRunningBuildDoesNotDeclareTable() throws Exception {
     startCluster(1);
     try (Phasegate unused = cluster.createBuilder("0").connect()) {
-      assertThat(runRefused("apply " + writeManifest(RENAMED)))
+      assertThat(runRefused("apply " + cluster.writeManifest(RENAMED)))
           .contains("build=0 does not declare table=products");
     }
+  }
+
+  @Test
+  void refusesChangeUntilTableIsEnforced() throws Exception {
+    startCluster(1);
+    cluster.executeSql("DROP TRIGGER phasegate_fence ON products");
+    assertThat(runRefused("apply " + cluster.writeManifest(RENAMED)))
+        .contains("phasegate enforce products");
+    cluster.nodes.runSuccessfully("enforce products");
+    applyBuild(RENAMED);
+  }
+
+  @Test
+  void widensColumnOfStatementThatServerHasPrepared() throws Exception {
+    startCluster(1);
+    Path manifest =
+        cluster.writeManifest(
+            ORIGINAL.addVersion(2, columns -> columns.widenColumn("price", "numeric(14,2)")));
+    try (Phasegate client = cluster.connectSqlBuild(ORIGINAL);
+        Connection connection = client.getDataSource().getConnection()) {
+      connection.setAutoCommit(false);
+      assertThat(readPricePrecision(connection)).isEqualTo(10);
+      CompletableFuture<String> application =
+          CompletableFuture.supplyAsync(() -> cluster.nodes.runSuccessfully("apply " + manifest));
+      while (!application.isDone()) {
+        readPricePrecision(connection);
+      }
+      application.join();
+      assertThat(readPricePrecision(connection)).isEqualTo(14);
+    }
+  }
+
+  /** Repeats one query more often than the driver needs to prepare it on the server. */
+  private static int readPricePrecision(Connection connection) throws SQLException {
+    int precision = 0;
+    for (int count = 0; count < 10; count++) {
+      try (PreparedStatement query =
+          connection.prepareStatement("SELECT price FROM products WHERE id = 1")) {
+        precision = query.executeQuery().getMetaData().getPrecision(1);
+      }
+      connection.commit();
+    }
+    return precision;
   }
 
   @Test
@@ -214,18 +255,8 @@ class SqlTableChangeTest {
         .containsExactly("t");
   }
 
-  private Path writeManifest(SqlTable table) throws IOException {
-    ServiceBuild build =
-        ServiceBuild.newBuilder()
-            .setService("shop")
-            .setBuild("v" + table.getVersion())
-            .addCapabilities(table.getCapability())
-            .build();
-    return Files.writeString(directory.resolve("build.json"), AdminJson.toJson(build).toString());
-  }
-
   private void applyBuild(SqlTable table) throws IOException {
-    cluster.nodes.runSuccessfully("apply " + writeManifest(table));
+    cluster.nodes.runSuccessfully("apply " + cluster.writeManifest(table));
   }
 
   private String runRefused(String commandLine) {
@@ -263,7 +294,7 @@ class SqlTableChangeTest {
     private volatile boolean closed;
 
     Build(SqlTable table) {
-      client = cluster.createBuilder("v" + table.getVersion()).sqlTable(table).connect();
+      client = cluster.connectSqlBuild(table);
       traffic =
           CompletableFuture.runAsync(
               () -> runTransactions(table.getVersion()), task -> new Thread(task).start());
@@ -272,7 +303,7 @@ class SqlTableChangeTest {
     private void runTransactions(int version) {
       Statements statements = STATEMENTS.get(version - 1);
       Random random = new Random(version);
-      try (Connection connection = DriverManager.getConnection(cluster.server.getUri());
+      try (Connection connection = client.getDataSource().getConnection();
           PreparedStatement select =
               connection.prepareStatement(
                   "SELECT " + statements.select() + " FROM products WHERE id IN (?, ?)");
@@ -280,11 +311,7 @@ class SqlTableChangeTest {
               connection.prepareStatement(
                   "UPDATE products SET " + statements.update() + " WHERE id = ?");
           PreparedStatement insert =
-              connection.prepareStatement(
-                  "/*phasegate products="
-                      + version
-                      + " */INSERT INTO products "
-                      + statements.insert())) {
+              connection.prepareStatement("INSERT INTO products " + statements.insert())) {
         connection.setAutoCommit(false);
         while (!closed) {
           int id = 1 + random.nextInt(random.nextBoolean() ? 3 : ROW_COUNT);

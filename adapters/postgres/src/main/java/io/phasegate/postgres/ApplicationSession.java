@@ -2,6 +2,7 @@ package io.phasegate.postgres;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.SqlSession;
+import io.phasegate.core.store.SqlTableRules;
 import io.phasegate.postgres.Database.Work;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.ChangedRows;
@@ -47,6 +48,7 @@ final class ApplicationSession implements SqlSession {
   private final Connection connection;
   private final BaseConnection driverConnection;
   private final SortedMap<String, Integer> versions;
+  private String columnTypesLabel = "";
 
   ApplicationSession(
       PostgresTable table, Connection connection, SortedMap<String, Integer> versions)
@@ -68,7 +70,7 @@ final class ApplicationSession implements SqlSession {
 
   @Override
   public TaggedSql tagStatements(String sql, @Nullable RequestHeader header) throws SQLException {
-    StringBuilder comment = new StringBuilder("/*phasegate ");
+    StringBuilder comment = new StringBuilder("/*phasegate ").append(columnTypesLabel);
     versions.forEach(
         (format, version) -> comment.append(format).append('=').append(version).append(' '));
     if (header != null) {
@@ -81,6 +83,15 @@ final class ApplicationSession implements SqlSession {
     }
     return StatementTagger.tagStatements(
         sql, comment.append("*/").toString(), driverConnection.getStandardConformingStrings());
+  }
+
+  @Override
+  public boolean adoptColumnTypes(FleetState state) {
+    boolean pending = SqlTableRules.hasPendingWidening(state);
+    if (state.getWideningEpoch() > 0) {
+      columnTypesLabel = pending ? "widening " : "widened:" + state.getWideningEpoch() + " ";
+    }
+    return !pending;
   }
 
   @Override

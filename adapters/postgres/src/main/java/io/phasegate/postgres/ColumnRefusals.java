@@ -1,6 +1,8 @@
 package io.phasegate.postgres;
 
+import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ColumnChange;
+import io.phasegate.protocol.ErrorCode;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,6 +38,23 @@ final class ColumnRefusals {
       refusals.addAll(pipeline.commitTextQuery(createWidenedColumnQuery(table, column)));
     }
     return refusals;
+  }
+
+  /**
+   * Throws FAILED_PRECONDITION if the table can have writers that name no version and that no fence
+   * stops.
+   */
+  static void checkEnforced(Pipeline pipeline, String format) throws SQLException {
+    if (pipeline
+        .commitTextQuery(
+            Sql.of(
+                "SELECT tgname FROM pg_trigger WHERE tgrelid = $1 AND tgname = 'phasegate_fence' AND tgenabled = 'A'",
+                TableName.ofSqlTable(format).getTableId()))
+        .isEmpty()) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "the table is not enforced; run `phasegate enforce " + format + "` first");
+    }
   }
 
   private static Sql createTableQuery(TableName table, ColumnChange change) {

@@ -8,8 +8,11 @@ import java.util.Optional;
 
 /** What makes the stored changes of a SQL table match its state in the fence. Does no I/O. */
 sealed interface ColumnStep {
-  /** Plans and stores a change that the database does not know. */
-  record Start(ColumnChange change) implements ColumnStep {}
+  /**
+   * Plans and stores a change that the database does not know. It is {@code live} only after a
+   * restore.
+   */
+  record Start(ColumnChange change, boolean live) implements ColumnStep {}
 
   /** Works on the stage of an unfinished change. */
   record Advance(StoredColumnChange change) implements ColumnStep {}
@@ -48,7 +51,8 @@ sealed interface ColumnStep {
     return state.getColumnChangesList().stream()
         .filter(change -> change.getVersion() > storedVersion && change.getVersion() <= maxVersion)
         .findFirst()
-        .map(Start::new);
+        .map(
+            change -> new Start(change, state.getLiveVersionsList().contains(change.getVersion())));
   }
 
   /** Returns the changes of {@code state} whose columns are ready. */

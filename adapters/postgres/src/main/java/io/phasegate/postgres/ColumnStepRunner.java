@@ -40,7 +40,7 @@ record ColumnStepRunner(
 
   Result runStep(ColumnStep step) throws SQLException {
     if (step instanceof ColumnStep.Start start) {
-      return startChange(start.change());
+      return startChange(start);
     } else if (step instanceof ColumnStep.Advance advance) {
       return advanceChange(advance.change());
     } else if (step instanceof ColumnStep.Contract contract) {
@@ -49,7 +49,8 @@ record ColumnStepRunner(
     return undoChange(((ColumnStep.Undo) step).change());
   }
 
-  private Result startChange(ColumnChange change) throws SQLException {
+  private Result startChange(ColumnStep.Start start) throws SQLException {
+    ColumnChange change = start.change();
     List<ColumnPlan> earlierPlans =
         stored.stream()
             .filter(StoredColumnChange::hasColumns)
@@ -57,6 +58,9 @@ record ColumnStepRunner(
             .toList();
     ColumnPlan plan =
         ColumnPlanner.planChanges(connection, getTable(), earlierPlans, List.of(change)).get(0);
+    if (!start.live()) {
+      ColumnRefusals.checkEnforced(pipeline, request.getFormat());
+    }
     addUnchangedCondition();
     return commitStage(
         new StoredColumnChange(

@@ -1,5 +1,7 @@
 package io.phasegate.postgres;
 
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -9,6 +11,7 @@ import org.postgresql.PGConnection;
 
 /** Builds indexes concurrently, and replaces the invalid one that an interrupted build leaves. */
 record IndexBuilder(Connection connection, Pipeline pipeline) {
+  private static final String DUPLICATE_RELATION = "42P07";
 
   /** Returns those of {@code indexes} that are absent or invalid. */
   List<ColumnDdl.LeafObject> listUnbuiltIndexes(List<ColumnDdl.LeafObject> indexes)
@@ -23,6 +26,20 @@ record IndexBuilder(Connection connection, Pipeline pipeline) {
   }
 
   void buildIndex(ColumnDdl.LeafObject index) throws SQLException {
+    try {
+      replaceIndex(index);
+    } catch (SQLException e) {
+      // A build releases its lock just before the commit that makes the index valid.
+      if (DUPLICATE_RELATION.equals(e.getSQLState())
+          || SqlErrors.getMessage(e).startsWith("tuple concurrently")) {
+        throw new PhasegateException(
+            ErrorCode.UNAVAILABLE, "another process has built index=" + index.getName());
+      }
+      throw e;
+    }
+  }
+
+  private void replaceIndex(ColumnDdl.LeafObject index) throws SQLException {
     dropInvalidIndex(index);
     try {
       executeWithoutTimeouts(ColumnDdl.formatIndexBuild(index));

@@ -37,10 +37,14 @@ abstract class SqlTableFixture {
     return POSTGRES.database.executeSql(sql);
   }
 
-  /** The role's name is that of the schema phasegate, which would otherwise receive new objects. */
+  /**
+   * The role's name is that of the schema phasegate, which would otherwise receive new objects. The
+   * epoch lets the SQL of a test pass the fence.
+   */
   @BeforeEach
-  final void setSearchPath() throws SQLException {
-    executeSql("ALTER ROLE phasegate SET search_path = public");
+  final void setRoleDefaults() throws SQLException {
+    executeSql(
+        "ALTER ROLE phasegate SET search_path = public; ALTER ROLE phasegate SET phasegate.epoch = 999");
   }
 
   /** Runs one statement as a build of {@code version} would. */
@@ -52,7 +56,7 @@ abstract class SqlTableFixture {
     return "/*phasegate other_items=7 items=" + version + " */" + sql;
   }
 
-  final void startChange(UnaryOperator<ColumnChanges> declaration) {
+  final void startChange(UnaryOperator<ColumnChanges> declaration) throws SQLException {
     declared = declared.addVersion(declared.getVersion() + 1, declaration);
     state.addColumnChanges(
         declared
@@ -62,6 +66,7 @@ abstract class SqlTableFixture {
             .toBuilder()
             .setStartEpoch(epoch + 1));
     raiseFence();
+    executeSql("SELECT phasegate.enforce_sql_table('items')");
   }
 
   /** Makes a further version live. */
@@ -135,11 +140,12 @@ abstract class SqlTableFixture {
           FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
           WHERE attrelid = 'items'::regclass AND attnum > 0 AND NOT attisdropped
         UNION ALL SELECT conname || ' ' || pg_get_constraintdef(oid, true)
-          FROM pg_constraint WHERE conrelid = 'items'::regclass AND contype <> 'n'
+          FROM pg_constraint WHERE conrelid = 'items'::regclass AND contype NOT IN ('n', 't')
         UNION ALL SELECT pg_get_indexdef(indexrelid, 0, true) || CASE WHEN indisvalid THEN '' ELSE ' INVALID' END
           FROM pg_index WHERE indrelid = 'items'::regclass
             AND indexrelid NOT IN (SELECT conindid FROM pg_constraint)
         UNION ALL SELECT 'trigger ' || tgname FROM pg_trigger WHERE tgrelid = 'items'::regclass AND NOT tgisinternal
+          AND tgname !~ '^phasegate_'
         ORDER BY 1
         """);
   }

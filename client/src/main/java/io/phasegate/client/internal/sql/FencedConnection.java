@@ -43,8 +43,12 @@ final class FencedConnection extends JdbcProxy<Connection> {
 
   /** Returns the header of the current epoch, or throws if the build is not admitted. */
   RequestHeader getAdmittedHeader() throws SQLException {
+    return getAdmittedAttempt().header();
+  }
+
+  private Attempt getAdmittedAttempt() throws SQLException {
     try {
-      return runner.runBlocking(Attempt::header);
+      return runner.runBlocking(attempt -> attempt);
     } catch (PhasegateException e) {
       throw SqlTransaction.createRefusal(e);
     }
@@ -83,7 +87,9 @@ final class FencedConnection extends JdbcProxy<Connection> {
   }
 
   private Statement createStatement(Method method, Object[] arguments) throws SQLException {
-    RequestHeader header = getAdmittedHeader();
+    Attempt admitted = getAdmittedAttempt();
+    RequestHeader header = admitted.header();
+    boolean hasStableTypes = session.adoptColumnTypes(admitted.state());
     Set<SqlSession.Property> properties = Set.of();
     RequestHeader commentHeader = delegate.getAutoCommit() ? header : null;
     if (arguments.length > 0 && arguments[0] instanceof String sql) {
@@ -93,7 +99,8 @@ final class FencedConnection extends JdbcProxy<Connection> {
     }
     Statement statement = (Statement) requireNonNull(callDelegate(method, arguments));
     // For RETURN_GENERATED_KEYS, the driver appends RETURNING *.
-    if (properties.contains(SqlSession.Property.SELECTS_ALL_COLUMNS)
+    if (!hasStableTypes
+        || properties.contains(SqlSession.Property.SELECTS_ALL_COLUMNS)
         || (arguments.length == 2
             && Objects.equals(arguments[1], Statement.RETURN_GENERATED_KEYS))) {
       session.disableServerPreparation(statement);

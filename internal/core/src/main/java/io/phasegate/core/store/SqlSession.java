@@ -56,6 +56,13 @@ public interface SqlSession {
    */
   TaggedSql tagStatements(String sql, @Nullable RequestHeader header) throws SQLException;
 
+  /**
+   * Makes later comments depend on the column types of {@code state}. A widening makes each
+   * statement fail that the server prepared before it, so the driver must not find such a statement
+   * by its text. Returns false while a type can change, when no statement may be prepared.
+   */
+  boolean adoptColumnTypes(FleetState state);
+
   /** Stops the server from keeping the result type of {@code statement}. */
   void disableServerPreparation(Statement statement) throws SQLException;
 

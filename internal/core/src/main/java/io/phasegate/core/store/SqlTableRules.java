@@ -47,6 +47,19 @@ public final class SqlTableRules {
     return state.getFormatsOrDefault(format, FormatState.getDefaultInstance()).getSqlTable();
   }
 
+  /** Returns whether the type of a column can change at any moment. */
+  public static boolean hasPendingWidening(FleetState state) {
+    return state.getWideningEpoch() > 0
+        && state.getFormatsMap().values().stream()
+            .anyMatch(
+                format ->
+                    format.getColumnChangesList().stream()
+                        .anyMatch(
+                            change ->
+                                change.getVersion() > format.getWriteVersion()
+                                    && change.getWidenedColumnsCount() > 0));
+  }
+
   /** Returns the version whose columns the build's SQL names. */
   public static int getUsedVersion(FormatCapability capability) {
     return capability.getVersions(capability.getVersionsCount() - 1).getVersion();

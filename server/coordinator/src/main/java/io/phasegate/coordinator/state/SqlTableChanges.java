@@ -154,7 +154,13 @@ public record SqlTableChanges(Steps steps, MemberRegistry members, ChangeRegistr
             .addAllColumnChanges(attempts)
             .build();
     steps.commitState(
-        steps.getCommittedState().toBuilder().putFormats(table, format),
+        steps.getCommittedState().toBuilder()
+            .putFormats(table, format)
+            .setWideningEpoch(
+                attempts.stream()
+                    .filter(attempt -> attempt.getWidenedColumnsCount() > 0)
+                    .mapToLong(ColumnChange::getStartEpoch)
+                    .reduce(steps.getCommittedState().getWideningEpoch(), Math::max)),
         List.of(Operation.newBuilder().setKind(Operation.Kind.REGISTER).build()));
   }
 }
