@@ -27,12 +27,14 @@
     <module>adapters/postgres</module>
     <module>adapters/redis</module>
     <module>server/node</module>
+    <module>adapters/spring-boot</module>
     <module>testkit</module>
     <module>testing/simulator/cluster</module>
     <module>testing/harness/servers</module>
     <module>testing/harness/workload</module>
     <module>testing/harness/checker</module>
     <module>examples/marketplace</module>
+    <module>examples/spring-shop</module>
     <module>testing/harness/runner</module>
     <module>testing/consumers/spring-boot</module>
     <module>testing/consumers/old-protobuf</module>
@@ -43,6 +45,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <netty.version>4.2.21.Final</netty.version>
     <protobuf.version>4.36.2</protobuf.version>
     <!-- For the generated code that applications load, which then runs on Protobuf 3.25 and on 4. -->
     <protobuf.oldest.version>3.25.8</protobuf.oldest.version>
@@ -63,7 +66,7 @@
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>
-        <version>4.2.21.Final</version>
+        <version>${netty.version}</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>

@@ -69,6 +69,20 @@
       <type>pom</type>
       <scope>test</scope>
     </dependency>
+    <!-- Builds its jar before SpringShopTest runs. -->
+    <dependency>
+      <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-example-spring-shop</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <!-- Builds their class path files before TutorialTest runs. -->
     <dependency>
       <groupId>io.phasegate</groupId>

@@ -1,19 +1,16 @@
 package io.phasegate.cli;
 
+import io.phasegate.client.internal.StaticDeclarations;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.SqlTable;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatCapability;
 import java.io.IOException;
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
-import java.lang.reflect.RecordComponent;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +27,7 @@ final class BuildJar implements AutoCloseable {
 
   private final Path jarFile;
   private final String classNames;
+  private final NestedClassPath nestedClassPath;
   private final URLClassLoader loader;
 
   /** {@code classNames} is comma-separated. If it is null, the jar's manifest supplies it. */
@@ -37,21 +35,26 @@ final class BuildJar implements AutoCloseable {
     this.jarFile = jarFile;
     this.classNames = classNames == null ? readClassNames(jarFile) : classNames;
     List<URL> urls = new ArrayList<>(List.of(jarFile.toUri().toURL()));
+    nestedClassPath = new NestedClassPath(jarFile, readAttributes(jarFile));
+    urls.addAll(nestedClassPath.getUrls());
     for (Path library : libraries) {
       urls.add(library.toUri().toURL());
     }
     loader = new URLClassLoader(urls.toArray(URL[]::new), BuildJar.class.getClassLoader());
   }
 
-  private static String readClassNames(Path jarFile) {
-    Attributes attributes;
+  private static Attributes readAttributes(Path jarFile) {
     try (JarFile jar = new JarFile(jarFile.toFile())) {
-      attributes =
-          Objects.requireNonNullElseGet(jar.getManifest(), Manifest::new).getMainAttributes();
+      return Objects.requireNonNullElseGet(jar.getManifest(), Manifest::new).getMainAttributes();
     } catch (IOException e) {
       throw createError(jarFile, "cannot be read: " + e);
     }
+  }
+
+  private static String readClassNames(Path jarFile) {
+    Attributes attributes = readAttributes(jarFile);
     return Optional.ofNullable(attributes.getValue(FORMATS_ATTRIBUTE))
+        .or(() -> Optional.ofNullable(attributes.getValue("Start-Class")))
         .or(() -> Optional.ofNullable(attributes.getValue(Attributes.Name.MAIN_CLASS)))
         .orElseThrow(
             () ->
@@ -102,13 +105,9 @@ final class BuildJar implements AutoCloseable {
   }
 
   private List<Object> readDeclarations(String className) {
-    List<Object> formats = new ArrayList<>();
+    List<Object> formats;
     try {
-      for (Field field : Class.forName(className, true, loader).getDeclaredFields()) {
-        if (Modifier.isStatic(field.getModifiers()) && field.trySetAccessible()) {
-          collectFormats(field.get(null), formats);
-        }
-      }
+      formats = StaticDeclarations.listDeclarations(Class.forName(className, true, loader));
     } catch (ReflectiveOperationException | LinkageError e) {
       throw createError(
           jarFile,
@@ -120,23 +119,6 @@ final class BuildJar implements AutoCloseable {
     return formats;
   }
 
-  private static void collectFormats(@Nullable Object value, List<Object> formats)
-      throws ReflectiveOperationException {
-    if (value instanceof Format<?> || value instanceof SqlTable) {
-      formats.add(value);
-    } else if (value instanceof Collection<?> elements) {
-      for (Object element : elements) {
-        collectFormats(element, formats);
-      }
-    } else if (value instanceof Record) {
-      for (RecordComponent component : value.getClass().getRecordComponents()) {
-        if (component.getAccessor().trySetAccessible()) {
-          collectFormats(component.getAccessor().invoke(value), formats);
-        }
-      }
-    }
-  }
-
   private static PhasegateException createError(Path jarFile, String problem) {
     return new PhasegateException(ErrorCode.INVALID_ARGUMENT, "jar=" + jarFile + " " + problem);
   }
@@ -144,5 +126,6 @@ final class BuildJar implements AutoCloseable {
   @Override
   public void close() throws IOException {
     loader.close();
+    nestedClassPath.close();
   }
 }

@@ -5,6 +5,7 @@ import com.google.protobuf.util.Values;
 import io.phasegate.client.cache.CacheQuorum;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.BoundKeys;
+import io.phasegate.core.store.SqlTableRules;
 import io.phasegate.core.store.Stores;
 import io.phasegate.membership.AdminClient;
 import io.phasegate.protocol.CacheBinding;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Parameters;
 final class EnforceCommand extends OperatorCommand {
   private static final int PAGE_BYTES = 64 << 10;
 
-  @Parameters(paramLabel = "FORMAT", description = "A format that has a baseline.")
+  @Parameters(paramLabel = "FORMAT", description = "A SQL table, or a format that has a baseline.")
   private String format;
 
   @Override
@@ -55,7 +56,8 @@ final class EnforceCommand extends OperatorCommand {
         fence.getCacheBindingsList().stream()
             .filter(binding -> binding.getTableFormat().equals(format))
             .toList();
-    if (bindings.isEmpty()) {
+    // No row of a SQL table is cached before its enforcement.
+    if (bindings.isEmpty() || SqlTableRules.isSqlTable(fence, format)) {
       return 0;
     }
     CacheQuorum cache = new CacheQuorum(environment, stores.getCache());

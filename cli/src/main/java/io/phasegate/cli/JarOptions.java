@@ -14,7 +14,7 @@ final class JarOptions {
       paramLabel = "CLASS,...",
       description = {
         "The classes whose static fields hold the formats.",
-        "Default: the jar's Phasegate-Formats or Main-Class attribute."
+        "Default: the jar's Phasegate-Formats, Start-Class or Main-Class attribute."
       })
   private @Nullable String className;
 

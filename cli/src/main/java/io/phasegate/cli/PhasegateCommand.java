@@ -56,6 +56,7 @@ public final class PhasegateCommand {
           RetireCommand.class,
           BaselineCommand.class,
           EnforceCommand.class,
+          SqlCommand.class,
           CacheCommand.class,
           ReplicaCommand.class,
           CompletionCommand.class,

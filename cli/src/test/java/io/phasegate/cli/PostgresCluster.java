@@ -37,19 +37,32 @@ final class PostgresCluster implements AutoCloseable {
 
   PostgresCluster(Path directory, @Nullable PostgresServer queueServer, int coordinatorCount)
       throws IOException, InterruptedException {
+    this(
+        directory,
+        queueServer,
+        coordinatorCount,
+        "{replicas: 1, nodes: %s}".formatted(TestCluster.formatNodes("cache", 1)));
+  }
+
+  PostgresCluster(
+      Path directory,
+      @Nullable PostgresServer queueServer,
+      int coordinatorCount,
+      String cacheSettings)
+      throws IOException, InterruptedException {
     ServerAssumptions.assumeServersInstalled();
     this.directory = directory;
     server = PostgresServer.start(directory, ProcessBuilder::start, List.of("search_path=public"));
     String settings =
         """
         coordinator: {nodes: %1$s}
-        cache: {replicas: 1, nodes: %2$s}
+        cache: %2$s
         table: {type: postgres, options: {url: '%3$s'}}
         queue: {type: postgres, options: {url: '%4$s'}}
         """
             .formatted(
                 TestCluster.formatNodes("coordinator", coordinatorCount),
-                TestCluster.formatNodes("cache", 1),
+                cacheSettings,
                 server.getUri(),
                 Objects.requireNonNullElse(queueServer, server).getUri());
     nodes =

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -17,11 +18,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the files and commands of docs/tutorial.md, with only the client on the class path. */
 class TutorialTest {
-  private static final String PREAMBLE =
+  private static final String SHELL_SETUP =
       """
       set -eu
       PATH="$JAVA_HOME/bin:$PATH"
       phasegate() { java -XX:TieredStopAtLevel=1 -cp "$CLI_CLASS_PATH" io.phasegate.cli.PhasegateCommand "$@"; }
+      """;
+  private static final String PREAMBLE =
+      """
       trap 'jobs -p | xargs -r kill || true; phasegate cluster down' EXIT
       javac -cp "$(cat classpath.txt)" -d target/classes src/main/java/*.java
       """;
@@ -45,6 +49,8 @@ class TutorialTest {
 
     String output =
         runScript(
+            directory,
+            Map.of(),
             PREAMBLE
                 + findMatches(tutorial, "```sh\n(.*?)```").stream()
                     .map(block -> block.group(1))
@@ -66,15 +72,18 @@ class TutorialTest {
             .formatted(FreePorts.allocatePort(), FreePorts.allocatePort()));
   }
 
-  private String runScript(String script) throws IOException, InterruptedException {
+  /** Runs {@code script}, which has the command {@code phasegate}, and returns its output. */
+  static String runScript(Path directory, Map<String, String> environment, String script)
+      throws IOException, InterruptedException {
     Path outputFile = directory.resolve("output.txt");
     ProcessBuilder builder =
-        new ProcessBuilder("bash", "-c", script)
+        new ProcessBuilder("bash", "-c", SHELL_SETUP + script)
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(outputFile.toFile());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     builder.environment().put("CLI_CLASS_PATH", System.getProperty("java.class.path"));
+    builder.environment().putAll(environment);
     Process process = builder.start();
     if (!process.waitFor(10, TimeUnit.MINUTES)) {
       process.descendants().forEach(ProcessHandle::destroy);
@@ -83,7 +92,7 @@ class TutorialTest {
     return Files.readString(outputFile);
   }
 
-  private static List<MatchResult> findMatches(String text, String regex) {
+  static List<MatchResult> findMatches(String text, String regex) {
     return Pattern.compile(regex, Pattern.DOTALL).matcher(text).results().toList();
   }
 }

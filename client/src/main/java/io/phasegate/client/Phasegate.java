@@ -14,8 +14,10 @@ import io.phasegate.client.cache.CacheQuorum;
 import io.phasegate.client.cache.CommittedRows;
 import io.phasegate.client.cache.DefaultCache;
 import io.phasegate.client.cache.DefaultReadThroughCache;
+import io.phasegate.client.cache.DefaultSqlCache;
 import io.phasegate.client.cache.ReadThroughCache;
 import io.phasegate.client.cache.RowSource;
+import io.phasegate.client.cache.SqlCache;
 import io.phasegate.client.internal.sql.FencedDataSource;
 import io.phasegate.client.internal.sql.JoinedTransactions;
 import io.phasegate.client.operation.BlockingCalls;
@@ -164,18 +166,22 @@ public final class Phasegate implements AutoCloseable {
         tableFormat, cacheFormat, keyPrefix, derive, /* copiesRows= */ false);
   }
 
+  /** Returns the cache of the rows of {@code table} that {@link Builder#cacheBinding} declared. */
+  public <T> SqlCache<T> getSqlCache(SqlTable table, Format<T> cacheFormat, String keyPrefix) {
+    checkBound(table.getName(), cacheFormat, keyPrefix);
+    RowSource<T> source = new RowSource<>(stores.getTable(), table, checkDeclared(cacheFormat));
+    return new DefaultSqlCache<>(
+        new DefaultReadThroughCache<>(runner, getCacheQuorum(), source, keyPrefix, transactions),
+        transactions);
+  }
+
   private <R, T> ReadThroughCache<T> createReadThroughCache(
       Format<R> tableFormat,
       Format<T> cacheFormat,
       String keyPrefix,
       Function<R, T> derive,
       boolean copiesRows) {
-    checkArgument(
-        registration
-            .getCacheBindingsList()
-            .contains(createBinding(tableFormat, cacheFormat, keyPrefix)),
-        "the builder declared no cacheBinding of tableFormat=%s, cacheFormat=%s and keyPrefix=%s"
-            .formatted(tableFormat.getName(), cacheFormat.getName(), keyPrefix));
+    checkBound(tableFormat.getName(), cacheFormat, keyPrefix);
     RowSource<T> source =
         new RowSource<>(
             stores.getTable(),
@@ -282,10 +288,19 @@ public final class Phasegate implements AutoCloseable {
     return format;
   }
 
+  private void checkBound(String tableFormat, Format<?> cacheFormat, String keyPrefix) {
+    checkArgument(
+        registration
+            .getCacheBindingsList()
+            .contains(createBinding(tableFormat, cacheFormat, keyPrefix)),
+        "the builder declared no cacheBinding of tableFormat=%s, cacheFormat=%s and keyPrefix=%s"
+            .formatted(tableFormat, cacheFormat.getName(), keyPrefix));
+  }
+
   private static CacheBinding createBinding(
-      Format<?> tableFormat, Format<?> cacheFormat, String keyPrefix) {
+      String tableFormat, Format<?> cacheFormat, String keyPrefix) {
     return CacheBinding.newBuilder()
-        .setTableFormat(tableFormat.getName())
+        .setTableFormat(tableFormat)
         .setCacheFormat(cacheFormat.getName())
         .setKeyPrefix(keyPrefix)
         .build();
@@ -428,8 +443,14 @@ public final class Phasegate implements AutoCloseable {
      * keyPrefix} + K of {@code cacheFormat}. Writers of every build then invalidate that entry.
      */
     public Builder cacheBinding(Format<?> tableFormat, Format<?> cacheFormat, String keyPrefix) {
-      cacheBindings.add(createBinding(tableFormat, cacheFormat, keyPrefix));
+      cacheBindings.add(createBinding(tableFormat.getName(), cacheFormat, keyPrefix));
       return format(tableFormat).format(cacheFormat);
+    }
+
+    /** Like {@link #cacheBinding(Format, Format, String)}, where K is the row's primary key. */
+    public Builder cacheBinding(SqlTable table, Format<?> cacheFormat, String keyPrefix) {
+      cacheBindings.add(createBinding(table.getName(), cacheFormat, keyPrefix));
+      return sqlTable(table).format(cacheFormat);
     }
 
     /** Sets whether this process converts stored records during a change. The default is false. */

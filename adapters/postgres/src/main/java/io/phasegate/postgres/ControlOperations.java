@@ -10,6 +10,8 @@ import io.phasegate.protocol.ShardControlState;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.UnregisteredProcess;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Applies the transitions of {@link FenceRules} to a store's control row, by compare-and-set. */
 record ControlOperations(StoreKind kind, SchemaChanges schemaChanges) {
@@ -73,8 +75,21 @@ record ControlOperations(StoreKind kind, SchemaChanges schemaChanges) {
     catalog.addRevisionIncrement(pipeline);
     pipeline.addStatement(
         Sql.of(
-            "UPDATE phasegate.control SET state = $1 WHERE store = $2",
+            "UPDATE phasegate.control SET state = $1, admitted_versions = $2 WHERE store = $3",
             state.toByteArray(),
+            Sql.bindTexts(listAdmittedVersions(state.getFence())),
             kind.name()));
+  }
+
+  private static List<String> listAdmittedVersions(FleetState fence) {
+    List<String> entries = new ArrayList<>();
+    fence
+        .getFormatsMap()
+        .forEach(
+            (table, state) ->
+                state.getLiveVersionsList().stream()
+                    .filter(version -> state.getSqlTable() && version <= state.getWriteVersion())
+                    .forEach(version -> entries.add(table + "=" + version)));
+    return entries;
   }
 }

@@ -3,6 +3,7 @@ package io.phasegate.postgres;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.function.Function;
@@ -20,6 +21,15 @@ record KeyColumns(List<String> names, List<KeyType> types) {
     TEXT,
     BIGINT,
     UUID;
+
+    static Optional<KeyType> findType(String sqlType) {
+      return switch (sqlType) {
+        case "text", "character varying" -> Optional.of(TEXT);
+        case "smallint", "integer", "bigint" -> Optional.of(BIGINT);
+        case "uuid" -> Optional.of(UUID);
+        default -> Optional.empty();
+      };
+    }
 
     Sql castValue(Object value) {
       return Sql.of("$1::$2", value, Sql.of(name()));

@@ -7,6 +7,9 @@ import io.phasegate.core.store.FencedStore;
 import io.phasegate.core.store.StoreProvider;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
 import java.util.function.Function;
 import javax.sql.DataSource;
 
@@ -27,6 +30,12 @@ public final class PostgresProvider implements StoreProvider {
   public FencedStore openStore(
       StoreKind kind, StoreConfig config, Environment environment, DataSource dataSource) {
     return openStore(kind, config, environment, options -> new ApplicationConnections(dataSource));
+  }
+
+  /** Opens a connection to the database of {@code config}, outside any pool. */
+  public static Connection openConnection(StoreConfig config) throws SQLException {
+    return new JdbcUrl(PostgresOptions.parse(config.options()).url())
+        .openConnection(Map.of("targetServerType", "primary"));
   }
 
   private static FencedStore openStore(

@@ -2,6 +2,7 @@ package io.phasegate.postgres;
 
 import io.phasegate.core.Limits;
 import io.phasegate.core.store.FenceRules;
+import io.phasegate.core.store.SqlTableRules;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.GetRowResponse;
@@ -18,6 +19,9 @@ final class RowReads {
 
   static GetRowResponse getRow(FencedSession session, GetRowRequest request) throws SQLException {
     Limits.checkKey(request.getKey());
+    if (SqlTableRules.isSqlTable(session.catalog().getFence(), request.getFormat())) {
+      return SqlTableFills.prepareFill(session, request);
+    }
     RecordTable table = session.getRowTable(request.getFormat());
     List<Boolean> enforced = addEnforcementQuery(session, request.getFormat());
     Optional<StoredRecord> row = table.findRecord(session.pipeline(), request.getKey());

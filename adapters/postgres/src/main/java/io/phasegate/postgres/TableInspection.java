@@ -75,12 +75,9 @@ final class TableInspection {
     if (!columns.notNullNames().contains(column)) {
       throw createError("key column=" + column + " must be NOT NULL");
     }
-    return switch (type.replaceFirst("\\(\\d+\\)", "")) {
-      case "text", "character varying" -> KeyType.TEXT;
-      case "smallint", "integer", "bigint" -> KeyType.BIGINT;
-      case "uuid" -> KeyType.UUID;
-      default -> throw createTypeError(column, "text, varchar, smallint, integer, bigint or uuid");
-    };
+    return KeyType.findType(type.replaceFirst("\\(\\d+\\)", ""))
+        .orElseThrow(
+            () -> createTypeError(column, "text, varchar, smallint, integer, bigint or uuid"));
   }
 
   private PayloadType getPayloadType(String column) {

@@ -13,6 +13,8 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.BoundKeys;
 import io.phasegate.protocol.CacheBinding;
+import io.phasegate.protocol.CacheKey;
+import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.FillToken;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +47,15 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
   /** The hashes of keys that recently had no row. No fill would end a wait for them. */
   private final AtomicIntegerArray absentRowHashes = new AtomicIntegerArray(ABSENT_ROW_SLOT_COUNT);
 
+  /**
+   * The caller's part in a miss.
+   *
+   * @param transaction the one in which the table is read
+   * @param fillListener for a SQL table: receives the function that caches the caller's value
+   */
+  private record Caller<T>(
+      @Nullable SqlTransaction transaction, @Nullable Consumer<Consumer<T>> fillListener) {}
+
   public DefaultReadThroughCache(
       OperationRunner runner,
       CacheQuorum quorum,
@@ -60,12 +72,24 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
 
   @Override
   public ReadResult<T> get(String rowKey) {
-    return lookUp(rowKey).result();
+    return lookUp(rowKey, /* fillListener= */ null).result();
   }
 
-  private Lookup<T> lookUp(String rowKey) {
-    SqlTransaction transaction = transactions.findTransaction().orElse(null);
-    return PendingRead.awaitResult(() -> startRead(rowKey, transaction), this::toFailedLookup);
+  CompletableFuture<Empty> invalidateEntry(String rowKey) {
+    return runner.run(
+        attempt ->
+            quorum.invalidate(
+                attempt.state(),
+                List.of(
+                    CacheKey.newBuilder()
+                        .setFormat(source.cacheFormat.getName())
+                        .setKey(createCacheKey(attempt, rowKey))
+                        .build())));
+  }
+
+  Lookup<T> lookUp(String rowKey, @Nullable Consumer<Consumer<T>> fillListener) {
+    Caller<T> caller = new Caller<>(transactions.findTransaction().orElse(null), fillListener);
+    return PendingRead.awaitResult(() -> startRead(rowKey, caller), this::toFailedLookup);
   }
 
   @Override
@@ -76,21 +100,20 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
   @Override
   public CompletableFuture<Lookup<T>> lookUpAsync(String rowKey) {
     return transactions.findTransaction().isPresent()
-        ? CompletableFuture.completedFuture(lookUp(rowKey))
-        : startRead(rowKey, null).decodeAsync(runner.getApplicationExecutor());
+        ? CompletableFuture.completedFuture(lookUp(rowKey, /* fillListener= */ null))
+        : startRead(rowKey, new Caller<>(null, null)).decodeAsync(runner.getApplicationExecutor());
   }
 
-  private PendingRead<Lookup<T>> startRead(String rowKey, @Nullable SqlTransaction transaction) {
-    return new PendingRead<>(fetchRow(rowKey, transaction), this::toFailedLookup);
+  private PendingRead<Lookup<T>> startRead(String rowKey, Caller<T> caller) {
+    return new PendingRead<>(fetchRow(rowKey, caller), this::toFailedLookup);
   }
 
   private Lookup<T> toFailedLookup(Throwable error) {
     return new Lookup<>(ReadResult.fromError(error), false);
   }
 
-  private CompletableFuture<Supplier<Lookup<T>>> fetchRow(
-      String rowKey, @Nullable SqlTransaction transaction) {
-    boolean mayHaveWritten = transaction != null && transaction.mayHaveWritten();
+  private CompletableFuture<Supplier<Lookup<T>>> fetchRow(String rowKey, Caller<T> caller) {
+    boolean mayHaveWritten = caller.transaction() != null && caller.transaction().mayHaveWritten();
     return runner.run(
         // A read falls back from the cache to the table, so only the table shard can stall it.
         Destination.forKey(
@@ -99,8 +122,8 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
             !mayHaveWritten
                     && isBindingComplete(attempt.state())
                     && Limits.isWithinKeyLimit(createCacheKey(attempt, rowKey))
-                ? readEntry(attempt, rowKey, 1, transaction)
-                : readRow(attempt, rowKey, null, transaction),
+                ? readEntry(attempt, rowKey, 1, caller)
+                : readRow(attempt, rowKey, null, caller),
         error -> () -> toFailedLookup(error));
   }
 
@@ -110,7 +133,7 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
       return false;
     }
     for (CacheBinding binding : state.getCacheBindingsList()) {
-      if (binding.getTableFormat().equals(source.tableFormat.getName())
+      if (binding.getTableFormat().equals(source.tableFormat)
           && binding.getCacheFormat().equals(source.cacheFormat.getName())
           && binding.getKeyPrefix().equals(keyPrefix)) {
         return binding.getFirstEpoch() <= runner.getCompletedEpoch();
@@ -120,25 +143,21 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
   }
 
   private CompletableFuture<Supplier<Lookup<T>>> readEntry(
-      Attempt attempt, String rowKey, int readCount, @Nullable SqlTransaction transaction) {
+      Attempt attempt, String rowKey, int readCount, Caller<T> caller) {
     return quorum.readEntry(
         attempt,
         source.cacheFormat,
         createCacheKey(attempt, rowKey),
         ReadRules::isRowReadDecided,
-        replies -> handleReplies(attempt, rowKey, replies, readCount, transaction),
-        failure -> readRow(attempt, rowKey, null, transaction));
+        replies -> handleReplies(attempt, rowKey, replies, readCount, caller),
+        failure -> readRow(attempt, rowKey, null, caller));
   }
 
   private CompletableFuture<Supplier<Lookup<T>>> handleReplies(
-      Attempt attempt,
-      String rowKey,
-      Replies replies,
-      int readCount,
-      @Nullable SqlTransaction transaction) {
+      Attempt attempt, String rowKey, Replies replies, int readCount, Caller<T> caller) {
     EntryReply hit = ReadRules.findRowEntry(replies);
     if (hit != null && !source.isComplete(hit)) {
-      return readRow(attempt, rowKey, replies, transaction);
+      return readRow(attempt, rowKey, replies, caller);
     }
     if (hit != null) {
       replies.handleAllReplies(all -> refillReplicas(attempt, rowKey, all));
@@ -154,9 +173,9 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
         && !isFillNeeded(replies)) {
       return Futures.createDelay(
               runner.getEnvironment(), FIRST_FILL_WAIT.multipliedBy(1L << (readCount - 1)))
-          .thenCompose(unused -> readEntry(attempt, rowKey, readCount + 1, transaction));
+          .thenCompose(unused -> readEntry(attempt, rowKey, readCount + 1, caller));
     }
-    return readRow(attempt, rowKey, replies, transaction);
+    return readRow(attempt, rowKey, replies, caller);
   }
 
   /** Returns whether a replica lacks the entry and expects no other reader to fill it. */
@@ -171,7 +190,7 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
   private boolean refillReplicas(Attempt attempt, String rowKey, Replies replies) {
     boolean isDue = isFillNeeded(replies) && quorum.refillLimiter.tryAcquire();
     if (isDue) {
-      readRow(attempt, rowKey, replies, /* transaction= */ null)
+      readRow(attempt, rowKey, replies, new Caller<>(null, null))
           .thenApplyAsync(Supplier::get, runner.getApplicationExecutor());
     }
     return isDue;
@@ -182,10 +201,11 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
    * null.
    */
   private CompletableFuture<Supplier<Lookup<T>>> readRow(
-      Attempt attempt,
-      String rowKey,
-      @Nullable Replies replies,
-      @Nullable SqlTransaction transaction) {
+      Attempt attempt, String rowKey, @Nullable Replies replies, Caller<T> caller) {
+    if (source.isSqlTable() && (replies == null || caller.fillListener() == null)) {
+      return CompletableFuture.completedFuture(() -> new Lookup<>(new ReadResult.Miss<>(), false));
+    }
+    SqlTransaction transaction = caller.transaction();
     // The tokens are taken first, so an invalidation either precedes the table read or revokes
     // them.
     List<FillToken> tokens = replies == null ? List.of() : replies.getGroup().listTokens();
@@ -196,13 +216,14 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
               decodeAndFill(
                   attempt,
                   rowKey,
-                  transaction.readRow(source.tableFormat, rowKey),
+                  transaction.readRow(source.createRequest(rowKey)),
                   replies,
-                  tokens));
+                  tokens,
+                  caller));
     }
     return source
         .readRow(attempt, rowKey)
-        .thenApply(row -> () -> decodeAndFill(attempt, rowKey, row, replies, tokens));
+        .thenApply(row -> () -> decodeAndFill(attempt, rowKey, row, replies, tokens, caller));
   }
 
   private Lookup<T> decodeAndFill(
@@ -210,7 +231,14 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
       String rowKey,
       GetRowResponse row,
       @Nullable Replies replies,
-      List<FillToken> tokens) {
+      List<FillToken> tokens,
+      Caller<T> caller) {
+    if (caller.fillListener() != null && replies != null && !row.getUncacheable()) {
+      caller
+          .fillListener()
+          .accept(value -> fillReplicas(attempt, replies, tokens, rowKey, row, value));
+      return new Lookup<>(new ReadResult.Miss<>(), false);
+    }
     if (!row.hasEnvelope()) {
       absentRowHashes.set(getSlot(rowKey), rowKey.hashCode());
       return new Lookup<>(new ReadResult.Miss<>(), false);

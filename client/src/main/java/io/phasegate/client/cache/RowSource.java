@@ -4,6 +4,7 @@ import io.phasegate.client.operation.Attempt;
 import io.phasegate.client.operation.ClientMetrics;
 import io.phasegate.core.Limits;
 import io.phasegate.core.format.Format;
+import io.phasegate.core.format.SqlTable;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
@@ -11,6 +12,7 @@ import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.GetRowResponse;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -18,9 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The table behind a {@link ReadThroughCache}, and the mapping from its rows to entries. */
 public final class RowSource<T> {
-  final Format<?> tableFormat;
+  final String tableFormat;
   final Format<T> cacheFormat;
   private final TableStore table;
+
+  /** Empty for a SQL table, whose rows the application reads. */
+  private final List<Integer> readableVersions;
 
   /**
    * Identifies the versions from and to which this build derives; 0 if entries are copies of rows.
@@ -45,20 +50,36 @@ public final class RowSource<T> {
             : Integer.MIN_VALUE
                 | (tableFormat.getNewestVersion() * 65_599 + cacheFormat.getNewestVersion());
     this.table = table;
-    this.tableFormat = tableFormat;
+    this.tableFormat = tableFormat.getName();
+    this.readableVersions = tableFormat.getVersions();
     this.cacheFormat = cacheFormat;
     this.rowDecoder = (metrics, row) -> derive.apply(metrics.decodeRecord(tableFormat, row));
   }
 
+  /** Creates a source whose reads return only the revision for a fill. */
+  public RowSource(TableStore table, SqlTable sqlTable, Format<T> cacheFormat) {
+    this.derivationId = Integer.MIN_VALUE | cacheFormat.getNewestVersion();
+    this.table = table;
+    this.tableFormat = sqlTable.getName();
+    this.readableVersions = List.of();
+    this.cacheFormat = cacheFormat;
+    this.rowDecoder = (metrics, row) -> metrics.decodeRecord(cacheFormat, row);
+  }
+
+  boolean isSqlTable() {
+    return readableVersions.isEmpty();
+  }
+
   CompletableFuture<GetRowResponse> readRow(Attempt attempt, String rowKey) {
+    return table.getRow(createRequest(rowKey).setHeader(attempt.header()).build());
+  }
+
+  GetRowRequest.Builder createRequest(String rowKey) {
     Limits.checkKey(rowKey);
-    return table.getRow(
-        GetRowRequest.newBuilder()
-            .setHeader(attempt.header())
-            .setFormat(tableFormat.getName())
-            .setKey(rowKey)
-            .addAllReadableVersions(tableFormat.getVersions())
-            .build());
+    return GetRowRequest.newBuilder()
+        .setFormat(tableFormat)
+        .setKey(rowKey)
+        .addAllReadableVersions(readableVersions);
   }
 
   T decodeRow(ClientMetrics metrics, Envelope row) {
@@ -86,7 +107,9 @@ public final class RowSource<T> {
       return fill.setEnvelope(cacheFormat.convert(row.getEnvelope(), state));
     }
     long ownId = Integer.toUnsignedLong(derivationId);
+    // Two loads from a SQL table can have one revision and still differ.
     if (stored == null
+        || isSqlTable()
         || stored.getDerivations() == 0
         || stored.getRevision() != row.getRevision()) {
       return fill.setDerivations(ownId).setEnvelope(cacheFormat.encode(value, state, null));

@@ -1,10 +1,6 @@
 package io.phasegate.client.maintenance;
 
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.phasegate.client.cache.CacheQuorum;
-import io.phasegate.client.operation.ClientMetrics;
-import io.phasegate.client.operation.EpochTracker;
-import io.phasegate.client.operation.FenceHandler;
 import io.phasegate.client.operation.OperationRunner;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.Stores;
@@ -13,7 +9,6 @@ import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -47,7 +42,10 @@ public final class StoreMaintenance implements AutoCloseable {
     StoreMaintenance maintenance = new StoreMaintenance(environment, stores);
     if (stores.getAll().containsKey(StoreKind.TABLE)) {
       maintenance.scheduleShards(
-          maintenance.createRunner(), stores, MIN_POLL_SPACING_MILLIS, ShardMaintenance::pollShard);
+          OperationRunner.createWithoutSession(environment),
+          stores,
+          MIN_POLL_SPACING_MILLIS,
+          ShardMaintenance::pollShard);
     }
     return maintenance;
   }
@@ -111,21 +109,6 @@ public final class StoreMaintenance implements AutoCloseable {
           interval.multipliedBy(shard).dividedBy(shardCount),
           interval);
     }
-  }
-
-  /** Creates a runner that starts at epoch 0 and takes each later state from a store's refusal. */
-  private OperationRunner createRunner() {
-    EpochTracker epochs = new EpochTracker(environment.nextRandomLong());
-    FenceHandler adoptFence =
-        fence -> {
-          epochs.adoptState(fence);
-          return CompletableFuture.allOf();
-        };
-    return new OperationRunner(
-        environment,
-        epochs,
-        adoptFence,
-        new ClientMetrics(environment, new CompositeMeterRegistry()));
   }
 
   private void schedulePoll(Runnable poll, Duration delay, Duration interval) {

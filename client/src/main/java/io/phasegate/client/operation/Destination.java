@@ -9,9 +9,12 @@ public record Destination(OperationType type, String format, int shard) {
   /** Accepts a null {@code key}, because the operation reports that as its result. */
   public static Destination forKey(
       OperationType type, Format<?> format, @Nullable String key, int shardCount) {
+    return forKey(type, format.getName(), key, shardCount);
+  }
+
+  public static Destination forKey(
+      OperationType type, String format, @Nullable String key, int shardCount) {
     return new Destination(
-        type,
-        format.getName(),
-        key == null || shardCount == 1 ? 0 : Sharding.getShard(key, shardCount));
+        type, format, key == null || shardCount == 1 ? 0 : Sharding.getShard(key, shardCount));
   }
 }

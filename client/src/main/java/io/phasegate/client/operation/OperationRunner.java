@@ -1,5 +1,6 @@
 package io.phasegate.client.operation;
 
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.phasegate.client.operation.EpochTracker.Epoch;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
@@ -35,6 +36,21 @@ public final class OperationRunner {
     this.fenceHandler = fenceHandler;
     this.metrics = metrics;
     this.deadlines = new DeadlineTracker(environment);
+  }
+
+  /** Creates a runner that starts at epoch 0 and takes each later state from a store's refusal. */
+  public static OperationRunner createWithoutSession(Environment environment) {
+    EpochTracker epochs = new EpochTracker(environment.nextRandomLong());
+    FenceHandler adoptFence =
+        fence -> {
+          epochs.adoptState(fence);
+          return CompletableFuture.allOf();
+        };
+    return new OperationRunner(
+        environment,
+        epochs,
+        adoptFence,
+        new ClientMetrics(environment, new CompositeMeterRegistry()));
   }
 
   /**

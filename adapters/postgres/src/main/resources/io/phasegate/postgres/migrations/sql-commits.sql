@@ -35,6 +35,10 @@ BEGIN
     RAISE 'STALE_EPOCH: the fence is rising above epoch=%', epoch USING ERRCODE = 'PG001';
   END IF;
   unused := phasegate.check_epoch(epoch, cluster_id);
+  IF current_setting('phasegate.autocommit_header', true) = 'edit' THEN
+    -- Under the epoch's lock: a fence that this check does not see waits for the commit.
+    PERFORM phasegate.check_table_versions();
+  END IF;
   IF NOT nullif(current_setting('phasegate.inserted_versions', true), '')::text[] <@ write_versions THEN
     RAISE 'WRONG_VERSION: the transaction inserted rows with versions=%, but writeVersions=%',
       current_setting('phasegate.inserted_versions'), write_versions
@@ -83,14 +87,20 @@ END $$;
 CREATE FUNCTION phasegate.check_autocommit() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   header text := coalesce(current_setting('phasegate.autocommit_header', true), '');
+  fence_epoch bigint;
 BEGIN
   IF header = '' THEN
     RAISE 'the deferred triggers of an enforced table ran before the fence check'
       USING ERRCODE = 'invalid_transaction_termination',
       HINT = 'Commit through the wrapped connection, and name the constraints in SET CONSTRAINTS.';
+  ELSIF header = 'edit' THEN
+    SELECT last_value INTO fence_epoch FROM phasegate.table_fence;
+    PERFORM phasegate.check_commit(
+      fence_epoch, 0, '', ARRAY(SELECT format || '=' || write_version FROM phasegate.formats));
+  ELSE
+    PERFORM phasegate.check_commit(
+      split_part(header, ':', 1)::bigint, split_part(header, ':', 2)::bigint, '', NULL);
   END IF;
-  PERFORM phasegate.check_commit(
-    split_part(header, ':', 1)::bigint, split_part(header, ':', 2)::bigint, '', NULL);
 END $$;
 
 -- Runs during the commit, so it also sees the writes of the application's deferred triggers.
@@ -240,3 +250,37 @@ BEGIN
     table_id, is_application_write, recorder);
   EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER phasegate_write', table_id);
 END $$;
+
+-- Writers without a session, which are fenced by their versions instead of an epoch
+
+-- TABLE=VERSION for each version of a SQL table that the fence admits.
+ALTER TABLE phasegate.control ADD admitted_versions text[] NOT NULL DEFAULT '{}';
+
+CREATE FUNCTION phasegate.check_table_versions() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  versions text[] := string_to_array(current_setting('phasegate.versions'), ' ');
+  admitted text[] := (SELECT admitted_versions FROM phasegate.control WHERE store = 'TABLE');
+BEGIN
+  IF NOT versions <@ admitted THEN
+    RAISE 'NOT_ADMITTED: versions=% are not all in admittedVersions=%', versions, admitted
+      USING ERRCODE = 'object_not_in_prerequisite_state';
+  END IF;
+END $$;
+
+-- Lets the transaction write enforced tables, and returns the argument of is_invalidated.
+CREATE FUNCTION phasegate.start_edit(versions text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('transaction_isolation') <> 'read committed' THEN
+    RAISE 'start_edit needs transaction_isolation=read committed, which sees the current fence';
+  END IF;
+  PERFORM set_config('phasegate.versions', versions, true),
+    set_config('phasegate.commit_check', 'pending', true),
+    set_config('phasegate.autocommit_header', 'edit', true);
+  PERFORM phasegate.check_table_versions();
+  RETURN set_config('phasegate.marker_id', nextval('phasegate.revisions')::text, true);
+END $$;
+
+-- After the commit: returns whether the coordinator has invalidated every row of the edit.
+CREATE FUNCTION phasegate.is_invalidated(edit_id text) RETURNS boolean LANGUAGE sql AS $$
+  SELECT NOT EXISTS (SELECT FROM phasegate.changed_rows WHERE marker_id = edit_id)
+$$;

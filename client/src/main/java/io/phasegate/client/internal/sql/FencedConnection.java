@@ -19,19 +19,24 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A connection whose statements name the build's versions, and whose commits pass the fence. */
-final class FencedConnection extends JdbcProxy<Connection> {
+public final class FencedConnection extends JdbcProxy<Connection> {
   final SqlSession session;
   private final OperationRunner runner;
   private final RowCommitter committer;
   private SqlTransaction transaction;
 
-  FencedConnection(
+  private FencedConnection(
       Connection delegate, SqlSession session, OperationRunner runner, RowCommitter committer) {
     super(Connection.class, delegate);
     this.session = session;
     this.runner = runner;
     this.committer = committer;
     this.transaction = new SqlTransaction(session, runner, committer);
+  }
+
+  public static Connection wrapConnection(
+      Connection delegate, SqlSession session, OperationRunner runner, RowCommitter committer) {
+    return new FencedConnection(delegate, session, runner, committer).proxy;
   }
 
   SqlTransaction getTransaction() {

@@ -60,9 +60,8 @@ public final class FencedDataSource implements DataSource {
 
   private Connection wrapConnection(Connection connection) throws SQLException {
     try {
-      return new FencedConnection(
-              connection, store.openSqlSession(connection, versions), runner, committer)
-          .proxy;
+      return FencedConnection.wrapConnection(
+          connection, store.openSqlSession(connection, versions), runner, committer);
     } catch (SQLException e) {
       connection.close();
       throw e;

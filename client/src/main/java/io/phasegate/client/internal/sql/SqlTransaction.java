@@ -85,11 +85,14 @@ public final class SqlTransaction {
   }
 
   public GetRowResponse readRow(Format<?> format, String key) {
-    GetRowRequest.Builder request =
+    return readRow(
         GetRowRequest.newBuilder()
             .setFormat(format.getName())
             .setKey(key)
-            .addAllReadableVersions(format.getVersions());
+            .addAllReadableVersions(format.getVersions()));
+  }
+
+  public GetRowResponse readRow(GetRowRequest.Builder request) {
     return runner.runBlocking(
         attempt -> session.getRow(request.setHeader(attempt.header()).build()));
   }

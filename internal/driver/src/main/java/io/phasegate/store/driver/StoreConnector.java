@@ -50,7 +50,11 @@ public final class StoreConnector {
                       kind,
                       dataSource != null && isInTableDatabase(cluster, config)
                           ? findProvider(config.type())
-                              .openStore(kind, config, environment, dataSource)
+                              .openStore(
+                                  kind,
+                                  SecretReferences.resolveOptions(config),
+                                  environment,
+                                  dataSource)
                           : openStore(kind, config, environment, channelPool)));
     } catch (RuntimeException e) {
       new Stores(stores, channelPool::close).close();
@@ -70,7 +74,8 @@ public final class StoreConnector {
   private static FencedStore openStore(
       StoreKind kind, StoreConfig config, Environment environment, ChannelPool channelPool) {
     if (!config.type().equals(StoreConfig.BUILT_IN)) {
-      return findProvider(config.type()).openStore(kind, config, environment);
+      return findProvider(config.type())
+          .openStore(kind, SecretReferences.resolveOptions(config), environment);
     }
     return switch (kind) {
       case TABLE -> new TableDriver(environment, channelPool, config);

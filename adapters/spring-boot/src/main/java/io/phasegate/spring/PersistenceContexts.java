@@ -1,0 +1,34 @@
+package io.phasegate.spring;
+
+import java.util.stream.Stream;
+import org.hibernate.Session;
+import org.springframework.orm.jpa.EntityManagerHolder;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.util.ClassUtils;
+
+/**
+ * Inspects the Hibernate sessions of the current thread. They return an entity from memory, where
+ * it can be older or newer than its committed row, and such a value must not be cached.
+ */
+final class PersistenceContexts {
+  private static final boolean HAS_HIBERNATE =
+      Stream.of("org.hibernate.Session", "org.springframework.orm.jpa.EntityManagerHolder")
+          .allMatch(name -> ClassUtils.isPresent(name, PersistenceContexts.class.getClassLoader()));
+
+  private PersistenceContexts() {}
+
+  static boolean hasLoadedEntities() {
+    return HAS_HIBERNATE
+        && streamSessions().anyMatch(session -> session.getStatistics().getEntityCount() > 0);
+  }
+
+  static boolean hasUnflushedChanges() {
+    return HAS_HIBERNATE && streamSessions().anyMatch(Session::isDirty);
+  }
+
+  private static Stream<Session> streamSessions() {
+    return TransactionSynchronizationManager.getResourceMap().values().stream()
+        .filter(EntityManagerHolder.class::isInstance)
+        .map(holder -> ((EntityManagerHolder) holder).getEntityManager().unwrap(Session.class));
+  }
+}

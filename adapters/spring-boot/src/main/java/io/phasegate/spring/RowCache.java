@@ -1,0 +1,55 @@
+package io.phasegate.spring;
+
+import io.phasegate.client.cache.SqlCache;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A Spring cache whose keys are the primary keys of a SQL table. */
+final class RowCache<T> extends FormatCache {
+  private record Miss<T>(String key, Consumer<T> filler) {}
+
+  /** Spring calls get, the cached method and put on one thread. */
+  @SuppressWarnings("ThreadLocalUsage")
+  private final ThreadLocal<Miss<T>> lastMiss = new ThreadLocal<>();
+
+  private final SqlCache<T> rows;
+
+  RowCache(String name, SqlCache<T> rows) {
+    super(name, rows);
+    this.rows = rows;
+  }
+
+  @Override
+  protected @Nullable Object lookup(Object key) {
+    String rowKey = formatKey(key);
+    lastMiss.remove();
+    if (PersistenceContexts.hasLoadedEntities()) {
+      return rows.getIfPresent(rowKey).orElse(null);
+    }
+    SqlCache.Lookup<T> lookup = rows.lookUp(rowKey);
+    if (lookup.value().isEmpty()) {
+      lastMiss.set(new Miss<>(rowKey, lookup.filler()));
+    }
+    return lookup.value().orElse(null);
+  }
+
+  /** Ignores a value that follows no miss, because a commit may already have replaced it. */
+  @Override
+  @SuppressWarnings("unchecked") // The format's codec checks the type.
+  public void put(Object key, @Nullable Object value) {
+    Miss<T> miss = lastMiss.get();
+    lastMiss.remove();
+    if (value != null
+        && miss != null
+        && miss.key().equals(formatKey(key))
+        && !PersistenceContexts.hasUnflushedChanges()) {
+      miss.filler().accept((T) value);
+    }
+  }
+
+  @Override
+  public void evict(Object key) {
+    String rowKey = formatKey(key);
+    runNowAndAfterTransaction(() -> rows.invalidateEntry(rowKey));
+  }
+}

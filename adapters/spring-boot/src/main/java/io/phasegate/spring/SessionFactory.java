@@ -1,0 +1,41 @@
+package io.phasegate.spring;
+
+import io.phasegate.client.Phasegate;
+import java.util.Optional;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the application's one session, when its pool or the session is first needed. */
+final class SessionFactory implements AutoCloseable {
+  private final Phasegate.Builder builder;
+  private @Nullable Phasegate session;
+  private volatile @Nullable DataSource wrapper;
+
+  SessionFactory(Phasegate.Builder builder) {
+    this.builder = builder;
+  }
+
+  synchronized DataSource wrapPool(DataSource pool) {
+    builder
+        .dataSource(pool)
+        .transactionLookup(
+            () -> Optional.ofNullable(wrapper).flatMap(SpringTransactions::findConnection));
+    DataSource fenced = getSession().getDataSource();
+    wrapper = fenced;
+    return fenced;
+  }
+
+  synchronized Phasegate getSession() {
+    if (session == null) {
+      session = builder.connect();
+    }
+    return session;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (session != null) {
+      session.close();
+    }
+  }
+}

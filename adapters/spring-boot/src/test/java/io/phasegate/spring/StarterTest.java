@@ -1,0 +1,382 @@
+package io.phasegate.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.phasegate.client.Phasegate;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
+import io.phasegate.core.format.SqlTable;
+import io.phasegate.harness.servers.FreePorts;
+import io.phasegate.harness.servers.PostgresInstallation;
+import io.phasegate.harness.servers.PostgresServer;
+import io.phasegate.node.ClusterInitializer;
+import io.phasegate.node.ClusterNode;
+import io.phasegate.node.Node;
+import io.phasegate.rpc.SystemEnvironment;
+import io.phasegate.rpc.config.ClusterFile;
+import jakarta.persistence.Entity;
+import jakarta.persistence.EntityManager;
+import jakarta.persistence.GeneratedValue;
+import jakarta.persistence.GenerationType;
+import jakarta.persistence.Id;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.boot.SpringBootConfiguration;
+import org.springframework.boot.actuate.health.HealthIndicator;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.availability.ApplicationAvailability;
+import org.springframework.boot.availability.ReadinessState;
+import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.cache.Cache;
+import org.springframework.cache.CacheManager;
+import org.springframework.cache.annotation.Cacheable;
+import org.springframework.cache.annotation.EnableCaching;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Import;
+import org.springframework.dao.DataIntegrityViolationException;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.transaction.support.TransactionTemplate;
+
+/** A JPA application with the starter, on a running cluster. */
+class StarterTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Deque<AutoCloseable> RESOURCES = new ArrayDeque<>();
+
+  @TempDir static Path directory;
+  private static PostgresServer server;
+  private static ConfigurableApplicationContext context;
+
+  private final JdbcTemplate jdbc = context.getBean(JdbcTemplate.class);
+  private final TransactionTemplate transactions = context.getBean(TransactionTemplate.class);
+  private final EntityManager entities = context.getBean(EntityManager.class);
+  private final Library library = context.getBean(Library.class);
+
+  record Title(String text) {}
+
+  @Entity(name = "books")
+  static class Book {
+    @Id
+    @GeneratedValue(strategy = GenerationType.IDENTITY)
+    Long id;
+
+    String title;
+  }
+
+  @SpringBootConfiguration
+  @EnableAutoConfiguration
+  @EnableCaching
+  @Import(Library.class)
+  static class Application {
+    static final SqlTable BOOKS = SqlTable.of("books");
+    static final Format<Title> TITLE = Format.define("title", 1, JsonCodec.of(Title.class));
+  }
+
+  static class Library {
+    private final Set<String> failedTitles = ConcurrentHashMap.newKeySet();
+    @Autowired EntityManager entities;
+    @Autowired JdbcTemplate jdbc;
+
+    @Cacheable(cacheNames = "titles", key = "#id")
+    public Title getTitle(long id, Runnable afterLoad) {
+      Title title = new Title(entities.find(Book.class, id).title);
+      afterLoad.run();
+      return title;
+    }
+
+    @QueueListener(format = "title", queue = "announcements")
+    void announceTitle(Title title) {
+      jdbc.update("INSERT INTO announcements VALUES (?)", title.text());
+      if (failedTitles.add(title.text())) {
+        throw new IllegalStateException("the first delivery fails");
+      }
+    }
+  }
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    assumeTrue(
+        Boolean.parseBoolean(System.getenv("CI"))
+            || PostgresInstallation.findInstallation().isPresent(),
+        PostgresInstallation.INSTALL_HINT);
+    server = PostgresServer.start(directory, ProcessBuilder::start, List.of("search_path=public"));
+    RESOURCES.push(server);
+    Path userFile = Files.writeString(directory.resolve("user"), "phasegate\n");
+    Path passwordFile = Files.writeString(directory.resolve("password"), "100%&user=other $1");
+    ClusterConfig config =
+        ClusterFile.load(
+            Files.writeString(
+                directory.resolve("cluster.yaml"),
+                """
+        coordinator: {nodes: [{id: coordinator, address: '127.0.0.1:%d'}]}
+        cache: {nodes: [{id: cache, address: '127.0.0.1:%d'}]}
+        table: {type: postgres, options: {url: '%3$s'}}
+        queue: {type: postgres, options: {url: '%3$s'}}
+        """
+                    .formatted(
+                        FreePorts.allocatePort(),
+                        FreePorts.allocatePort(),
+                        server
+                            .getUri()
+                            .replace(
+                                "=phasegate",
+                                "=${file:%s}&password=${file:%s}"
+                                    .formatted(userFile, passwordFile)))));
+    ClusterInitializer.initializeNodes(config, ClusterNode.listNodes(config));
+    SystemEnvironment environment = new SystemEnvironment();
+    RESOURCES.push(environment);
+    List<Node> nodes =
+        ClusterNode.listNodes(config).stream()
+            .map(node -> Node.start(config, node, environment))
+            .toList();
+    for (Node node : nodes) {
+      RESOURCES.push(node);
+      node.waitUntilReady(reason -> {});
+    }
+    context = startApplication();
+    RESOURCES.push(context);
+    context.getBean(Phasegate.class).getTable(Application.TITLE).get("absent").getOrThrow();
+    context
+        .getBean(TransactionTemplate.class)
+        .executeWithoutResult(
+            status ->
+                context
+                    .getBean(JdbcTemplate.class)
+                    .execute(
+                        """
+        CREATE TABLE books (id bigserial PRIMARY KEY, title text UNIQUE INITIALLY DEFERRED);
+        CREATE TABLE announcements (title text);
+        SELECT phasegate.enforce_sql_table('books'), phasegate.enforce_sql_table('announcements')
+        """));
+  }
+
+  /** Without autocommit, nothing commits a message that wrongly joins a finished transaction. */
+  private static ConfigurableApplicationContext startApplication(String... arguments) {
+    return new SpringApplicationBuilder(Application.class)
+        .properties(
+            "spring.application.name=library",
+            "spring.datasource.url=" + server.getUri(),
+            "spring.datasource.hikari.auto-commit=false",
+            "phasegate.cluster-file=" + directory.resolve("cluster.yaml"),
+            "phasegate.caches.titles.table=books",
+            "phasegate.caches.titles.format=title",
+            "phasegate.caches.drafts.format=title",
+            "phasegate.caches.drafts.ttl=1h")
+        .run(arguments);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    for (AutoCloseable resource : RESOURCES) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void deliversOnceEachMessageWhoseTransactionCommits() {
+    TransactionTemplate separate = new TransactionTemplate(transactions.getTransactionManager());
+    separate.setPropagationBehavior(TransactionDefinition.PROPAGATION_REQUIRES_NEW);
+    transactions.executeWithoutResult(
+        status -> {
+          addBook("rolled back");
+          enqueueTitle("rolled back");
+          separate.executeWithoutResult(inner -> enqueueTitle("separate"));
+          status.setRollbackOnly();
+        });
+    transactions.executeWithoutResult(
+        status -> {
+          addBook("committed");
+          enqueueTitle("committed");
+          TransactionSynchronizationManager.registerSynchronization(
+              new TransactionSynchronization() {
+                @Override
+                public void afterCommit() {
+                  enqueueTitle("after commit");
+                }
+              });
+        });
+    assertThatThrownBy(
+            () ->
+                transactions.executeWithoutResult(
+                    status -> {
+                      addBook("committed");
+                      enqueueTitle("duplicate");
+                    }))
+        .isInstanceOf(DataIntegrityViolationException.class);
+
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                jdbc.queryForList(
+                        "SELECT queue FROM phasegate.outbox UNION SELECT queue FROM phasegate.messages")
+                    .isEmpty());
+    assertThat(jdbc.queryForList("TABLE announcements", String.class))
+        .containsExactlyInAnyOrder("separate", "committed", "after commit");
+    assertThat(jdbc.queryForList("SELECT title FROM books", String.class))
+        .contains("committed")
+        .doesNotContain("rolled back");
+  }
+
+  @Test
+  void invalidatesCachedMethodAtCommitOfEntity() {
+    long id = addBook("first");
+    waitUntilCached(id);
+    transactions.executeWithoutResult(status -> entities.find(Book.class, id).title = "second");
+    assertThat(getTitle(id)).isEqualTo("second");
+  }
+
+  @Test
+  void neverCachesValueThatIsOutdatedOrUncommitted() {
+    waitUntilCached(addBook("binding"));
+    long id = addBook("a");
+    assertThat(library.getTitle(id, () -> renameOnOtherThread(id, "b")).text()).isEqualTo("a");
+    waitUntilCached(id);
+    assertThat(getTitle(id)).isEqualTo("b");
+
+    transactions.executeWithoutResult(
+        status -> {
+          entities.find(Book.class, id);
+          renameOnOtherThread(id, "c");
+          assertThat(getTitle(id)).isEqualTo("b");
+        });
+    transactions.executeWithoutResult(
+        status -> {
+          jdbc.update("UPDATE books SET title = 'd' WHERE id = ?", id);
+          assertThat(getTitle(id)).isEqualTo("d");
+          status.setRollbackOnly();
+        });
+    waitUntilCached(id);
+    assertThat(getTitle(id)).isEqualTo("c");
+
+    Cache cache = context.getBean(CacheManager.class).getCache("titles");
+    assertThatThrownBy(() -> cache.get("0" + id)).hasMessageContaining("not the canonical text");
+    cache.evict(id);
+    assertThat(cache.get(id)).isNull();
+  }
+
+  @Test
+  void storesEntriesWithoutTable() {
+    Cache cache = context.getBean(CacheManager.class).getCache("drafts");
+    assertThat(cache.get("a", () -> new Title("first"))).isEqualTo(new Title("first"));
+    assertThat(cache.get("a", () -> new Title("second"))).isEqualTo(new Title("first"));
+    cache.evict("a");
+    assertThat(cache.get("a")).isNull();
+    assertThatThrownBy(() -> cache.get(List.of(1))).hasMessageContaining("expected a string");
+  }
+
+  @Test
+  void reportsMetricsAndReadiness() {
+    try (ConfigurableApplicationContext other = startApplication()) {
+      MeterRegistry registry = new SimpleMeterRegistry();
+      other.getBean(MeterBinder.class).bindTo(registry);
+      other
+          .getBean(TransactionTemplate.class)
+          .execute(
+              status ->
+                  other
+                      .getBean(JdbcTemplate.class)
+                      .update("INSERT INTO books (title) VALUES ('metered')"));
+      assertThat(
+              registry
+                  .get("phasegate.client.operations")
+                  .tag("operation", "sql-commit")
+                  .timer()
+                  .count())
+          .isOne();
+      ApplicationAvailability availability = other.getBean(ApplicationAvailability.class);
+      assertThat(availability.getReadinessState()).isEqualTo(ReadinessState.ACCEPTING_TRAFFIC);
+
+      other.getBean(Phasegate.class).close();
+
+      assertThat(availability.getReadinessState()).isEqualTo(ReadinessState.REFUSING_TRAFFIC);
+      assertThat(other.getBean(HealthIndicator.class).health().getDetails().get("reason"))
+          .asString()
+          .contains("closed");
+      assertThatThrownBy(() -> other.getBean(JdbcTemplate.class).execute("SELECT 1"))
+          .hasMessageContaining("the session is closed");
+    }
+  }
+
+  @Test
+  void closesSessionWithContext() {
+    ConfigurableApplicationContext other = startApplication();
+    Phasegate session = other.getBean(Phasegate.class);
+    other.close();
+    assertThat(session.findUnreadyReason()).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--phasegate.caches.titles.table=bocks, SqlTable with name=bocks",
+    "--phasegate.caches.titles.ttl=1m, takes no ttl",
+    "--phasegate.data-source=other, No bean named 'other'",
+    "--phasegate.backfil=true, phasegate.backfil"
+  })
+  void refusesInvalidProperty(String argument, String expectedReason) {
+    assertThatThrownBy(() -> startApplication(argument)).hasStackTraceContaining(expectedReason);
+  }
+
+  private long addBook(String title) {
+    Book book = new Book();
+    book.title = title;
+    transactions.executeWithoutResult(status -> entities.persist(book));
+    return book.id;
+  }
+
+  private void enqueueTitle(String text) {
+    context
+        .getBean(Phasegate.class)
+        .getQueue(Application.TITLE, "announcements")
+        .enqueue(new Title(text))
+        .getOrThrow();
+  }
+
+  private void renameOnOtherThread(long id, String title) {
+    CompletableFuture.runAsync(
+            () ->
+                transactions.execute(
+                    status -> jdbc.update("UPDATE books SET title = ? WHERE id = ?", title, id)),
+            task -> new Thread(task).start())
+        .join();
+  }
+
+  private String getTitle(long id) {
+    return library.getTitle(id, () -> {}).text();
+  }
+
+  private void waitUntilCached(long id) {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              AtomicBoolean loaded = new AtomicBoolean();
+              library.getTitle(id, () -> loaded.set(true));
+              return !loaded.get();
+            });
+  }
+}

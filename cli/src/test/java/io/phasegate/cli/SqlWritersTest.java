@@ -1,0 +1,246 @@
+package io.phasegate.cli;
+
+import static io.phasegate.cli.PostgresCluster.executeSql;
+import static io.phasegate.cli.TestCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.phasegate.client.Phasegate;
+import io.phasegate.client.cache.SqlCache;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
+import io.phasegate.core.format.SqlTable;
+import io.phasegate.node.http.AdminJson;
+import io.phasegate.protocol.GetRowRequest;
+import io.phasegate.protocol.ServiceBuild;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.stream.Stream;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/** The writers of a SQL table other than a healthy application. */
+class SqlWritersTest {
+  record Card(String title) {}
+
+  private static final SqlTable PRODUCTS = SqlTable.of("products");
+  private static final SqlTable RENAMED =
+      PRODUCTS.addVersion(2, columns -> columns.renameColumn("title", "name"));
+  private static final Format<Card> CARD = Format.define("card", 1, JsonCodec.of(Card.class));
+
+  @TempDir Path directory;
+  private PostgresCluster cluster;
+  private Phasegate client;
+  private SqlCache<Card> cache;
+
+  /** Writes, prints a line, and commits when its input ends. */
+  static final class PausedWriter {
+    public static void main(String[] arguments) throws Exception {
+      try (Phasegate session =
+              Phasegate.builder()
+                  .clusterFile(Path.of(arguments[0]))
+                  .service("shop")
+                  .buildName("1")
+                  .instance("paused")
+                  .sqlTable(PRODUCTS)
+                  .dataSource(createDataSource(arguments[1]))
+                  .connect();
+          Connection connection = session.getDataSource().getConnection()) {
+        connection.setAutoCommit(false);
+        executeSql(connection, "INSERT INTO notes VALUES ('stale')");
+        System.out.println("written");
+        System.in.transferTo(OutputStream.nullOutputStream());
+        connection.commit();
+      } catch (SQLException e) {
+        System.out.println(e.getMessage());
+      }
+    }
+  }
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster = new PostgresCluster(directory);
+    cluster.executeSql(
+        """
+        CREATE TABLE products (id bigint PRIMARY KEY, title text);
+        CREATE TABLE notes (note text);
+        INSERT INTO products VALUES (1, 'old')
+        """);
+    client = connectClient(PRODUCTS);
+    cache = client.getSqlCache(PRODUCTS, CARD, "card:");
+    for (int readCount = 0; readCount < 100; readCount++) {
+      assertThat(getTitle()).contains("old");
+      assertThat(cache.getIfPresent("1")).as("the entry before enforce").isEmpty();
+    }
+    cluster.nodes.runSuccessfully("enforce products");
+    cluster.nodes.runSuccessfully("enforce notes");
+    waitUntil(() -> getTitle().equals(cache.getIfPresent("1").map(Card::title)));
+  }
+
+  @AfterEach
+  void stopCluster() {
+    if (cluster != null) {
+      client.close();
+      cluster.close();
+    }
+  }
+
+  @Test
+  void commandEditsAtomicallyAndInvalidatesWithoutCoordinator() throws Exception {
+    cluster.nodes.stopNode("coordinator-1");
+    assertThat(
+            runSql("DELETE FROM products", "--dry-run").expectExitCode(ExitCode.SUCCESS).output())
+        .contains("rowCount=1", "rolled back");
+    assertThat(
+            runSql("DELETE FROM products; SELECT 1 / 0").expectExitCode(ExitCode.REFUSED).errors())
+        .contains("division by zero", "22012");
+    runSql("DELETE FROM products; COMMIT").expectExitCode(ExitCode.REFUSED);
+    runSql().expectExitCode(ExitCode.USAGE);
+    assertThat(cluster.executeSql("SELECT title FROM products")).containsExactly("old");
+
+    Path script =
+        cluster.writeFile("UPDATE products SET title = 'new?' RETURNING title, NULL AS other;");
+    assertThat(runSql("--file=" + script, "--json").expectExitCode(ExitCode.SUCCESS).output())
+        .contains("\"rows\":[[\"new?\",null]]");
+    assertThat(getTitle()).contains("new?");
+  }
+
+  @Test
+  void commandInsertsWithNamedVersionDuringChange() throws Exception {
+    applyRename("1d");
+    String insert = "INSERT INTO products (id, name) VALUES (2, 'new')";
+    assertThat(runSql(insert).expectExitCode(ExitCode.REFUSED).errors())
+        .contains("MISSING_VERSION");
+    assertThat(
+            runSql(insert, "--table-version=products=3").expectExitCode(ExitCode.REFUSED).errors())
+        .contains("NOT_ADMITTED");
+    runSql(insert, "--table-version=products=2").expectExitCode(ExitCode.SUCCESS);
+    assertThat(cluster.executeSql("SELECT title FROM products WHERE id = 2"))
+        .containsExactly("new");
+  }
+
+  @Test
+  void invalidatesEditWithoutLibraryAndRaisesFillRevision() throws Exception {
+    try (Connection connection = DriverManager.getConnection(cluster.server.getUri())) {
+      connection.setAutoCommit(false);
+      String editId = executeSql(connection, "SELECT phasegate.start_edit('products=1')").get(0);
+      executeSql(connection, "UPDATE products SET title = 'new'");
+      cluster.executeSql("SELECT pg_current_xact_id()");
+      long revision = getFillRevision();
+      connection.commit();
+      assertThat(getFillRevision()).isGreaterThan(revision);
+      waitUntil(
+          () ->
+              cluster
+                  .executeSql("SELECT phasegate.is_invalidated('" + editId + "')")
+                  .contains("t"));
+    }
+    assertThat(getTitle()).contains("new");
+  }
+
+  @Test
+  void refusesCommitsOfContractedVersion() throws Exception {
+    client.close();
+    Process writer =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                PausedWriter.class.getName(),
+                cluster.nodes.clusterFile.toString(),
+                cluster.server.getUri())
+            .redirectError(directory.resolve("writer.log").toFile())
+            .start();
+    try (Connection script = DriverManager.getConnection(cluster.server.getUri())) {
+      script.setAutoCommit(false);
+      executeSql(
+          script, "SELECT phasegate.start_edit('products=1'); INSERT INTO notes VALUES ('stale')");
+      assertThat(writer.inputReader(UTF_8).readLine()).isEqualTo("written");
+      sendSignal(writer, "STOP");
+      cluster.nodes.runSuccessfully("evict --instance paused");
+      applyRename("0s");
+      client = connectClient(RENAMED);
+      cluster.nodes.runSuccessfully("wait products --until stable");
+
+      writer.getOutputStream().close();
+      sendSignal(writer, "CONT");
+
+      assertThat(writer.inputReader(UTF_8).readLine()).contains("NOT_ADMITTED");
+      assertThatThrownBy(script::commit).hasMessageContaining("NOT_ADMITTED");
+      assertThat(cluster.executeSql("TABLE notes")).isEmpty();
+    } finally {
+      writer.destroyForcibly();
+    }
+  }
+
+  private static void sendSignal(Process process, String signal) throws Exception {
+    assertThat(
+            new ProcessBuilder("bash", "-c", "kill -" + signal + " " + process.pid())
+                .start()
+                .waitFor())
+        .isZero();
+  }
+
+  private static DataSource createDataSource(String url) {
+    PGSimpleDataSource dataSource = new PGSimpleDataSource();
+    dataSource.setUrl(url);
+    return dataSource;
+  }
+
+  private Phasegate connectClient(SqlTable table) {
+    return cluster
+        .createBuilder(Integer.toString(table.getVersion()))
+        .dataSource(createDataSource(cluster.server.getUri()))
+        .cacheBinding(table, CARD, "card:")
+        .connect();
+  }
+
+  private void applyRename(String revertWindow) throws IOException {
+    ServiceBuild build =
+        ServiceBuild.newBuilder()
+            .setService("shop")
+            .setBuild("2")
+            .addCapabilities(RENAMED.getCapability())
+            .addCapabilities(CARD.getCapability())
+            .build();
+    Path manifest =
+        Files.writeString(directory.resolve("shop.json"), AdminJson.toJson(build).toString());
+    cluster.nodes.runSuccessfully("apply " + manifest + " --revert-window " + revertWindow);
+  }
+
+  private CommandResult runSql(String... arguments) {
+    return CommandResult.runCommand(
+        Stream.concat(
+                Stream.of("sql", "--cluster=" + cluster.nodes.clusterFile), Stream.of(arguments))
+            .toArray());
+  }
+
+  private long getFillRevision() {
+    GetRowRequest.Builder request = GetRowRequest.newBuilder().setFormat("products").setKey("1");
+    request.getHeaderBuilder().setEpoch(client.getState().getEpoch());
+    return cluster.nodes.callStores(
+        stores -> stores.getTable().getRow(request.build()).join().getRevision());
+  }
+
+  private Optional<String> getTitle() throws SQLException {
+    return cache
+        .get(
+            "1",
+            () ->
+                cluster.executeSql("SELECT title FROM products WHERE id = 1").stream()
+                    .findFirst()
+                    .map(Card::new))
+        .map(Card::title);
+  }
+}

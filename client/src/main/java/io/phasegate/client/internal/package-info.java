@@ -1,0 +1,5 @@
+/** Not for applications. */
+@NullMarked
+package io.phasegate.client.internal;
+
+import org.jspecify.annotations.NullMarked;

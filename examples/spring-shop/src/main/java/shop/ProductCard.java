@@ -1,0 +1,3 @@
+package shop;
+
+record ProductCard(String title, String price, int stock, int updateCount) {}
