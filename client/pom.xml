@@ -37,10 +37,6 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.phasegate</groupId>
       <artifactId>phasegate-simulator-runtime</artifactId>
       <version>${project.version}</version>

@@ -12,6 +12,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.phasegate</groupId>
       <artifactId>phasegate-rpc</artifactId>
       <version>${project.version}</version>

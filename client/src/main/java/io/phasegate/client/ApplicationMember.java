@@ -59,6 +59,7 @@ record ApplicationMember(
   @Override
   public void handleResponse(Directive response) {
     epochs.clearRefusal();
+    metrics.updateSchedule(response);
     admission.complete(null);
   }
 

@@ -5,6 +5,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.Locators;
 import io.phasegate.core.store.ScannedPages;
 import io.phasegate.membership.backfill.BackfillMethods;
+import io.phasegate.membership.backfill.ControlSchedule;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.LeaseReport;
@@ -36,7 +37,9 @@ final class LeaseExecution {
   private final Deque<ByteString> unwrittenStarts = new ArrayDeque<>();
 
   private LeaseTerms terms;
+  private long termsReceivedNanos;
   private ByteString cursor;
+  private boolean deferred;
   private boolean exhausted;
   private boolean scanning;
   private boolean reporting;
@@ -50,6 +53,7 @@ final class LeaseExecution {
     this.shard = shard;
     this.report = LeaseReport.newBuilder().setLeaseId(lease.getLeaseId());
     this.terms = lease.getTerms();
+    this.termsReceivedNanos = context.getNowNanos();
     this.cursor = lease.getStart();
   }
 
@@ -74,11 +78,24 @@ final class LeaseExecution {
         sendReport();
       }
     } else if (!scanning
+        && !deferred
         && getRateLimitDelayNanos() <= 0
         && busySlotCount < terms.getConcurrency()
         && report.getQuarantinedRecordsCount() < MAX_UNREPORTED_FAILURES) {
-      startBatch();
+      if (isStoppedForControl()) {
+        // Equal delays keep the leases staggered. They would otherwise all resume at one instant.
+        deferred = true;
+        advanceAfter(ControlSchedule.STOP_DURATION.toNanos(), () -> deferred = false);
+      } else {
+        startBatch();
+      }
     }
+  }
+
+  private boolean isStoppedForControl() {
+    return terms.hasControlClockNanos()
+        && new ControlSchedule(terms.getControlClockNanos() - termsReceivedNanos)
+            .isStopped(context.getNowNanos());
   }
 
   private void startBatch() {
@@ -192,6 +209,7 @@ final class LeaseExecution {
                 completion.complete(Empty.getDefaultInstance());
               } else if (isRunning()) {
                 terms = newTerms;
+                termsReceivedNanos = context.getNowNanos();
                 scheduleReport();
                 advancePipeline();
               } else {

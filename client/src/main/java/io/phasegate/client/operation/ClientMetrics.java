@@ -6,9 +6,10 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.format.ConversionMonitor;
+import io.phasegate.membership.backfill.LatencyRecorder;
+import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Heartbeat;
-import io.phasegate.protocol.LatencyReport;
 import io.phasegate.protocol.QueueName;
 import java.util.List;
 import java.util.Map;
@@ -18,19 +19,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.HdrHistogram.Histogram;
-import org.HdrHistogram.HistogramIterationValue;
-import org.HdrHistogram.Recorder;
-import org.jspecify.annotations.Nullable;
 
 /** Records one session's foreground latency, conversion failures and consumers. Thread-safe. */
 public final class ClientMetrics implements ConversionMonitor {
-  private static final long MAX_LATENCY_MICROS = TimeUnit.MINUTES.toMicros(1);
 
   private final Environment environment;
   private final MeterRegistry registry;
-  // Filled on first use, because a histogram would dominate the memory of an idle session.
-  private final Map<OperationType, LatencyMeter> latencies = new ConcurrentHashMap<>();
+  private final LatencyRecorder latencies = new LatencyRecorder();
+  private final Map<OperationType, Timer> timers = new ConcurrentHashMap<>();
   private final Map<String, Integer> conversionFailureCounts = new ConcurrentHashMap<>();
   private final List<QueueName> consumedQueues = new CopyOnWriteArrayList<>();
 
@@ -44,8 +40,7 @@ public final class ClientMetrics implements ConversionMonitor {
       OperationType type, Supplier<CompletableFuture<R>> operation) {
     long startNanos = environment.getMonotonicNanos();
     CompletableFuture<R> result = operation.get();
-    result.whenComplete(
-        (value, error) -> recordLatency(type, environment.getMonotonicNanos() - startNanos));
+    result.whenComplete((value, error) -> recordLatency(type, startNanos));
     return result;
   }
 
@@ -73,44 +68,25 @@ public final class ClientMetrics implements ConversionMonitor {
   /** Moves what was recorded since the previous call to {@code heartbeat}. */
   public synchronized void drainTo(Heartbeat.Builder heartbeat) {
     consumedQueues.stream().distinct().forEach(heartbeat::addConsumedQueues);
-    for (OperationType type : OperationType.values()) {
-      LatencyMeter meter = latencies.get(type);
-      if (meter != null) {
-        meter.interval = meter.recorder.getIntervalHistogram(meter.interval);
-        if (meter.interval.getTotalCount() > 0) {
-          heartbeat.addLatencies(createReport(type, meter.interval));
-        }
-      }
-    }
+    latencies.drainTo(heartbeat);
     for (String format : List.copyOf(conversionFailureCounts.keySet())) {
       heartbeat.putConversionFailureCounts(
           format, Objects.requireNonNull(conversionFailureCounts.remove(format)));
     }
   }
 
-  private static LatencyReport createReport(OperationType type, Histogram histogram) {
-    LatencyReport.Builder report = LatencyReport.newBuilder().setOperation(type.getLabel());
-    for (HistogramIterationValue bucket : histogram.recordedValues()) {
-      report
-          .addBucketMicros((int) bucket.getValueIteratedTo())
-          .addBucketCounts((int) bucket.getCountAtValueIteratedTo());
-    }
-    return report.build();
+  /** Adopts the schedule of the backfill's short stops from the response to a heartbeat. */
+  public void updateSchedule(Directive response) {
+    latencies.updateSchedule(response, environment.getMonotonicNanos());
   }
 
   public void recordLatency(OperationType type, long latencyNanos) {
-    LatencyMeter meter = latencies.computeIfAbsent(type, LatencyMeter::new);
-    meter.recorder.recordValue(Math.min(latencyNanos / 1000, MAX_LATENCY_MICROS));
-    meter.timer.record(latencyNanos, TimeUnit.NANOSECONDS);
+    long nowNanos = environment.getMonotonicNanos();
+    latencies.recordLatency(type.getLabel(), nowNanos - latencyNanos, nowNanos);
+    timers.computeIfAbsent(type, this::createTimer).record(latencyNanos, TimeUnit.NANOSECONDS);
   }
 
-  private final class LatencyMeter {
-    final Recorder recorder = new Recorder(MAX_LATENCY_MICROS, 2);
-    final Timer timer;
-    @Nullable Histogram interval;
-
-    LatencyMeter(OperationType type) {
-      timer = registry.timer("phasegate.client.operations", "operation", type.getLabel());
-    }
+  private Timer createTimer(OperationType type) {
+    return registry.timer("phasegate.client.operations", "operation", type.getLabel());
   }
 }

@@ -12,8 +12,10 @@ public enum OperationType {
   HANDLER_STEP,
   SQL_COMMIT;
 
+  private final String label = name().toLowerCase(Locale.ROOT).replace('_', '-');
+
   /** Returns the name in metrics and heartbeats, such as {@code table-read}. */
   public String getLabel() {
-    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    return label;
   }
 }

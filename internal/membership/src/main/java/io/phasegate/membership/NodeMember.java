@@ -3,6 +3,7 @@ package io.phasegate.membership;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.ReplicaStart;
+import io.phasegate.membership.backfill.LatencyRecorder;
 import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.Heartbeat;
@@ -11,6 +12,7 @@ import io.phasegate.protocol.MemberKind;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.NodeContext;
+import io.phasegate.rpc.RpcMethod;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,6 +30,8 @@ public final class NodeMember implements AutoCloseable {
           NodeMember.class.getPackage().getImplementationVersion(), "development");
 
   private final SessionActivity activity = new SessionActivity();
+  private final LatencyRecorder latencies = new LatencyRecorder();
+  private final NodeContext context;
   private final ChannelPool peerChannels;
   private final LinkKeepalive keepalive;
   private final MemberSession session;
@@ -38,6 +42,7 @@ public final class NodeMember implements AutoCloseable {
       String kindName,
       List<NodeConfig> replicas,
       Consumer<ReplicaStart> fenceListener) {
+    this.context = context;
     NodeConfig node = context.node();
     ChannelPool channels = new ChannelPool(context.transport());
     peerChannels = channels;
@@ -120,6 +125,21 @@ public final class NodeMember implements AutoCloseable {
     this.unreadyReason = unreadyReason;
   }
 
+  /**
+   * Reports the latency of those {@code methods} that are registered, for the backfill's budget.
+   */
+  public void reportLatency(RpcMethod<?, ?>... methods) {
+    for (RpcMethod<?, ?> method : methods) {
+      context.handlers().observeRequests(method, () -> startMeasurement(method.name()));
+    }
+  }
+
+  private Runnable startMeasurement(String methodName) {
+    long startNanos = context.environment().getMonotonicNanos();
+    return () ->
+        latencies.recordLatency(methodName, startNanos, context.environment().getMonotonicNanos());
+  }
+
   /** Returns where the node records the requests of application sessions. */
   public SessionActivity getSessionActivity() {
     return activity;
@@ -160,6 +180,7 @@ public final class NodeMember implements AutoCloseable {
 
     @Override
     public void handleResponse(Directive response) {
+      latencies.updateSchedule(response, context.environment().getMonotonicNanos());
       if (response.hasWatchList()) {
         activity.watchSessions(response.getWatchList());
       }
@@ -178,6 +199,7 @@ public final class NodeMember implements AutoCloseable {
     @Override
     public void addStatistics(Heartbeat.Builder heartbeat) {
       activity.drainTo(heartbeat);
+      latencies.drainTo(heartbeat);
       heartbeat.setUnreadyReason(unreadyReason.get().orElse(""));
     }
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /**
  * The methods that an endpoint serves. Thread-safe. Handlers run on an I/O thread, or on a
@@ -46,6 +47,26 @@ public final class RpcHandlers {
         (peer, message) -> {
           handler.accept(peer, message);
           return completed;
+        });
+  }
+
+  /**
+   * If {@code method} is registered, calls {@code startListener} before each later request, and
+   * runs its result when that request has succeeded.
+   */
+  public void observeRequests(RpcMethod<?, ?> method, Supplier<Runnable> startListener) {
+    bindings.computeIfPresent(method.id(), (id, binding) -> addListener(binding, startListener));
+  }
+
+  private static <Q extends MessageLite, R extends MessageLite> Binding<Q, R> addListener(
+      Binding<Q, R> binding, Supplier<Runnable> startListener) {
+    return new Binding<>(
+        binding.method(),
+        (peer, request) -> {
+          Runnable successListener = startListener.get();
+          CompletableFuture<R> response = binding.handleRequest(peer, request);
+          response.thenRun(successListener);
+          return response;
         });
   }
 

@@ -8,6 +8,9 @@ import io.phasegate.coordinator.state.AuditLog;
 import io.phasegate.coordinator.state.ChangeRegistry;
 import io.phasegate.coordinator.state.CoordinatorState;
 import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.RecordPasses;
 import io.phasegate.protocol.AdminCommand;
 import io.phasegate.protocol.BackfillCommand;
@@ -39,10 +42,12 @@ final class BackfillControl implements BackfillHost {
   /** Covers 4 billion records within the default revert window. */
   private static final long MAX_CHECKED_RECORDS_PER_SECOND = 50_000;
 
+  private final ClusterConfig cluster;
   private final LeaderTerm term;
   private final ZeroCountCollector zeroCounts;
 
-  BackfillControl(LeaderTerm term, ZeroCountCollector zeroCounts) {
+  BackfillControl(LeaderTerm term, ZeroCountCollector zeroCounts, ClusterConfig cluster) {
+    this.cluster = cluster;
     this.term = term;
     this.zeroCounts = zeroCounts;
   }
@@ -55,6 +60,14 @@ final class BackfillControl implements BackfillHost {
   @Override
   public void handleCounts(String format, StoreKind store, int shard, VersionCounts counts) {
     zeroCounts.recordCounts(format, store, shard, counts);
+  }
+
+  @Override
+  public List<String> listNodeIds(StoreKind store, int shard) {
+    StoreConfig config = cluster.stores().get(store);
+    return config != null && config.type().equals(StoreConfig.BUILT_IN)
+        ? config.getReplicas(shard).stream().map(NodeConfig::id).toList()
+        : List.of();
   }
 
   @Override

@@ -37,6 +37,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetStatus;
 import io.phasegate.protocol.HaltCause;
 import io.phasegate.protocol.Heartbeat;
+import io.phasegate.protocol.LatencyReport;
 import io.phasegate.protocol.MemberList;
 import io.phasegate.protocol.ProbeReport;
 import io.phasegate.protocol.RegisterRequest;
@@ -107,7 +108,7 @@ final class Leader implements MembershipListener, AutoCloseable {
                     || nonMembers.isAdvanceBlocked()
                     || !roster.listUnknownNodes(state.getMembers()).isEmpty());
     zeroCounts = new ZeroCountCollector(term, stores.getAll());
-    backfillControl = new BackfillControl(term, zeroCounts);
+    backfillControl = new BackfillControl(term, zeroCounts, context.cluster());
     backfill =
         new BackfillService(
             context.environment(),
@@ -155,7 +156,7 @@ final class Leader implements MembershipListener, AutoCloseable {
   Directive handleHeartbeat(Peer peer, Heartbeat heartbeat) {
     Connection connection = recordHeartbeat(peer, heartbeat);
     queues.recordConsumers(connection.getMember(), heartbeat.getConsumedQueuesList());
-    return directives.createHeartbeatResponse(connection, heartbeat);
+    return backfill.addControlClock(directives.createHeartbeatResponse(connection, heartbeat));
   }
 
   Connection recordHeartbeat(Peer peer, Heartbeat heartbeat) {
@@ -164,12 +165,20 @@ final class Leader implements MembershipListener, AutoCloseable {
       nonMembers.recordHeartbeat(connection.getMember(), heartbeat);
       links.recordHeartbeat(heartbeat);
       barrier.recordHeartbeat(connection.getMember(), heartbeat);
-      backfill.recordLatencies(heartbeat.getLatenciesList());
+      recordLatencies(connection.getMember(), heartbeat.getLatenciesList());
       health.recordHeartbeat(connection.getMember(), heartbeat);
       heartbeat.getStaleWritersList().forEach(staleWriters::recordRefusals);
       heartbeat.getConversionFailureCountsMap().forEach(this::recordFailures);
     }
     return connection;
+  }
+
+  private void recordLatencies(Member member, List<LatencyReport> reports) {
+    if (member.isNode()) {
+      backfill.recordNodeLatencies(member.identity().getInstance(), reports);
+    } else {
+      backfill.recordLatencies(reports);
+    }
   }
 
   void handleProbeReport(Peer peer, ProbeReport report) {

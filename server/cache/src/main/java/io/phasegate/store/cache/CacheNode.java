@@ -91,6 +91,7 @@ public final class CacheNode implements NodeService {
         new EntryScanner(memory, node.fence, shard % config.replicaCount()));
     node.registerRecoveryMethods(new CopySource(memory, node.fence, node.startNumbers, peers));
     node.recovery.recoverFromPeers();
+    node.member.reportLatency(CacheMethods.RUN_BATCH);
     return node;
   }
 

@@ -3,6 +3,7 @@ package io.phasegate.coordinator.backfill;
 import io.phasegate.protocol.BackfillCommand;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.VersionCounts;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What the backfill needs from the coordinator's leader. Called on the leader's event loop. */
@@ -15,4 +16,7 @@ public interface BackfillHost {
 
   /** Pauses the format's change until its quarantine is empty, or an operator resumes it. */
   void haltChange(String format, String reason);
+
+  /** Returns the nodes that hold {@code shard}, or none for an external store. */
+  List<String> listNodeIds(StoreKind store, int shard);
 }

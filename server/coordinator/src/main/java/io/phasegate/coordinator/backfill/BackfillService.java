@@ -6,9 +6,9 @@ import io.phasegate.core.runtime.Futures;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.core.store.RecordPasses;
 import io.phasegate.protocol.AcquireTaskRequest;
-import io.phasegate.protocol.BackfillCommand;
 import io.phasegate.protocol.BackfillProgress;
 import io.phasegate.protocol.BackfillTask;
+import io.phasegate.protocol.Directive;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
@@ -43,6 +43,7 @@ public final class BackfillService implements AutoCloseable {
   private static final Duration SCHEDULING_INTERVAL = Duration.ofMillis(100);
   private static final Duration BUDGET_WINDOW = Duration.ofSeconds(1);
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
+  private static final ShardId DATABASE = new ShardId(StoreKind.TABLE, 0);
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(10);
 
   private final BackfillContext context;
@@ -65,7 +66,7 @@ public final class BackfillService implements AutoCloseable {
       double minConcurrency) {
     Executor executor = task -> eventLoop.execute(() -> runUnlessClosed(task));
     this.context = new BackfillContext(environment, executor, new TreeMap<>(stores), state, host);
-    this.budget = new AdaptiveBudget(state.getBaselines(), minConcurrency);
+    this.budget = new AdaptiveBudget(shard -> listBudgetOwners(host, shard), minConcurrency);
     this.workers = new WorkerQueue(context);
     this.scheduler = new LeaseScheduler(context, workers, budget);
     this.passes = new PassRegistry(context, scheduler);
@@ -132,17 +133,34 @@ public final class BackfillService implements AutoCloseable {
 
   /** Returns the budget of a backfill that runs inside a store, as a mean number of statements. */
   public double getStoreConcurrency() {
-    return budget.isStopped() ? 0 : budget.getShardConcurrency(1);
+    return budget.isStopped() ? 0 : budget.getShardConcurrency(DATABASE, 1);
   }
 
   /** Notes that a backfill has run inside a store, whose replicas are {@code lagMillis} behind. */
   public void recordStoreBackfill(int lagMillis) {
-    budget.recordActivity();
-    budget.recordStoreLag(lagMillis);
+    budget.recordLease(DATABASE.store(), /* isRateLimited= */ false);
+    budget.recordStoreLag(DATABASE, lagMillis);
   }
 
   public void recordLatencies(List<LatencyReport> reports) {
-    reports.forEach(budget::recordLatency);
+    reports.forEach(budget::recordClientLatency);
+  }
+
+  public void recordNodeLatencies(String nodeId, List<LatencyReport> reports) {
+    reports.forEach(report -> budget.recordNodeLatency(nodeId, report));
+  }
+
+  /** Returns {@code response} with the clock of the short stops, if any are made. */
+  public Directive addControlClock(Directive response) {
+    return budget.hasShortStops()
+        ? response.toBuilder().setControlClockNanos(context.getNowNanos()).build()
+        : response;
+  }
+
+  /** A shard of an external store has a budget of its own, in place of those of its nodes. */
+  private static List<String> listBudgetOwners(BackfillHost host, ShardId shard) {
+    List<String> nodeIds = host.listNodeIds(shard.store(), shard.index());
+    return nodeIds.isEmpty() ? List.of(shard.getName()) : nodeIds;
   }
 
   /** Returns the latest p99 of each operation type, over all clients. */
@@ -283,12 +301,6 @@ public final class BackfillService implements AutoCloseable {
   }
 
   private void closeBudgetWindow() {
-    // A leader elected during the backfill cannot measure the baselines itself.
-    if (budget.isActive() && !budget.getBaselines().equals(context.state().getBaselines())) {
-      context
-          .host()
-          .submitCommand(BackfillCommand.newBuilder().setBaselines(budget.getBaselines()).build());
-    }
     budget.closeWindow();
     jobs.values().forEach(FormatJob::sampleRate);
   }

@@ -9,7 +9,6 @@ import io.phasegate.protocol.BackfillSnapshot;
 import io.phasegate.protocol.FormatBackfill;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.FormatState;
-import io.phasegate.protocol.LatencyBaselines;
 import io.phasegate.protocol.QuarantinedRecord;
 import io.phasegate.protocol.RecordPass;
 import io.phasegate.protocol.ShardCheckpoint;
@@ -21,7 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** The replicated part of the backfill: checkpoints, quarantine lists and latency baselines. */
+/** The replicated part of the backfill: checkpoints and quarantine lists. */
 public final class BackfillState {
   /** The limit for each format. A backfill that reaches it stops. */
   static final int MAX_QUARANTINED_RECORDS = 10_000;
@@ -29,7 +28,6 @@ public final class BackfillState {
   private static final int MAX_JOB_COUNT = 4096;
 
   private final Map<String, FormatBackfill> formats = new TreeMap<>();
-  private LatencyBaselines baselines = LatencyBaselines.getDefaultInstance();
 
   /** Applies a committed command and returns its audit description, which may be empty. */
   public String apply(BackfillCommand command) {
@@ -37,7 +35,7 @@ public final class BackfillState {
       case CHECKPOINT -> applyCheckpoint(command.getFormat(), command.getCheckpoint());
       case RELEASE ->
           releaseRecords(command.getFormat(), new HashSet<>(command.getRelease().getIdsList()));
-      case BASELINES -> baselines = command.getBaselines();
+      case BASELINES -> {}
       case REMOVE_PASS -> formats.remove(command.getFormat());
       case HAS_UNCHECKED_FAILURE ->
           formats.put(
@@ -92,17 +90,12 @@ public final class BackfillState {
   }
 
   public BackfillSnapshot toSnapshot() {
-    return BackfillSnapshot.newBuilder().putAllFormats(formats).setBaselines(baselines).build();
+    return BackfillSnapshot.newBuilder().putAllFormats(formats).build();
   }
 
   public void restore(BackfillSnapshot snapshot) {
     formats.clear();
     formats.putAll(snapshot.getFormatsMap());
-    baselines = snapshot.getBaselines();
-  }
-
-  LatencyBaselines getBaselines() {
-    return baselines;
   }
 
   FormatBackfill getStoredBackfill(String format) {

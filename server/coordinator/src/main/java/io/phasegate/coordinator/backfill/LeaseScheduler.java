@@ -10,6 +10,7 @@ import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.Peer;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -161,7 +162,13 @@ final class LeaseScheduler {
     if (job.getPolicy().maxRecordsPerSecond() > 0) {
       return "an operator set maxRecordsPerSecond=" + job.getPolicy().maxRecordsPerSecond();
     }
-    return job.getPolicy().unthrottled() ? "" : budget.getThrottleReason();
+    if (job.getPolicy().unthrottled()) {
+      return "";
+    }
+    return job.getShards().stream()
+        .max(Comparator.comparingLong(ShardJob::getRemainingCount))
+        .map(shard -> budget.getThrottleReason(shard.id.store()))
+        .orElse("");
   }
 
   boolean lacksWorker(FormatJob job) {
@@ -187,7 +194,7 @@ final class LeaseScheduler {
     }
     lease.convertedCount += recordCount;
     shard.recordConversions(recordCount);
-    budget.recordStoreLag(report.getLagMillis());
+    budget.recordStoreLag(shard.id, report.getLagMillis());
     if (recordCount > 0 || report.getStatus() == LeaseReport.Status.FINISHED) {
       formatFailures.remove(shard.job.key);
     }
@@ -261,7 +268,8 @@ final class LeaseScheduler {
 
   private LeaseTerms renewLease(Lease lease) {
     ShardJob shard = lease.shard;
-    LeaseTerms terms =
+    budget.recordLease(shard.id.store(), shard.job.getPolicy().maxRecordsPerSecond() > 0);
+    LeaseTerms.Builder terms =
         LeaseSizing.createTerms(
                 context.getStore(shard.id.store()),
                 getBudget(
@@ -272,15 +280,15 @@ final class LeaseScheduler {
             .setEnd(lease.remainingRange.getEnd())
             .setMaxRecordsPerSecond(
                 (double) shard.job.getPolicy().maxRecordsPerSecond()
-                    / formatLeaseCounts.getOrDefault(shard.job.key, 1))
-            .build();
+                    / formatLeaseCounts.getOrDefault(shard.job.key, 1));
     lease.expiryNanos =
         context.getNowNanos() + LEASE_TIMEOUT.plusMillis(terms.getReportIntervalMillis()).toNanos();
-    budget.recordActivity();
     if (isExempt(shard)) {
       budget.recordExemptLease();
+    } else if (budget.hasShortStops()) {
+      terms.setControlClockNanos(context.getNowNanos());
     }
-    return terms;
+    return terms.build();
   }
 
   private static boolean isExempt(ShardJob shard) {
@@ -292,7 +300,7 @@ final class LeaseScheduler {
       return AdaptiveBudget.MAX_CONCURRENCY;
     }
     return Math.max(
-        budget.getShardConcurrency(shard.job.pass == null ? remainingShare : 1),
+        budget.getShardConcurrency(shard.id, shard.job.pass == null ? remainingShare : 1),
         shard.isShortRollback() ? SHORT_ROLLBACK_CONCURRENCY : 0);
   }
 

@@ -1,190 +1,269 @@
 package io.phasegate.coordinator.backfill;
 
+import static io.phasegate.coordinator.backfill.AdaptiveBudget.INITIAL_CONCURRENCY;
+import static io.phasegate.coordinator.backfill.AdaptiveBudget.MAX_CONCURRENCY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.core.config.CoordinatorConfig;
-import io.phasegate.protocol.LatencyBaselines;
 import io.phasegate.protocol.LatencyReport;
-import java.util.ArrayList;
+import io.phasegate.protocol.StoreKind;
 import java.util.List;
-import java.util.function.DoubleToIntFunction;
-import java.util.stream.IntStream;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class AdaptiveBudgetTest {
   private static final int BASELINE_MICROS = 10_000;
   private static final double MIN_CONCURRENCY = CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY;
+  private static final ShardId TABLE = new ShardId(StoreKind.TABLE, 0);
+  private static final ShardId OTHER_TABLE = new ShardId(StoreKind.TABLE, 1);
+  private static final ShardId CACHE = new ShardId(StoreKind.CACHE, 0);
 
-  private AdaptiveBudget budget =
-      new AdaptiveBudget(LatencyBaselines.getDefaultInstance(), MIN_CONCURRENCY);
+  private AdaptiveBudget budget = createBudget(MIN_CONCURRENCY);
+  private List<StoreKind> activeStores = List.of(StoreKind.TABLE);
+  private boolean rateLimited;
 
   @BeforeEach
   void measureBaseline() {
-    for (int window = 0; window < 5; window++) {
-      closeWindow(BASELINE_MICROS);
-    }
+    runIdleWindows(5);
   }
 
   @Test
   void usesTheHeadroomWithoutExceedingTheLimit() {
-    List<Integer> latencies =
-        runBackfill(60, concurrency -> BASELINE_MICROS + (int) (2000 * concurrency));
-    assertThat(latencies.subList(10, 60))
-        .allSatisfy(micros -> assertThat(micros).isBetween(10_800, 12_000));
-    assertThat(budget.getThrottleReason()).contains("operation=write", "limitMicros=12");
+    runBackfill(15, () -> reportHarm("table-write", 0.2 * getConcurrency(TABLE)));
+
+    runBackfill(
+        45,
+        () -> {
+          assertThat(0.2 * getConcurrency(TABLE)).isBetween(0.08, 0.2);
+          reportHarm("table-write", 0.2 * getConcurrency(TABLE));
+        });
   }
 
   @Test
   void keepsAMinimumUnderOverloadAndRecovers() {
-    runBackfill(28, concurrency -> concurrency > 0 ? 10 * BASELINE_MICROS : BASELINE_MICROS);
-    assertThat(budget.getShardConcurrency(1)).isEqualTo(MIN_CONCURRENCY);
-    runBackfill(15, concurrency -> BASELINE_MICROS);
-    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
+    runBackfill(15, () -> reportHarm("table-write", 9));
+    assertThat(getConcurrency(TABLE)).isEqualTo(MIN_CONCURRENCY);
+    assertThat(budget.getThrottleReason(StoreKind.TABLE))
+        .contains("operation=table-write has p99Micros=100", "without it");
+
+    runBackfill(15, () -> reportHarm("table-write", 0));
+    assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
   }
 
   @Test
-  void measuresANewBaselineIfStopsDoNotHelp() {
-    runBackfill(12, concurrency -> 10 * BASELINE_MICROS);
-    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
-
-    runBackfill(20, concurrency -> 10 * BASELINE_MICROS);
-    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
-  }
-
-  @Test
-  void keepsTheBaselineWhileALeaseIsExempt() {
+  void neverFallsForLatencyThatItsStopsDoNotEnd() {
     runBackfill(
-        60,
-        concurrency -> {
-          budget.recordExemptLease();
-          return 10 * BASELINE_MICROS;
+        20,
+        () -> {
+          assertThat(budget.getShardConcurrency(TABLE, 1))
+              .isGreaterThanOrEqualTo(INITIAL_CONCURRENCY);
+          createReports("table-write", 10, 10).forEach(budget::recordClientLatency);
         });
 
-    assertThat(budget.getBaselines().getP99MicrosOrThrow("write")).isLessThan(2 * BASELINE_MICROS);
-    assertThat(budget.isStopped()).isFalse();
-    assertThat(budget.getShardConcurrency(1)).isEqualTo(MIN_CONCURRENCY);
+    assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
   }
 
   @Test
-  void keepsTheBaselineFromBeforeAShortRollout() {
-    IntStream.range(0, 30).forEach(window -> closeWindow(BASELINE_MICROS));
-    long baselineMicros = budget.getBaselines().getP99MicrosOrThrow("write");
+  void staysHighThroughStallsThatHitEitherSlot() {
+    Random random = new Random(1);
+    double[] concurrencySum = {0};
+    runBackfill(
+        600,
+        () -> {
+          concurrencySum[0] += getConcurrency(TABLE);
+          for (String operation :
+              List.of("table-write", "table-read", "cache-read", "cache-write")) {
+            createReports(
+                    operation, random.nextInt(10) == 0 ? 5 : 1, random.nextInt(10) == 0 ? 5 : 1)
+                .forEach(budget::recordClientLatency);
+          }
+        });
 
-    IntStream.range(0, 90).forEach(window -> closeWindow(2 * BASELINE_MICROS));
-    assertThat(budget.getBaselines().getP99MicrosOrThrow("write")).isEqualTo(baselineMicros);
-
-    IntStream.range(0, 240).forEach(window -> closeWindow(2 * BASELINE_MICROS));
-    assertThat(budget.getBaselines().getP99MicrosOrThrow("write"))
-        .isGreaterThanOrEqualTo(2 * BASELINE_MICROS);
+    assertThat(concurrencySum[0] / 600).isGreaterThan(6);
   }
 
   @Test
-  void usesTheOnlyPeriodFromBeforeTheRollout() {
-    IntStream.range(0, 5).forEach(window -> closeWindow(BASELINE_MICROS));
-    IntStream.range(0, 90).forEach(window -> closeWindow(2 * BASELINE_MICROS));
+  void slowsOnlyTheStoreWhoseOperationsItHarms() {
+    activeStores = List.of(StoreKind.TABLE, StoreKind.CACHE);
 
-    assertThat(budget.getBaselines().getP99MicrosOrThrow("write")).isLessThan(2 * BASELINE_MICROS);
+    runBackfill(60, () -> reportHarm("cache-read", 0.5 * getConcurrency(CACHE)));
+
+    assertThat(getConcurrency(CACHE)).isBetween(0.2, 0.4);
+    assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
   }
 
   @Test
-  void ignoresTheLatencyOfTheSwitch() {
-    runBackfill(2, concurrency -> 10 * BASELINE_MICROS);
+  void slowsAStoreThatHarmsTheOperationsOfAnother() {
+    activeStores = List.of(StoreKind.TABLE, StoreKind.CACHE);
 
-    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
+    runBackfill(30, () -> reportHarm("cache-read", 0.2 * getConcurrency(TABLE)));
+
+    runBackfill(
+        120,
+        () -> {
+          assertThat(0.2 * getConcurrency(TABLE)).isBetween(0.08, 0.2);
+          reportHarm("cache-read", 0.2 * getConcurrency(TABLE));
+        });
+  }
+
+  @Test
+  void slowsOnlyTheShardsOfANodeThatItHarms() {
+    runBackfill(
+        60,
+        () -> {
+          reportHarm("table-write", 0);
+          createReports("table.commit", 1 + getConcurrency(TABLE), 1)
+              .forEach(report -> budget.recordNodeLatency(TABLE.getName(), report));
+          getConcurrency(OTHER_TABLE);
+          createReports("table.commit", 10, 10)
+              .forEach(report -> budget.recordNodeLatency(OTHER_TABLE.getName(), report));
+        });
+
+    assertThat(getConcurrency(TABLE)).isBetween(0.15, 0.22);
+    assertThat(getConcurrency(OTHER_TABLE)).isEqualTo(MAX_CONCURRENCY);
+    assertThat(budget.getThrottleReason(StoreKind.TABLE))
+        .contains("method=table.commit of node=TABLE/0");
+  }
+
+  @Test
+  void slowsOnlyTheShardsOfANodeThatLags() {
+    budget.recordStoreLag(TABLE, 5000);
+    runBackfill(1, () -> reportHarm("table-write", 0));
+
+    assertThat(getConcurrency(TABLE)).isLessThan(INITIAL_CONCURRENCY);
+    assertThat(getConcurrency(OTHER_TABLE)).isEqualTo(INITIAL_CONCURRENCY);
+    assertThat(budget.getThrottleReason(StoreKind.TABLE)).contains("storeLagMillis=5000");
+
+    runBackfill(20, () -> reportHarm("table-write", 0));
+    assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
+  }
+
+  @Test
+  void neitherRisesNorStopsWhileAnExemptLeaseCausesHarm() {
+    runBackfill(
+        60,
+        () -> {
+          budget.recordExemptLease();
+          createReports("table-write", 10, 10).forEach(budget::recordClientLatency);
+          assertThat(getConcurrency(TABLE)).isEqualTo(INITIAL_CONCURRENCY);
+        });
   }
 
   @Test
   void startsAConversionAtTheInitialBudgetAfterAPassInASlowRollout() {
-    runBackfill(28, concurrency -> concurrency > 0 ? 10 * BASELINE_MICROS : BASELINE_MICROS);
-    budget.startConversion();
-    runBackfill(2, concurrency -> 10 * BASELINE_MICROS);
+    runBackfill(28, () -> reportHarm("table-write", 9));
 
-    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
+    budget.startConversion();
+
+    assertThat(getConcurrency(TABLE)).isEqualTo(INITIAL_CONCURRENCY);
   }
 
   @Test
-  void ignoresABaselineFromAMuchLowerLoad() {
-    IntStream.range(0, 15).forEach(window -> closeWindow(BASELINE_MICROS));
-    for (int window = 0; window < 10; window++) {
-      recordLatency(2 * BASELINE_MICROS);
-      closeWindow(2 * BASELINE_MICROS);
-    }
+  void discardsABudgetThatRoseUnderARateLimit() {
+    rateLimited = true;
+    runBackfill(20, () -> reportHarm("table-write", 0));
+    assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
 
-    assertThat(budget.getBaselines().getP99MicrosOrThrow("write"))
-        .isGreaterThanOrEqualTo(2 * BASELINE_MICROS);
+    budget.recordLease(StoreKind.TABLE, /* isRateLimited= */ false);
+
+    assertThat(getConcurrency(TABLE)).isEqualTo(INITIAL_CONCURRENCY);
   }
 
   @Test
   void staysAtARaisedMinimumUnderOverload() {
-    budget = new AdaptiveBudget(budget.getBaselines(), 2);
+    budget = createBudget(2);
 
-    runBackfill(60, concurrency -> 10 * BASELINE_MICROS);
+    runBackfill(60, () -> reportHarm("table-write", 9));
 
-    assertThat(budget.getShardConcurrency(1)).isEqualTo(2);
+    assertThat(getConcurrency(TABLE)).isEqualTo(2);
   }
 
   @Test
-  void keepsTheBaselineAcrossALeaderChange() {
-    budget = new AdaptiveBudget(budget.getBaselines(), MIN_CONCURRENCY);
-    runBackfill(5, concurrency -> 2 * BASELINE_MICROS);
-    assertThat(budget.getShardConcurrency(1)).isLessThan(AdaptiveBudget.INITIAL_CONCURRENCY);
+  void newLeaderLowersTheBudgetWithNoEarlierBaseline() {
+    budget = createBudget(MIN_CONCURRENCY);
+
+    runBackfill(5, () -> reportHarm("table-write", 1));
+
+    assertThat(getConcurrency(TABLE)).isLessThan(INITIAL_CONCURRENCY);
   }
 
   @Test
   void givesASmallerBudgetToAShardWithFewerRecordsLeft() {
-    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
-    assertThat(budget.getShardConcurrency(0.5)).isEqualTo(budget.getShardConcurrency(1) / 2);
-    assertThat(budget.getShardConcurrency(0)).isEqualTo(budget.getShardConcurrency(1) / 4);
+    assertThat(budget.getShardConcurrency(TABLE, 0.5)).isEqualTo(INITIAL_CONCURRENCY / 2);
+    assertThat(budget.getShardConcurrency(TABLE, 0)).isEqualTo(INITIAL_CONCURRENCY / 4);
   }
 
   @Test
   void keepsTheBudgetThroughAShortPauseOnly() {
-    runBackfill(20, concurrency -> BASELINE_MICROS);
-    IntStream.range(0, 3).forEach(window -> closeWindow(BASELINE_MICROS));
-    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
+    runBackfill(20, () -> reportHarm("table-write", 0));
+    runIdleWindows(3);
+    assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
+    assertThat(budget.hasShortStops()).isTrue();
 
-    IntStream.range(0, 3).forEach(window -> closeWindow(BASELINE_MICROS));
-    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
+    runIdleWindows(3);
+    assertThat(getConcurrency(TABLE)).isEqualTo(INITIAL_CONCURRENCY);
+    assertThat(budget.hasShortStops()).isFalse();
   }
 
   @Test
-  void decreasesWhileAStoreLags() {
-    budget.recordStoreLag(5000);
-    runBackfill(1, concurrency -> BASELINE_MICROS);
-    assertThat(budget.getShardConcurrency(1)).isLessThan(AdaptiveBudget.INITIAL_CONCURRENCY);
-    assertThat(budget.getThrottleReason()).contains("storeLagMillis=5000");
-  }
+  void runsAtTheMaximumWithNoStopsWithoutForegroundLoad() {
+    assertThat(getConcurrency(TABLE)).isEqualTo(INITIAL_CONCURRENCY);
 
-  @Test
-  void startsAtTheMaximumWithoutForegroundLoad() {
-    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.INITIAL_CONCURRENCY);
-    IntStream.range(0, 5).forEach(window -> budget.closeWindow());
-    assertThat(budget.getShardConcurrency(1)).isEqualTo(AdaptiveBudget.MAX_CONCURRENCY);
-  }
-
-  private List<Integer> runBackfill(int windowCount, DoubleToIntFunction latencyModel) {
-    List<Integer> latencies = new ArrayList<>();
-    for (int window = 0; window < windowCount; window++) {
-      latencies.add(
-          latencyModel.applyAsInt(budget.isStopped() ? 0 : budget.getShardConcurrency(1)));
-      budget.recordActivity();
-      closeWindow(latencies.get(window));
+    for (int window = 0; window < 5; window++) {
+      budget.closeWindow();
     }
-    return latencies;
+    budget.recordLease(StoreKind.TABLE, /* isRateLimited= */ false);
+
+    assertThat(getConcurrency(TABLE)).isEqualTo(MAX_CONCURRENCY);
+    assertThat(budget.hasShortStops()).isFalse();
   }
 
-  private void closeWindow(int p99Micros) {
-    recordLatency(p99Micros);
-    budget.closeWindow();
+  private static AdaptiveBudget createBudget(double minConcurrency) {
+    return new AdaptiveBudget(shard -> List.of(shard.getName()), minConcurrency);
   }
 
-  private void recordLatency(int p99Micros) {
-    budget.recordLatency(
-        LatencyReport.newBuilder()
-            .setOperation("write")
-            .addAllBucketMicros(List.of(500, p99Micros))
-            .addAllBucketCounts(List.of(950, 50))
-            .build());
+  private double getConcurrency(ShardId shard) {
+    return budget.isStopped() ? 0 : budget.getShardConcurrency(shard, 1);
+  }
+
+  private void runBackfill(int windowCount, Runnable reporter) {
+    for (int window = 0; window < windowCount; window++) {
+      activeStores.forEach(store -> budget.recordLease(store, rateLimited));
+      reporter.run();
+      budget.closeWindow();
+    }
+  }
+
+  private void runIdleWindows(int windowCount) {
+    for (int window = 0; window < windowCount; window++) {
+      reportHarm("table-write", 0);
+      reportHarm("cache-read", 0);
+      budget.closeWindow();
+    }
+  }
+
+  /**
+   * Reports a latency that is higher by {@code harm} times the baseline outside the short stops.
+   */
+  private void reportHarm(String operation, double harm) {
+    createReports(operation, 1 + harm, 1).forEach(budget::recordClientLatency);
+  }
+
+  private static List<LatencyReport> createReports(
+      String operation, double runningFactor, double stoppedFactor) {
+    return List.of(
+        createReport(operation, LatencyReport.Slot.RUNNING, runningFactor),
+        createReport(operation, LatencyReport.Slot.STOPPED, stoppedFactor));
+  }
+
+  private static LatencyReport createReport(
+      String operation, LatencyReport.Slot slot, double factor) {
+    return LatencyReport.newBuilder()
+        .setOperation(operation)
+        .setSlot(slot)
+        .addAllBucketMicros(List.of(500, (int) (factor * BASELINE_MICROS)))
+        .addAllBucketCounts(List.of(950, 50))
+        .build();
   }
 }

@@ -3,13 +3,14 @@ package io.phasegate.coordinator.backfill;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.core.config.CoordinatorConfig;
-import io.phasegate.protocol.LatencyBaselines;
 import io.phasegate.protocol.LatencyReport;
+import io.phasegate.protocol.StoreKind;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the budget against latency traces whose share of harm is known. */
 class BudgetControlTest {
+  private static final ShardId SHARD = new ShardId(StoreKind.TABLE, 0);
   private static final int WARM_UP_SECONDS = 60;
   private static final int SAMPLES_PER_SECOND = 5_000;
   private static final double MEDIAN_MICROS = 4_000;
@@ -27,8 +29,7 @@ class BudgetControlTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void risesThroughNoiseThatItDoesNotCause(long seed) {
-    assertThat(runTrace(createNoise(seed), 0, 0, 0).meanConcurrency())
-        .isGreaterThan(2 * AdaptiveBudget.INITIAL_CONCURRENCY);
+    assertThat(runTrace(createNoise(seed), 0, 0, 0).meanConcurrency()).isGreaterThan(5);
   }
 
   @Test
@@ -41,7 +42,7 @@ class BudgetControlTest {
     assertThat(outcomes.stream().mapToDouble(Outcome::p99Ratio).average().orElseThrow())
         .isLessThan(1.2);
     assertThat(outcomes)
-        .allMatch(outcome -> outcome.p99Ratio() < 1.35 && outcome.meanConcurrency() > 0.15);
+        .allMatch(outcome -> outcome.p99Ratio() < 1.2 && outcome.meanConcurrency() > 0.15);
   }
 
   @Test
@@ -124,35 +125,42 @@ class BudgetControlTest {
       int firstMeasuredSecond,
       int endSecond) {
     AdaptiveBudget budget =
-        new AdaptiveBudget(
-            LatencyBaselines.getDefaultInstance(),
-            CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY);
+        new AdaptiveBudget(shard -> List.of(), CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY);
     Random random = new Random(0);
     Histogram actual = new Histogram(3);
     Histogram unharmed = new Histogram(3);
     double[] recentConcurrency = new double[lingerSeconds + 1];
     double concurrencySum = 0;
-    LatencyReport previousReport = LatencyReport.getDefaultInstance();
+    List<LatencyReport.Builder> previousReports = List.of();
     for (int second = -WARM_UP_SECONDS; second < endSecond; second++) {
-      double concurrency = second < 0 || budget.isStopped() ? 0 : budget.getShardConcurrency(1);
+      double concurrency =
+          second < 0 || budget.isStopped() ? 0 : budget.getShardConcurrency(SHARD, 1);
       if (concurrency > 0) {
-        budget.recordActivity();
+        budget.recordLease(StoreKind.TABLE, /* isRateLimited= */ false);
       }
       recentConcurrency[Math.floorMod(second, recentConcurrency.length)] = concurrency;
       double harmFactor = 1 + harm * Arrays.stream(recentConcurrency).max().orElseThrow();
       double medianMicros = MEDIAN_MICROS * noise.applyAsDouble(second);
-      LatencyReport.Builder report = LatencyReport.newBuilder().setOperation("write");
+      List<LatencyReport.Builder> reports =
+          Stream.of(
+                  LatencyReport.Slot.STOPPED,
+                  LatencyReport.Slot.RUNNING,
+                  LatencyReport.Slot.UNPAIRED)
+              .map(slot -> LatencyReport.newBuilder().setOperation("table-write").setSlot(slot))
+              .toList();
       for (int sample = 0; sample < SAMPLES_PER_SECOND; sample++) {
         double micros = medianMicros * Math.exp(0.3 * random.nextGaussian());
-        report.addBucketMicros((int) (micros * harmFactor)).addBucketCounts(1);
+        LatencyReport.Builder report = reports.get(Math.min(2, 10 * sample / SAMPLES_PER_SECOND));
+        boolean isHarmed = lingerSeconds > 0 || report.getSlot() != LatencyReport.Slot.STOPPED;
+        report.addBucketMicros((int) (isHarmed ? micros * harmFactor : micros)).addBucketCounts(1);
         if (second >= firstMeasuredSecond) {
           actual.recordValue((long) (micros * harmFactor));
           unharmed.recordValue((long) micros);
         }
       }
       concurrencySum += second >= firstMeasuredSecond ? concurrency : 0;
-      budget.recordLatency(previousReport);
-      previousReport = report.build();
+      previousReports.forEach(report -> budget.recordClientLatency(report.build()));
+      previousReports = reports;
       budget.closeWindow();
     }
     return new Outcome(

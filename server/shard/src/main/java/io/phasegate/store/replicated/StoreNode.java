@@ -17,6 +17,8 @@ import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.NodeContext;
 import io.phasegate.rpc.NodeService;
 import io.phasegate.rpc.RequestForwarder;
+import io.phasegate.store.driver.QueueMethods;
+import io.phasegate.store.driver.TableMethods;
 import io.phasegate.store.replicated.storage.AttachmentStorage;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
 import io.phasegate.store.replicated.storage.MemoryStorage;
@@ -162,6 +164,7 @@ public final class StoreNode implements NodeService {
     registerGauges(context.meterRegistry());
     raftHost.start();
     member.setReadiness(this::findUnreadyReason);
+    member.reportLatency(TableMethods.GET_ROW, TableMethods.COMMIT, QueueMethods.ENQUEUE);
   }
 
   private void startWarmUp(Disk disk) {

@@ -103,6 +103,11 @@ final class BackfillFixture implements BackfillHost {
     setPolicy(new BackfillPolicy(reason, 0, false));
   }
 
+  @Override
+  public List<String> listNodeIds(StoreKind kind, int shard) {
+    return List.of();
+  }
+
   void replaceLeader() {
     leader.kill();
     BackfillSnapshot snapshot = state.toSnapshot();
@@ -139,14 +144,21 @@ final class BackfillFixture implements BackfillHost {
     service.updateTargets(fleetState, Map.of(FORMAT, policy));
   }
 
-  void reportLatency(int latencyMicros) {
+  /** Reports one second of clients' writes, in the short stops and outside them. */
+  void reportLatency(int runningMicros, int stoppedMicros) {
     service.recordLatencies(
         List.of(
-            LatencyReport.newBuilder()
-                .setOperation("table-write")
-                .addBucketMicros(latencyMicros)
-                .addBucketCounts(1000)
-                .build()));
+            createReport(LatencyReport.Slot.RUNNING, runningMicros),
+            createReport(LatencyReport.Slot.STOPPED, stoppedMicros)));
+  }
+
+  private static LatencyReport createReport(LatencyReport.Slot slot, int latencyMicros) {
+    return LatencyReport.newBuilder()
+        .setOperation("table-write")
+        .setSlot(slot)
+        .addBucketMicros(latencyMicros)
+        .addBucketCounts(1000)
+        .build();
   }
 
   SimulatedProcess startWorker(Format<?> format) {

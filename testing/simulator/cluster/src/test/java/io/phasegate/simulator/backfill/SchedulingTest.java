@@ -108,12 +108,12 @@ class SchedulingTest {
             BackfillFixture.SWITCHED.getFormatsOrThrow(BackfillFixture.FORMAT),
             null));
     BackfillFixture backfill = startBackfill(store, 1, BackfillPolicy.DEFAULT);
-    backfill.reportLatency(1000);
+    backfill.reportLatency(1000, 1000);
     simulation.runFor(Duration.ofSeconds(1));
 
     backfill.completeStep(StoreFixtures.createState(3, 1, 1, 2));
     for (int second = 0; second < 15; second++) {
-      backfill.reportLatency(isStoppedForControl(backfill) ? 1000 : 50_000);
+      backfill.reportLatency(50_000, 1000);
       simulation.runFor(Duration.ofSeconds(1));
     }
 
@@ -128,7 +128,8 @@ class SchedulingTest {
             new SyntheticStore(simulation, 4, 500_000, 500_000), 1, BackfillPolicy.DEFAULT);
     List<BackfillProgress> stopped = new ArrayList<>();
     for (int second = 0; second < 20; second++) {
-      backfill.reportLatency(second == 0 ? 1000 : 50_000);
+      int latencyMicros = second == 0 ? 1000 : 50_000;
+      backfill.reportLatency(latencyMicros, latencyMicros);
       simulation.runFor(Duration.ofSeconds(1));
       if (isStoppedForControl(backfill)) {
         stopped.add(backfill.getProgress());
