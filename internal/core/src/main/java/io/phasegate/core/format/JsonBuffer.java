@@ -159,7 +159,7 @@ final class JsonBuffer implements AutoCloseable {
 
   void writeString(String text) throws IOException {
     byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
-    if (findSpecialByte(encoded, 0, encoded.length) < encoded.length || containsSurrogate(text)) {
+    if (needsEscapes(text, encoded)) {
       writeEscapedString(text);
     } else {
       writeByte('"');
@@ -202,8 +202,22 @@ final class JsonBuffer implements AutoCloseable {
     }
   }
 
+  private static boolean needsEscapes(String text, byte[] encoded) {
+    // A surrogate either lengthens the encoding or becomes '?', so most text needs only one pass.
+    int index = findSpecialByte(encoded, 0, encoded.length, '?');
+    if (index == encoded.length && encoded.length == text.length()) {
+      return false;
+    }
+    return findSpecialByte(encoded, index, encoded.length) < encoded.length
+        || containsSurrogate(text);
+  }
+
   /** Returns the index of the next quote, backslash or control character, or {@code end}. */
   private static int findSpecialByte(byte[] text, int start, int end) {
+    return findSpecialByte(text, start, end, '"');
+  }
+
+  private static int findSpecialByte(byte[] text, int start, int end, char extraByte) {
     int index = start;
     for (; index <= end - Long.BYTES; index += Long.BYTES) {
       long word = (long) LONGS.get(text, index);
@@ -211,6 +225,7 @@ final class JsonBuffer implements AutoCloseable {
       long borrows =
           (word - LOW_BITS * ' ')
               | ((word ^ (LOW_BITS * '"')) - LOW_BITS)
+              | ((word ^ (LOW_BITS * extraByte)) - LOW_BITS)
               | ((word ^ (LOW_BITS * '\\')) - LOW_BITS);
       long matches = borrows & ~word & HIGH_BITS;
       if (matches != 0) {
@@ -220,6 +235,7 @@ final class JsonBuffer implements AutoCloseable {
     while (index < end
         && (text[index] & 0xff) >= ' '
         && text[index] != '"'
+        && text[index] != extraByte
         && text[index] != '\\') {
       index++;
     }

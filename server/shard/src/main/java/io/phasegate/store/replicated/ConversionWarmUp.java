@@ -3,6 +3,7 @@ package io.phasegate.store.replicated;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
+import io.phasegate.consensus.protocol.Attachment;
 import io.phasegate.core.store.ScannedPages;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
@@ -25,6 +26,7 @@ import io.phasegate.protocol.VersionLayout;
 import io.phasegate.rpc.RpcMethod;
 import io.phasegate.store.driver.Messages;
 import io.phasegate.store.driver.StoreMethods;
+import io.phasegate.store.replicated.protocol.PackedConversion;
 import io.phasegate.store.replicated.storage.BufferedStorage;
 import io.phasegate.store.replicated.storage.KeyValueStorage;
 import java.util.ArrayList;
@@ -169,8 +171,13 @@ final class ConversionWarmUp {
   }
 
   private int applyBatch(ConvertRequest.Builder request) {
-    MessageLite command =
+    PackedConversion command =
         Conversions.packRequest(receiveRequest(StoreMethods.CONVERT_RECORDS, request.build()));
+    if (AttachedPages.hasStagedPages(command)) {
+      // Nothing reads the staged pages, so their attachment needs no file.
+      command = AttachedPages.detachPages(command, 1).command();
+      shard.setAttachments(List.of(Attachment.newBuilder().setId(1).build()));
+    }
     return ((ConvertResponse) applyCommand(StoreMethods.CONVERT_RECORDS, command))
         .getConvertedCount();
   }
