@@ -22,6 +22,9 @@ final class CheckedFunction implements Function<Object, Object> {
   private static final int REPLAY_INTERVAL = 17;
   private static final int REFERENCE_INTERVAL = 4099;
 
+  /** Has no common factor with the intervals, so threads that make one call each reach them too. */
+  private static final int CALL_BLOCK_SIZE = 256;
+
   private final Version source;
   private final Version target;
   private final Function<Object, Object> function;
@@ -33,6 +36,12 @@ final class CheckedFunction implements Function<Object, Object> {
 
   /** Not synchronized: a lost increment only shifts the next replay. */
   private int callCount;
+
+  /**
+   * A thread's next call index. A shared write for each call would move a cache line between cores.
+   */
+  @SuppressWarnings("ThreadLocalUsage") // A format and its functions last as long as the process.
+  private final ThreadLocal<int[]> nextCallIndex = ThreadLocal.withInitial(() -> new int[1]);
 
   /** A private copy of an argument, and the field digests of its first result. */
   @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
@@ -70,7 +79,7 @@ final class CheckedFunction implements Function<Object, Object> {
    */
   Object applyExpecting(Object argument, @Nullable Object expected) {
     Object result = applyChecked(argument, expected);
-    int callIndex = callCount++ & Integer.MAX_VALUE;
+    int callIndex = takeCallIndex();
     if (callIndex < INITIAL_CALL_COUNT || callIndex % REPLAY_INTERVAL == 0) {
       replayReference(callIndex);
     }
@@ -87,6 +96,18 @@ final class CheckedFunction implements Function<Object, Object> {
   /** Returns the function's result, or throws if it varies or {@code argument} is modified. */
   Object applyTwice(Object argument) {
     return applyChecked(argument, null);
+  }
+
+  private int takeCallIndex() {
+    if (callCount >= 0 && callCount < INITIAL_CALL_COUNT) {
+      return callCount++;
+    }
+    int[] next = nextCallIndex.get();
+    if (next[0] % CALL_BLOCK_SIZE == 0) {
+      next[0] = callCount & -CALL_BLOCK_SIZE;
+      callCount = next[0] + CALL_BLOCK_SIZE;
+    }
+    return next[0]++ & Integer.MAX_VALUE;
   }
 
   private Object applyChecked(Object argument, @Nullable Object expected) {
