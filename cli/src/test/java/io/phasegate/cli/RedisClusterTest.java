@@ -1,6 +1,7 @@
 package io.phasegate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.client.Phasegate;
 import io.phasegate.client.cache.Cache;
@@ -67,6 +68,43 @@ class RedisClusterTest {
         assertThat(cache.get("key:" + index).getOrThrow().map(Note::text).orElse("deleted"))
             .isEqualTo(index < 3 ? "deleted" : index < 6 ? "second" : "first");
       }
+    }
+  }
+
+  @Test
+  void dividesKeysAmongGroupsWhoseOrderIsPartOfLayout() throws Exception {
+    for (int index = 3; index < 6; index++) {
+      servers.add(new RedisServer(directory.resolve("redis-" + index)));
+    }
+    String firstGroup = formatUris(servers.subList(0, 3));
+    String secondGroup = formatUris(servers.subList(3, 6));
+    int entryCount = 200;
+    try (TestCluster cluster =
+            createCluster("groups: " + List.of(firstGroup, secondGroup)).startAllNodes();
+        Phasegate client = cluster.connectClient("shop", NOTES)) {
+      Cache<Note> cache = client.getCache(NOTES);
+      for (int index = 0; index < entryCount; index++) {
+        cache.set("key:" + index, new Note("note " + index)).getOrThrow();
+      }
+
+      for (RedisServer server : servers) {
+        server.restart();
+        waitUntilReady(server);
+      }
+
+      int firstGroupEntryCount = 0;
+      for (int index = 0; index < entryCount; index++) {
+        assertThat(cache.get("key:" + index).getOrThrow()).contains(new Note("note " + index));
+        String query = "EXISTS phasegate:v1:entry:note:key:" + index;
+        assertThat(servers.get(0).sendCommand(query))
+            .isNotEqualTo(servers.get(3).sendCommand(query));
+        firstGroupEntryCount += servers.get(0).sendCommand(query).equals(":1") ? 1 : 0;
+      }
+      assertThat(firstGroupEntryCount).isBetween(entryCount / 3, entryCount * 2 / 3);
+
+      TestCluster reordered = createCluster("groups: " + List.of(secondGroup, firstGroup));
+      assertThatThrownBy(() -> reordered.connectClient("shop", NOTES))
+          .hasMessageContaining("cache.options.groups");
     }
   }
 
@@ -151,13 +189,18 @@ class RedisClusterTest {
   }
 
   private TestCluster createCluster(List<RedisServer> cacheServers) throws IOException {
+    return createCluster("servers: " + formatUris(cacheServers));
+  }
+
+  private TestCluster createCluster(String options) throws IOException {
     return new TestCluster(
         Files.writeString(
             directory.resolve("cluster.yaml"),
-            "%scache: {type: redis, options: {servers: %s}}\n"
-                .formatted(
-                    nodeSettings,
-                    cacheServers.stream().map(server -> "'" + server.getUri() + "'").toList())));
+            "%scache: {type: redis, options: {%s}}\n".formatted(nodeSettings, options)));
+  }
+
+  private static String formatUris(List<RedisServer> cacheServers) {
+    return cacheServers.stream().map(server -> "'" + server.getUri() + "'").toList().toString();
   }
 
   private TestCluster reconfigureCluster(List<RedisServer> cacheServers) throws Exception {

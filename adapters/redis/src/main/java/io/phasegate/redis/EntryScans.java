@@ -2,7 +2,6 @@ package io.phasegate.redis;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.core.runtime.Futures;
-import io.phasegate.core.store.EntryBatches;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FleetState;
@@ -58,36 +57,47 @@ final class EntryScans {
       long cursor,
       VersionCounts.Builder counts,
       CompletableFuture<VersionCounts> result) {
-    listEntries(replica, format, cursor, fence -> {})
+    replica
+        .runOperation(createPageCall("count_entries", format, cursor), fence -> {})
+        .thenApply(reply -> addCounts(reply, counts))
         .whenComplete(
-            (page, error) -> {
+            (nextCursor, error) -> {
               if (error != null) {
                 result.completeExceptionally(error);
                 return;
               }
-              page.entries().forEach(entry -> countEntry(entry, counts));
-              if (page.nextCursor() == 0) {
+              if (nextCursor == 0) {
                 result.complete(counts.build());
               } else {
-                countPages(replica, format, page.nextCursor(), counts, result);
+                countPages(replica, format, nextCursor, counts, result);
               }
             });
   }
 
-  private static void countEntry(ListedEntry entry, VersionCounts.Builder counts) {
-    if (entry.tableBacked()) {
-      counts.putRecomputableCounts(
-          entry.version(), counts.getRecomputableCountsOrDefault(entry.version(), 0) + 1);
-    } else if (entry.version() != EntryBatches.TOMBSTONE_VERSION) {
-      counts.putRecordCounts(
-          entry.version(), counts.getRecordCountsOrDefault(entry.version(), 0) + 1);
+  /** Adds the reply of count_entries to {@code counts}, and returns the next cursor. */
+  private static long addCounts(FunctionReply reply, VersionCounts.Builder counts) {
+    long nextCursor = reply.readNumber();
+    while (reply.hasRemaining()) {
+      FunctionReply fields = reply.readArray();
+      long entryCount = fields.readNumber();
+      int version = (int) fields.readNumber();
+      fields
+          .readText()
+          .lines()
+          .map(Integer::valueOf)
+          .forEach(
+              residualVersion ->
+                  counts.putResidualCounts(
+                      residualVersion,
+                      counts.getResidualCountsOrDefault(residualVersion, 0) + entryCount));
+      if (fields.readFlag()) {
+        counts.putRecomputableCounts(
+            version, counts.getRecomputableCountsOrDefault(version, 0) + entryCount);
+      } else {
+        counts.putRecordCounts(version, counts.getRecordCountsOrDefault(version, 0) + entryCount);
+      }
     }
-    entry
-        .residualVersions()
-        .forEach(
-            version ->
-                counts.putResidualCounts(
-                    version, counts.getResidualCountsOrDefault(version, 0) + 1));
+    return nextCursor;
   }
 
   /**
@@ -197,16 +207,17 @@ final class EntryScans {
 
   private static CompletableFuture<Page> listEntries(
       FencedReplica replica, String format, long cursor, Consumer<FleetState> fenceCheck) {
-    String prefix = FunctionCall.getKeyPrefix(format);
-    // A format name has no glob character.
     return replica
-        .runOperation(
-            new FunctionCall("list_entries")
-                .addText(prefix + "*")
-                .addNumber(cursor)
-                .addNumber(PAGE_SIZE),
-            fenceCheck)
-        .thenApply(reply -> parsePage(prefix, reply));
+        .runOperation(createPageCall("list_entries", format, cursor), fenceCheck)
+        .thenApply(reply -> parsePage(FunctionCall.getKeyPrefix(format), reply));
+  }
+
+  private static FunctionCall createPageCall(String functionName, String format, long cursor) {
+    // A format name has no glob character.
+    return new FunctionCall(functionName)
+        .addText(FunctionCall.getKeyPrefix(format) + "*")
+        .addNumber(cursor)
+        .addNumber(PAGE_SIZE);
   }
 
   /** Parses the reply of list_entries. The locators lack {@code prefix}. */

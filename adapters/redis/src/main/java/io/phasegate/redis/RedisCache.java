@@ -1,5 +1,6 @@
 package io.phasegate.redis;
 
+import java.util.stream.IntStream;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
@@ -42,15 +43,13 @@ import io.phasegate.protocol.SplitRangeResponse;
 import io.phasegate.protocol.VersionCounts;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** One replica group of independent Redis or Valkey servers. */
+/** Replica groups of independent Redis or Valkey servers. */
 final class RedisCache implements CacheStore {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
@@ -64,6 +63,7 @@ final class RedisCache implements CacheStore {
 
   private final RedisClient client;
   private final Environment environment;
+  private final int replicaCount;
   private final List<FencedReplica> replicas;
   private final List<EntryCopier> copiers;
 
@@ -71,18 +71,30 @@ final class RedisCache implements CacheStore {
   private volatile long clusterId;
 
   private RedisCache(
-      RedisClient client, Environment environment, List<ServerConnection> connections) {
+      RedisClient client,
+      Environment environment,
+      List<ServerConnection> connections,
+      int replicaCount) {
+    this.replicaCount = replicaCount;
     this.client = client;
     this.environment = environment;
     this.replicas = connections.stream().map(FencedReplica::new).toList();
     this.copiers =
-        replicas.stream().map(replica -> new EntryCopier(environment, replica, replicas)).toList();
+        IntStream.range(0, replicas.size())
+            .mapToObj(
+                shard -> new EntryCopier(environment, replicas.get(shard), listGroupMembers(shard)))
+            .toList();
+  }
+
+  private List<FencedReplica> listGroupMembers(int shard) {
+    int firstShard = shard - shard % replicaCount;
+    return replicas.subList(firstShard, firstShard + replicaCount);
   }
 
   /**
    * Connects, and throws FAILED_PRECONDITION if a server that answers is unsafe or listed twice.
    */
-  static RedisCache open(List<RedisURI> servers, Environment environment) {
+  static RedisCache open(List<List<RedisURI>> groups, Environment environment) {
     RedisClient client =
         RedisClient.create(
             ClientResources.builder()
@@ -99,14 +111,19 @@ final class RedisCache implements CacheStore {
             .socketOptions(SocketOptions.builder().connectTimeout(TIMEOUT).keepAlive(true).build())
             .timeoutOptions(TimeoutOptions.enabled(TIMEOUT))
             .build());
+    ServerRegistry registry = new ServerRegistry();
     List<ServerConnection> connections =
-        servers.stream()
+        groups.stream()
+            .flatMap(List::stream)
             .map(
                 uri ->
                     new ServerConnection(
-                        client, RedisURI.builder(uri).withTimeout(TIMEOUT).build(), environment))
+                        client,
+                        RedisURI.builder(uri).withTimeout(TIMEOUT).build(),
+                        environment,
+                        registry))
             .toList();
-    RedisCache cache = new RedisCache(client, environment, connections);
+    RedisCache cache = new RedisCache(client, environment, connections, groups.get(0).size());
     try {
       checkServers(connections);
     } catch (PhasegateException e) {
@@ -130,14 +147,10 @@ final class RedisCache implements CacheStore {
   }
 
   private static void checkServers(List<ServerConnection> connections) {
-    Set<String> runIds = new HashSet<>();
+
     for (ServerConnection connection : connections) {
       try {
-        if (!runIds.add(connection.getRunId().join())) {
-          throw ServerRequirements.createRefusal(
-              connection.getAddress(),
-              "is listed twice, so it would count as a majority by itself");
-        }
+        connection.getRunId().join();
       } catch (CompletionException e) {
         // An unreachable server is checked when it connects.
         if (PhasegateException.from(e).getCode() == ErrorCode.FAILED_PRECONDITION) {
@@ -154,7 +167,7 @@ final class RedisCache implements CacheStore {
 
   @Override
   public int getReplicaCount() {
-    return replicas.size();
+    return replicaCount;
   }
 
   @Override

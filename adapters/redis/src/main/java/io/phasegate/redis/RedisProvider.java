@@ -9,6 +9,8 @@ import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.StoreProvider;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Opens a cache of {@code type: redis}. docs/redis.md lists the options. */
@@ -24,29 +26,49 @@ public final class RedisProvider implements StoreProvider {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT, "type=redis provides a cache, not kind=" + kind);
     }
-    JsonNode servers = config.options().path("servers");
-    if (config.options().size() != 1
-        || !servers.isArray()
-        || (servers.size() != 1 && servers.size() != 3)) {
+    JsonNode options = config.options();
+    JsonNode groups = options.path("groups");
+    if (options.size() != 1
+        || !(options.has("servers") || (groups.isArray() && !groups.isEmpty()))) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT,
-          "cache.options must have exactly one setting, servers, with 1 or 3 URIs");
+          "cache.options must have exactly one setting: servers, with 1 or 3 URIs, or groups, with a list of such lists");
     }
-    return RedisCache.open(
-        IntStream.range(0, servers.size())
-            .mapToObj(index -> parseUri(index, servers.get(index).asText()))
-            .toList(),
-        environment);
+    if (options.has("servers")) {
+      return RedisCache.open(
+          List.of(parseGroup("cache.options.servers", options.get("servers"))), environment);
+    }
+    List<List<RedisURI>> parsedGroups = new ArrayList<>();
+    for (JsonNode group : groups) {
+      String setting = "cache.options.groups[" + parsedGroups.size() + "]";
+      parsedGroups.add(parseGroup(setting, group));
+      if (group.size() != groups.get(0).size()) {
+        throw new PhasegateException(
+            ErrorCode.INVALID_ARGUMENT,
+            "%s has serverCount=%d, but the first group has %d"
+                .formatted(setting, group.size(), groups.get(0).size()));
+      }
+    }
+    return RedisCache.open(parsedGroups, environment);
   }
 
-  private static RedisURI parseUri(int index, String text) {
+  private static List<RedisURI> parseGroup(String setting, JsonNode servers) {
+    if (!servers.isArray() || (servers.size() != 1 && servers.size() != 3)) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT, setting + " must be a list of 1 or 3 URIs");
+    }
+    return IntStream.range(0, servers.size())
+        .mapToObj(index -> parseUri(setting + "[" + index + "]", servers.get(index).asText()))
+        .toList();
+  }
+
+  private static RedisURI parseUri(String setting, String text) {
     // The message omits the text, which can contain a password.
     PhasegateException refusal =
         new PhasegateException(
             ErrorCode.INVALID_ARGUMENT,
-            "cache.options.servers["
-                + index
-                + "] must be the redis:// or rediss:// URI of one fixed server; a Sentinel failover could restore invalidated entries");
+            setting
+                + " must be the redis:// or rediss:// URI of one fixed server; a Sentinel failover could restore invalidated entries");
     if (!text.strip().matches("rediss?://.+")) {
       throw refusal;
     }

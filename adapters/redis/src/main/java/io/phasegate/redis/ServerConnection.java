@@ -30,6 +30,7 @@ final class ServerConnection {
   private final RedisClient client;
   private final RedisURI uri;
   private final Environment environment;
+  private final ServerRegistry registry;
   private CompletableFuture<Session> session;
   private long connectStartNanos;
   private volatile long lastReplyNanos;
@@ -53,7 +54,9 @@ final class ServerConnection {
     }
   }
 
-  ServerConnection(RedisClient client, RedisURI uri, Environment environment) {
+  ServerConnection(
+      RedisClient client, RedisURI uri, Environment environment, ServerRegistry registry) {
+    this.registry = registry;
     this.client = client;
     this.uri = uri;
     this.environment = environment;
@@ -166,10 +169,7 @@ final class ServerConnection {
                 connection
                     .async()
                     .info()
-                    .thenApply(
-                        info ->
-                            new Session(
-                                connection, ServerRequirements.checkServer(getAddress(), info)))
+                    .thenApply(info -> new Session(connection, checkServer(info)))
                     .thenCompose(this::checkPermissions)
                     .exceptionallyCompose(
                         error ->
@@ -181,6 +181,13 @@ final class ServerConnection {
                             connection.closeAsync();
                           }
                         }));
+  }
+
+  /** Returns the run ID in the output of INFO, or throws FAILED_PRECONDITION. */
+  private String checkServer(String info) {
+    String runId = ServerRequirements.checkServer(getAddress(), info);
+    registry.registerProcess(this, runId);
+    return runId;
   }
 
   private CompletableFuture<Session> checkPermissions(Session opened) {

@@ -46,6 +46,11 @@ final class ServerRequirements {
               + info.get("connected_slaves")
               + "); after a failover, two servers could answer as one cache replica");
     }
+    if (!"-1".equals(info.getOrDefault("second_repl_offset", "-1"))) {
+      throw createRefusal(
+          address,
+          "was promoted from a replica, so its former primary could still answer other clients; stop that primary, and restart this server without its data files");
+    }
     return runId;
   }
 

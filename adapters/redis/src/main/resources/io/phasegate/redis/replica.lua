@@ -322,6 +322,24 @@ local function list_entries(control, pattern, cursor, count)
   return reply
 end
 
+-- Returns the next cursor, followed by each distinct metadata of one SCAN page with its entry count.
+local function count_entries(control, pattern, cursor, count)
+  local page = redis.call('SCAN', cursor, 'MATCH', pattern, 'COUNT', count)
+  local reply, counts_by_metadata = {page[1]}, {}
+  for _, key in ipairs(page[2]) do
+    local fields = redis.call('HMGET', key, 'incarnation', 'version', 'residuals', 'table_backed')
+    if fields[1] == control.incarnation and tonumber(fields[2]) ~= TOMBSTONE_VERSION then
+      local metadata = table.concat(fields, ':')
+      if not counts_by_metadata[metadata] then
+        counts_by_metadata[metadata] = {0, fields[2], fields[3], fields[4]}
+        table.insert(reply, counts_by_metadata[metadata])
+      end
+      counts_by_metadata[metadata][1] = counts_by_metadata[metadata][1] + 1
+    end
+  end
+  return reply
+end
+
 local function inspect_entry(control, key)
   local entry = get_entry(control, key)
   return entry and entry.version ~= TOMBSTONE_VERSION and {entry.revision, get_envelope(key)} or {}
@@ -436,6 +454,7 @@ local OPERATIONS = {
   list_entries = list_entries, inspect_entry = inspect_entry, convert_entry = convert_entry,
   repair_entry = repair_entry, list_copy_keys = list_copy_keys, fetch_entry = fetch_entry,
   needs_copy = needs_copy, store_copy = store_copy, finish_copy = finish_copy,
+  count_entries = count_entries,
 }
 
 -- The client has checked the request against a fence, and names that fence's epoch and cluster. The

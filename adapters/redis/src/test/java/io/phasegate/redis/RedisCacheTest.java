@@ -147,9 +147,11 @@ class RedisCacheTest extends CacheConformance {
     raiseFence(1, 1, 1);
     RedisURI uri = RedisURI.create(server.getUri());
     try (RedisClient client = RedisClient.create()) {
-      String oldRunId = new ServerConnection(client, uri, environment).getRunId().join();
+      String oldRunId =
+          new ServerConnection(client, uri, environment, new ServerRegistry()).getRunId().join();
       restartFromSnapshot();
-      ServerConnection connection = new ServerConnection(client, uri, environment);
+      ServerConnection connection =
+          new ServerConnection(client, uri, environment, new ServerRegistry());
       FunctionCall call = new FunctionCall("inspect_entry").addKey(StoreFixtures.FORMAT, "key");
       FleetState fence = createState(1, 1, 1);
       assertThat(awaitResult(connection.callFunction(call, fence)).readText())
@@ -371,6 +373,45 @@ class RedisCacheTest extends CacheConformance {
   }
 
   @Test
+  void refusesReplicaThatWasPromotedWhileItsPrimaryServes() throws Exception {
+    raiseFence(2, 1, 1);
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
+    RedisServer promoted =
+        startServer("--replicaof", "127.0.0.1", server.getUri().replaceAll(".*:", ""));
+    assertThat(promoted.sendCommand("REPLICAOF NO ONE")).isEqualTo("+OK");
+
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isEqualTo(1);
+    assertThatThrownBy(() -> openCache(promoted.getUri())).hasMessageContaining("promoted");
+  }
+
+  @Test
+  void refusesServerThatIsListedTwiceAndWasDownAtStart() throws Exception {
+    peer.kill();
+    store = openCache(server.getUri(), peer.getUri(), peer.getUri() + "/1");
+    peer.restart();
+    advanceTime(Duration.ofMillis(200));
+
+    awaitResult(store.checkLink(1));
+
+    assertFailure(store.checkLink(2), ErrorCode.FAILED_PRECONDITION);
+  }
+
+  @Test
+  void namesInvalidGroup() {
+    String uri = server.getUri();
+    assertThatThrownBy(this::openGroups).hasMessageContaining("exactly one setting");
+    assertThatThrownBy(() -> openGroups(List.of(uri), List.of(uri, uri)))
+        .hasMessageContaining("groups[1] must be a list of 1 or 3");
+    assertThatThrownBy(() -> openGroups(List.of(uri), List.of(uri, uri, uri)))
+        .hasMessageContaining("groups[1] has serverCount=3");
+    assertThatThrownBy(() -> openGroups(List.of(uri), List.of("secret")))
+        .hasMessageContaining("groups[1][0]")
+        .hasMessageNotContaining("secret");
+    assertThatThrownBy(() -> openGroups(List.of(uri), List.of(uri)))
+        .hasMessageContaining("listed twice");
+  }
+
+  @Test
   void refusesFenceInvalidationAndReadOfAnotherCluster() {
     awaitResult(store.raiseFence(createFenceRequest(0, createClusterState(2, 7))));
     awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
@@ -539,16 +580,19 @@ class RedisCacheTest extends CacheConformance {
   }
 
   private CacheStore openCache(String... uris) {
+    return openCache(Map.of("servers", uris));
+  }
+
+  private CacheStore openGroups(List<?>... groups) {
+    return openCache(Map.of("groups", groups));
+  }
+
+  private CacheStore openCache(Map<String, ?> options) {
     CacheStore opened =
         new RedisProvider()
             .openStore(
                 StoreKind.CACHE,
-                new StoreConfig(
-                    "redis",
-                    1,
-                    1,
-                    List.of(),
-                    new ObjectMapper().valueToTree(Map.of("servers", uris))),
+                new StoreConfig("redis", 1, 1, List.of(), new ObjectMapper().valueToTree(options)),
                 environment);
     resources.add(opened);
     return opened;

@@ -1,5 +1,6 @@
 package io.phasegate.core.config;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.phasegate.protocol.StoreKind;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -91,10 +92,19 @@ public final class ClusterLayouts {
       layout.put(
           section + ".nodes", formatList(store.nodes().stream().map(NodeConfig::id).toList()));
     } else if (store.options().has("servers")) {
-      List<String> servers = new ArrayList<>();
-      store.options().path("servers").forEach(uri -> servers.add(removeCredentials(uri.asText())));
-      layout.put(section + ".options.servers", formatList(servers));
+      layout.put(
+          section + ".options.servers", formatList(listServers(store.options().get("servers"))));
+    } else if (store.options().has("groups")) {
+      List<String> groups = new ArrayList<>();
+      store.options().get("groups").forEach(group -> groups.add(listServers(group).toString()));
+      layout.put(section + ".options.groups", formatList(groups));
     }
+  }
+
+  private static List<String> listServers(JsonNode uris) {
+    List<String> servers = new ArrayList<>();
+    uris.forEach(uri -> servers.add(removeCredentials(uri.asText())));
+    return servers;
   }
 
   /** Keeps the host, port and path of {@code uri}. */

@@ -32,6 +32,8 @@ public final class ZeroCountCollector {
   /** Longer than two counts that time out, with the interval before them. */
   private static final Duration SILENT_SHARD_TIMEOUT = Duration.ofSeconds(13);
 
+  private static final Duration LINK_CHECK_INTERVAL = Duration.ofSeconds(2);
+
   private record Shard(StoreKind store, int index) {}
 
   private record Key(String format, int version, boolean excludesStaged) {}
@@ -62,6 +64,25 @@ public final class ZeroCountCollector {
     this.term = term;
     this.versions = term.getState().getVersions();
     this.stores = stores;
+    term.schedule(LINK_CHECK_INTERVAL, this::checkAwaitedServers);
+  }
+
+  /** An external server counts by a scan, which can take longer than the timeout for silence. */
+  private void checkAwaitedServers() {
+    removeObsoleteTallies();
+    for (Shard shard :
+        tallies.values().stream()
+            .flatMap(tally -> tally.awaitedShards.stream())
+            .distinct()
+            .toList()) {
+      FencedStore store = Objects.requireNonNull(stores.get(shard.store()));
+      if (shard.store() == StoreKind.CACHE && store.getNodeIds(shard.index()).isEmpty()) {
+        store
+            .checkLink(shard.index())
+            .thenRunAsync(() -> lastAnswerNanos.put(shard, term.getNowNanos()), term);
+      }
+    }
+    term.schedule(LINK_CHECK_INTERVAL, this::checkAwaitedServers);
   }
 
   public void recordCounts(String format, StoreKind store, int shard, VersionCounts counts) {

@@ -2,6 +2,7 @@ package io.phasegate.harness.deployment;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.phasegate.core.config.StoreConfig;
@@ -59,12 +60,15 @@ public final class ExternalStores implements AutoCloseable {
       configs.put(StoreKind.QUEUE, config);
     }
     ObjectNode redisOptions = JsonNodeFactory.instance.objectNode();
-    for (String name : setup.listRedisNames()) {
-      StoreServer server =
-          new RedisServer(
-              supervisor.getDirectory().resolve(name), supervisor::startProcess, List.of());
-      servers.put(name, server);
-      redisOptions.withArrayProperty("servers").add(server.getUri());
+    for (List<String> group : setup.listRedisGroups()) {
+      ArrayNode uris = redisOptions.withArrayProperty("groups").addArray();
+      for (String name : group) {
+        StoreServer server =
+            new RedisServer(
+                supervisor.getDirectory().resolve(name), supervisor::startProcess, List.of());
+        servers.put(name, server);
+        uris.add(server.getUri());
+      }
     }
     if (!redisOptions.isEmpty()) {
       configs.put(StoreKind.CACHE, new StoreConfig("redis", 1, 1, List.of(), redisOptions));
@@ -79,8 +83,9 @@ public final class ExternalStores implements AutoCloseable {
   /** Returns whether every external store serves without the servers in {@code downNames}. */
   boolean hasAllQuorums(Collection<String> downNames) {
     return !downNames.contains(ExternalServers.POSTGRES_NAME)
-        && setup.listRedisNames().stream().filter(downNames::contains).count()
-            <= setup.redisCount() / 2;
+        && setup.listRedisGroups().stream()
+            .allMatch(
+                group -> group.stream().filter(downNames::contains).count() <= group.size() / 2);
   }
 
   @Override

@@ -111,6 +111,18 @@ public final class FaultInjector {
     faults.recordEnd(faultId);
   }
 
+  /** Kills a Redis server permanently, and evicts it so that changes continue. */
+  public void loseRedisServer(String name) throws InterruptedException {
+    log.printProgress("Killing and evicting " + name);
+    int faultId = faults.recordServerKill(name);
+    externalStores.getServer(name).kill();
+    faults.recordInjection(faultId);
+    operator.executeCommand(
+        AdminCommand.newBuilder()
+            .setEvict(
+                EvictMembers.newBuilder().setInstance(name.replace("redis", "cache-server"))));
+  }
+
   /** Sends SIGSTOP. */
   public void pauseInstances(List<String> names) throws IOException, InterruptedException {
     log.printProgress("Pausing " + names);

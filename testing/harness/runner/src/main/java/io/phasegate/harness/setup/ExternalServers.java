@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The servers that replace built-in stores.
  *
  * @param postgres one server for the table and the queue
- * @param redisCount the number of Redis servers for the cache: 0, 1 or 3
+ * @param redisCount the number of Redis servers for the cache: 0, 1 or a multiple of 3, in groups
+ *     of three
  */
 public record ExternalServers(@Nullable Postgres postgres, int redisCount) {
   public static final ExternalServers NONE = new ExternalServers(null, 0);
@@ -30,13 +31,20 @@ public record ExternalServers(@Nullable Postgres postgres, int redisCount) {
   }
 
   public ExternalServers {
-    if (redisCount != 0 && redisCount != 1 && redisCount != 3) {
-      throw new IllegalArgumentException("redisCount=" + redisCount + " must be 0, 1 or 3");
+    if (redisCount < 0 || (redisCount != 1 && redisCount % 3 != 0)) {
+      throw new IllegalArgumentException(
+          "redisCount=" + redisCount + " must be 0, 1 or a multiple of 3");
     }
   }
 
   public List<String> listRedisNames() {
     return IntStream.rangeClosed(1, redisCount).mapToObj(number -> "redis-" + number).toList();
+  }
+
+  public List<List<String>> listRedisGroups() {
+    return IntStream.iterate(0, index -> index < redisCount, index -> index + 3)
+        .mapToObj(index -> listRedisNames().subList(index, Math.min(index + 3, redisCount)))
+        .toList();
   }
 
   public List<String> listNames() {

@@ -38,6 +38,7 @@ import java.util.stream.Stream;
   @JsonSubTypes.Type(name = "kill", value = FaultActions.Kill.class),
   @JsonSubTypes.Type(name = "restart", value = FaultActions.Restart.class),
   @JsonSubTypes.Type(name = "restartServer", value = FaultActions.RestartServer.class),
+  @JsonSubTypes.Type(name = "loseServer", value = FaultActions.LoseServer.class),
   @JsonSubTypes.Type(name = "pause", value = FaultActions.Pause.class),
   @JsonSubTypes.Type(name = "waitForPause", value = FaultActions.WaitForPause.class),
   @JsonSubTypes.Type(name = "resume", value = FaultActions.Resume.class),

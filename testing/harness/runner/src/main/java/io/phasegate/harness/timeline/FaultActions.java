@@ -55,6 +55,21 @@ final class FaultActions {
     }
   }
 
+  record LoseServer(String name) implements Action {
+    @Override
+    public void validate(Setup setup) {
+      List<String> names = setup.topology().servers().listRedisNames();
+      if (!names.contains(requireSetting("name", name))) {
+        throw new IllegalArgumentException("name=" + name + " is not among Redis servers=" + names);
+      }
+    }
+
+    @Override
+    public void run(Branch branch) throws InterruptedException {
+      branch.getFaultInjector().loseRedisServer(name);
+    }
+  }
+
   record Pause(@JsonValue Targets targets) implements Action.WithTargets {
     @Override
     public void run(Branch branch) throws IOException, InterruptedException {
