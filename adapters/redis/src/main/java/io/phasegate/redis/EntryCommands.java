@@ -11,9 +11,11 @@ import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Runs the commands of one batch as pipelined function calls on one server. */
+/** Runs the commands of one batch on one server. */
 final class EntryCommands {
   private final FencedReplica replica;
   private final EntryBatch batch;
@@ -25,61 +27,73 @@ final class EntryCommands {
   }
 
   CompletableFuture<EntryBatchResponse> runCommands() {
-    return Futures.collectResults(
-            batch.getCommandsList().stream()
-                .map(command -> runCommand(command).exceptionally(EntryCommands::createRefusal))
-                .toList())
-        .thenApply(replies -> response.addAllReplies(replies).build());
+    List<EntryCommand> commands = batch.getCommandsList();
+    List<CompletableFuture<FunctionReply>> outcomes;
+    try {
+      outcomes = replica.runOperations(commands.stream().map(this::createCall).toList());
+    } catch (PhasegateException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    List<CompletableFuture<EntryReply>> replies = new ArrayList<>(commands.size());
+    for (EntryCommand command : commands) {
+      replies.add(
+          outcomes
+              .get(replies.size())
+              .handle(
+                  (reply, error) ->
+                      error == null ? parseReply(command, reply) : createRefusal(error)));
+    }
+    return Futures.collectResults(replies)
+        .thenApply(results -> response.addAllReplies(results).build());
   }
 
   private static EntryReply createRefusal(Throwable error) {
     return EntryReply.newBuilder().setFailure(PhasegateException.from(error).getFailure()).build();
   }
 
-  private CompletableFuture<EntryReply> runCommand(EntryCommand command) {
+  private FencedCall createCall(EntryCommand command) {
     return switch (command.getKind()) {
       case READ ->
-          runFenced(
-                  new FunctionCall("read_entry")
-                      .addAddress(command)
-                      .addNumber(command.getMergeBelowVersion()),
-                  command)
-              .thenApply(reply -> parseRead(command, reply));
+          requireEpoch(
+              new FunctionCall("read_entry")
+                  .addAddress(command)
+                  .addNumber(command.getMergeBelowVersion()),
+              command);
       case FILL ->
-          storeEnvelope(
-                  new FunctionCall("fill_entry")
-                      .addAddress(command)
-                      .addToken(EntryBatches.getCommandToken(batch, command))
-                      .addIdentifier(command.getRevision())
-                      .addIdentifier(command.getDerivations()),
-                  command)
-              .thenApply(reply -> EntryReply.getDefaultInstance());
+          addEntry(
+              new FunctionCall("fill_entry")
+                  .addAddress(command)
+                  .addToken(EntryBatches.getCommandToken(batch, command))
+                  .addIdentifier(command.getRevision())
+                  .addIdentifier(command.getDerivations()),
+              command);
       case INVALIDATE ->
-          replica
-              .runOperation(
-                  new FunctionCall("invalidate_entry").addAddress(command),
-                  fence -> ClusterIdentities.checkStore(fence, command.getHeader().getClusterId()))
-              .thenApply(reply -> EntryReply.getDefaultInstance());
-      case RESERVE ->
-          runFenced(createReservation(command), command)
-              .thenApply(reply -> parseReservation(command, reply));
-      case SET ->
-          storeEnvelope(createWrite("write_entry", command), command)
-              .thenApply(EntryCommands::parseWrite);
-      case DELETE -> runFenced(createDelete(command), command).thenApply(EntryCommands::parseWrite);
+          new FencedCall(
+              new FunctionCall("invalidate_entry").addAddress(command),
+              fence -> ClusterIdentities.checkStore(fence, command.getHeader().getClusterId()));
+      case RESERVE -> requireEpoch(createReservation(command), command);
+      case SET -> addEntry(createWrite("write_entry", command), command);
+      case DELETE -> requireEpoch(createDelete(command), command);
       case CONVERT ->
-          replica
-              .storeEnvelope(
-                  FunctionCall.createConversion(
-                      command.getFormat(),
-                      command.getKey(),
-                      command.getRevision(),
-                      command.getExpectedVersion()),
-                  command.getHeader(),
+          FencedCall.createWrite(
+              FunctionCall.createConversion(
                   command.getFormat(),
-                  command.getEnvelope())
-              .thenApply(reply -> EntryReply.getDefaultInstance());
-      default -> CompletableFuture.failedFuture(EntryBatches.createUnknownKindError(command));
+                  command.getKey(),
+                  command.getRevision(),
+                  command.getExpectedVersion()),
+              command.getHeader(),
+              command.getFormat(),
+              command.getEnvelope());
+      default -> throw EntryBatches.createUnknownKindError(command);
+    };
+  }
+
+  private EntryReply parseReply(EntryCommand command, FunctionReply reply) {
+    return switch (command.getKind()) {
+      case READ -> parseRead(command, reply);
+      case RESERVE -> parseReservation(command, reply);
+      case SET, DELETE -> parseWrite(reply);
+      default -> EntryReply.getDefaultInstance();
     };
   }
 
@@ -110,8 +124,8 @@ final class EntryCommands {
         .addBytes(command.getMergedWrites());
   }
 
-  private CompletableFuture<FunctionReply> runFenced(FunctionCall call, EntryCommand command) {
-    return replica.runOperation(
+  private FencedCall requireEpoch(FunctionCall call, EntryCommand command) {
+    return new FencedCall(
         call,
         fence -> {
           FenceRules.checkEpoch(fence, command.getHeader());
@@ -119,8 +133,8 @@ final class EntryCommands {
         });
   }
 
-  private CompletableFuture<FunctionReply> storeEnvelope(FunctionCall call, EntryCommand command) {
-    return replica.storeEnvelope(
+  private static FencedCall addEntry(FunctionCall call, EntryCommand command) {
+    return FencedCall.createWrite(
         call.addNumber(command.getTtlMillis()),
         command.getHeader(),
         command.getFormat(),

@@ -25,7 +25,7 @@ final class EntryScans {
   /** Bounds the time of a scan that finds few entries. */
   private static final int MAX_PAGE_COUNT = 64;
 
-  /** Each record is converted by its own command, and foreground commands wait behind them. */
+  /** Foreground commands wait behind the conversions of one response. */
   private static final int MAX_RECORD_COUNT = 128;
 
   private EntryScans() {}

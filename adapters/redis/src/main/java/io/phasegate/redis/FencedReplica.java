@@ -1,18 +1,20 @@
 package io.phasegate.redis;
 
-import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterIdentities;
-import io.phasegate.core.store.FenceRules;
+import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RequestHeader;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Runs operations on one server under its fence. The fence rules are evaluated here against a copy
@@ -40,6 +42,10 @@ final class FencedReplica {
     }
   }
 
+  private CompletableFuture<FunctionReply> runOperation(FencedCall call) {
+    return runOperation(call.call(), call.fenceCheck());
+  }
+
   /** Runs {@code call}, which depends on no fence. */
   CompletableFuture<FunctionReply> runUnfenced(FunctionCall call) {
     return connection.callFunction(call, knownFence);
@@ -48,12 +54,61 @@ final class FencedReplica {
   /** Runs {@code call}, followed by {@code envelope}, under a fence that permits that write. */
   CompletableFuture<FunctionReply> storeEnvelope(
       FunctionCall call, RequestHeader header, String format, Envelope envelope) {
-    return runOperation(
-        call.addEnvelope(envelope),
-        fence -> {
-          FenceRules.checkWrite(fence, header, format, envelope.getVersion());
-          Limits.checkEnvelope(envelope);
-        });
+    return runOperation(FencedCall.createWrite(call, header, format, envelope));
+  }
+
+  /** Runs {@code calls} in few script calls, and returns the outcome of each. */
+  List<CompletableFuture<FunctionReply>> runOperations(List<FencedCall> calls) {
+    List<CompletableFuture<FunctionReply>> replies = new ArrayList<>(calls.size());
+    for (int start = 0; start < calls.size(); start += CacheStore.MAX_COMMAND_COUNT) {
+      replies.addAll(
+          runBatch(
+              calls.subList(start, Math.min(calls.size(), start + CacheStore.MAX_COMMAND_COUNT))));
+    }
+    return replies;
+  }
+
+  /** If the fence or a full server refuses the batch, each call runs by itself. */
+  private List<CompletableFuture<FunctionReply>> runBatch(List<FencedCall> calls) {
+    FleetState fence = knownFence;
+    if (calls.size() == 1 || !calls.stream().allMatch(call -> call.isPermitted(fence))) {
+      return calls.stream().map(this::runOperation).toList();
+    }
+    CompletableFuture<List<FunctionReply>> batchReplies =
+        connection
+            .callFunction(
+                FunctionCall.createBatch(calls.stream().map(FencedCall::call).toList()), fence)
+            .thenApply(this::readBatchReplies)
+            .exceptionally(
+                error -> {
+                  PhasegateException failure = PhasegateException.from(error);
+                  if (failure.getCode() != ErrorCode.OVERLOADED) {
+                    throw failure;
+                  }
+                  return List.of();
+                });
+    return IntStream.range(0, calls.size())
+        .mapToObj(
+            index ->
+                batchReplies.thenCompose(
+                    replies ->
+                        replies.isEmpty()
+                            ? runOperation(calls.get(index))
+                            : CompletableFuture.completedFuture(replies.get(index))))
+        .toList();
+  }
+
+  /** Returns no replies if the server has another fence. */
+  private List<FunctionReply> readBatchReplies(FunctionReply reply) {
+    if (!readStatus(reply).equals("DONE")) {
+      adoptFence(reply);
+      return List.of();
+    }
+    List<FunctionReply> replies = new ArrayList<>();
+    for (FunctionReply elements = reply.readArray(); elements.hasRemaining(); ) {
+      replies.add(elements.readArray());
+    }
+    return replies;
   }
 
   private CompletableFuture<FunctionReply> runAttempt(

@@ -14,7 +14,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Builds the arguments of one function of replica.lua. */
 final class FunctionCall {
@@ -28,8 +27,23 @@ final class FunctionCall {
   private final String name;
   private final List<byte[]> arguments = new ArrayList<>();
 
+  private boolean allowedWhenFull;
+
   FunctionCall(String name) {
     this.name = name;
+    this.allowedWhenFull = !STORING_FUNCTIONS.contains(name);
+  }
+
+  /**
+   * Returns a call that runs {@code calls} in order, and replies with an array of their replies.
+   */
+  static FunctionCall createBatch(List<FunctionCall> calls) {
+    FunctionCall batch = new FunctionCall("run_batch");
+    for (FunctionCall call : calls) {
+      batch.addText(call.name).addNumber(call.arguments.size()).arguments.addAll(call.arguments);
+      batch.allowedWhenFull &= call.allowedWhenFull;
+    }
+    return batch;
   }
 
   static String getKeyPrefix(String format) {
@@ -38,7 +52,7 @@ final class FunctionCall {
 
   /** A full server refuses new entries, but must still run every other operation. */
   boolean isAllowedWhenFull() {
-    return !STORING_FUNCTIONS.contains(name);
+    return allowedWhenFull;
   }
 
   /** Returns a call, still without the new envelope, that converts one entry. */
@@ -115,14 +129,13 @@ final class FunctionCall {
   }
 
   byte[][] toArguments(String runId, FleetState fence) {
-    return Stream.concat(
-            Stream.of(
-                    name,
-                    runId,
-                    Long.toString(fence.getEpoch()),
-                    HexFormat.of().toHexDigits(fence.getCluster().getId()))
-                .map(text -> text.getBytes(UTF_8)),
-            arguments.stream())
-        .toArray(byte[][]::new);
+    FunctionCall call =
+        new FunctionCall(name)
+            .addText(name)
+            .addText(runId)
+            .addNumber(fence.getEpoch())
+            .addIdentifier(fence.getCluster().getId());
+    call.arguments.addAll(arguments);
+    return call.arguments.toArray(byte[][]::new);
   }
 }

@@ -37,7 +37,10 @@ final class FunctionReply {
   }
 
   long readNumber() {
-    return Long.parseUnsignedLong(readText());
+    Object element = elements.next();
+    return element instanceof Long number
+        ? number
+        : Long.parseUnsignedLong(new String((byte[]) element, UTF_8));
   }
 
   ByteString readBytes() {

@@ -1,15 +1,11 @@
 package io.phasegate.redis;
 
-import java.util.stream.IntStream;
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.SocketOptions;
 import io.lettuce.core.TimeoutOptions;
 import io.lettuce.core.resource.ClientResources;
-import io.lettuce.core.resource.NettyCustomizer;
-import io.netty.channel.Channel;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterIdentities;
 import io.phasegate.core.runtime.Environment;
@@ -48,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Replica groups of independent Redis or Valkey servers. */
 final class RedisCache implements CacheStore {
@@ -62,6 +59,7 @@ final class RedisCache implements CacheStore {
   private static final Empty EMPTY = Empty.getDefaultInstance();
 
   private final RedisClient client;
+  private final SendBatching batching;
   private final Environment environment;
   private final int replicaCount;
   private final List<FencedReplica> replicas;
@@ -72,11 +70,13 @@ final class RedisCache implements CacheStore {
 
   private RedisCache(
       RedisClient client,
+      SendBatching batching,
       Environment environment,
       List<ServerConnection> connections,
       int replicaCount) {
     this.replicaCount = replicaCount;
     this.client = client;
+    this.batching = batching;
     this.environment = environment;
     this.replicas = connections.stream().map(FencedReplica::new).toList();
     this.copiers =
@@ -95,12 +95,13 @@ final class RedisCache implements CacheStore {
    * Connects, and throws FAILED_PRECONDITION if a server that answers is unsafe or listed twice.
    */
   static RedisCache open(List<List<RedisURI>> groups, Environment environment) {
+    SendBatching batching = new SendBatching();
     RedisClient client =
         RedisClient.create(
             ClientResources.builder()
                 .ioThreadPoolSize(2)
                 .computationThreadPoolSize(2)
-                .nettyCustomizer(new FlushBatching())
+                .nettyCustomizer(batching)
                 .build());
     // Lettuce's own reconnection would send buffered calls to a restarted server with the old run
     // ID.
@@ -123,7 +124,8 @@ final class RedisCache implements CacheStore {
                         environment,
                         registry))
             .toList();
-    RedisCache cache = new RedisCache(client, environment, connections, groups.get(0).size());
+    RedisCache cache =
+        new RedisCache(client, batching, environment, connections, groups.get(0).size());
     try {
       checkServers(connections);
     } catch (PhasegateException e) {
@@ -131,19 +133,6 @@ final class RedisCache implements CacheStore {
       throw e;
     }
     return cache;
-  }
-
-  /** Sends the commands of one event loop iteration with one system call. */
-  private static final class FlushBatching implements NettyCustomizer {
-    @Override
-    public void afterChannelInitialized(Channel channel) {
-      channel
-          .pipeline()
-          .addFirst(
-              new FlushConsolidationHandler(
-                  FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES,
-                  /* consolidateWhenNoReadInProgress= */ true));
-    }
   }
 
   private static void checkServers(List<ServerConnection> connections) {
@@ -178,6 +167,11 @@ final class RedisCache implements CacheStore {
   @Override
   public void adoptReplicaMap(CacheReplicaMap replicaMap) {
     // The servers are fixed; a replica map names only built-in nodes.
+  }
+
+  @Override
+  public void scheduleSend(int shard, Runnable task) {
+    batching.scheduleTask(shard / replicaCount, task);
   }
 
   @Override
@@ -308,9 +302,12 @@ final class RedisCache implements CacheStore {
   @Override
   public CompletableFuture<ConvertResponse> convertRecords(ConvertRequest request) {
     return Futures.collectResults(
-            request.getRecordsList().stream()
-                .map(converted -> convertRecord(request, converted))
-                .toList())
+            replicas
+                .get(request.getShard())
+                .runOperations(
+                    request.getRecordsList().stream()
+                        .map(converted -> createConversion(request, converted))
+                        .toList()))
         .thenApply(
             replies ->
                 ConvertResponse.newBuilder()
@@ -319,17 +316,15 @@ final class RedisCache implements CacheStore {
                     .build());
   }
 
-  private CompletableFuture<FunctionReply> convertRecord(
-      ConvertRequest request, ConvertedRecord converted) {
+  private static FencedCall createConversion(ConvertRequest request, ConvertedRecord converted) {
     FunctionCall call =
         FunctionCall.createConversion(
             request.getFormat(),
             converted.getLocator(),
             converted.getExpectedRevision(),
             converted.getExpectedVersion());
-    return replicas
-        .get(request.getShard())
-        .storeEnvelope(call, request.getHeader(), request.getFormat(), converted.getEnvelope());
+    return FencedCall.createWrite(
+        call, request.getHeader(), request.getFormat(), converted.getEnvelope());
   }
 
   @Override

@@ -457,6 +457,17 @@ local OPERATIONS = {
   count_entries = count_entries,
 }
 
+-- The arguments are the name, argument count and arguments of each operation.
+function OPERATIONS.run_batch(control, ...)
+  local arguments, replies, index = {...}, {}, 1
+  while arguments[index] do
+    local last_index = index + 1 + arguments[index + 1]
+    replies[#replies + 1] = OPERATIONS[arguments[index]](control, unpack(arguments, index + 2, last_index))
+    index = last_index + 1
+  end
+  return replies
+end
+
 -- The client has checked the request against a fence, and names that fence's epoch and cluster. The
 -- operation runs only if this is still the fence. Otherwise the client gets the current one to check
 -- again.

@@ -260,6 +260,44 @@ class RedisCacheTest extends CacheConformance {
   }
 
   @Test
+  void runsReadOfBatchWhoseWriteFullServerRefuses() throws Exception {
+    raiseFence(2, 1, 1);
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
+    assertThat(server.sendCommand("CONFIG SET maxmemory 1")).isEqualTo("+OK");
+
+    List<EntryReply> replies = sendWriteAndRead();
+
+    assertThat(replies.get(0).getFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(replies.get(1).getRevision()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesBatchAfterAnotherProcessRaisesFence() {
+    raiseFence(2, 1, 1);
+    assertThat(sendWriteAndRead().get(1).getRevision()).isEqualTo(5);
+
+    awaitResult(openCache(server.getUri()).raiseFence(createFenceRequest(0, createState(3, 1, 1))));
+
+    assertThat(sendWriteAndRead())
+        .extracting(reply -> reply.getFailure().getCode())
+        .containsExactly(ErrorCode.STALE_EPOCH, ErrorCode.STALE_EPOCH);
+  }
+
+  private List<EntryReply> sendWriteAndRead() {
+    return awaitResult(
+            store.runBatch(
+                EntryBatch.newBuilder()
+                    .addCommands(
+                        createCommand(EntryCommand.Kind.SET)
+                            .setRevision(5)
+                            .setOrder(WriteOrders.createOrder(0, startNumber, 9))
+                            .setEnvelope(createEnvelope(1, "5")))
+                    .addCommands(createCommand(EntryCommand.Kind.READ))
+                    .build()))
+        .getRepliesList();
+  }
+
+  @Test
   void connectsToFullServerThatLacksScripts() throws Exception {
     raiseFence(2, 1, 1);
     awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));

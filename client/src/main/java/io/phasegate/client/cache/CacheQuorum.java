@@ -25,10 +25,9 @@ import io.phasegate.protocol.FormatState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -51,7 +50,7 @@ public final class CacheQuorum {
   private final CacheStore store;
   private final List<ReplicaGroup> groups;
   private final AtomicLong lastRevision;
-  private final Map<List<String>, CompletableFuture<Void>> rewrites = new ConcurrentHashMap<>();
+  private final SharedSettlements settlements = new SharedSettlements();
 
   public CacheQuorum(Environment environment, CacheStore store) {
     this.environment = environment;
@@ -169,15 +168,20 @@ public final class CacheQuorum {
         state.getWriteVersion());
   }
 
-  EntrySettlement createSettlement(
-      Attempt attempt, Format<?> format, String key, @Nullable EntryReply firstCurrent) {
-    return new EntrySettlement(
-        environment,
-        getGroup(attempt.state().getCacheReplicaMap(), key),
-        createCommand(EntryCommand.Kind.READ, attempt, format, key),
-        entry -> createCopy(attempt, format, key, entry),
-        priority -> shareRewrite(attempt, format, key, priority),
-        firstCurrent);
+  /**
+   * Completes with a chosen entry that is not older than {@code firstCurrent}, or with none for a
+   * miss.
+   */
+  CompletableFuture<Optional<EntryReply>> readChosenEntry(
+      Attempt attempt, Format<?> format, String key, EntryReply firstCurrent) {
+    return settlements.readChosenEntry(
+        new EntrySettlement(
+            environment,
+            getGroup(attempt.state().getCacheReplicaMap(), key),
+            createCommand(EntryCommand.Kind.READ, attempt, format, key),
+            entry -> createCopy(attempt, format, key, entry),
+            priority -> rewriteEntry(attempt, format, key, priority),
+            firstCurrent));
   }
 
   private static EntryCommand.Builder createDelete(Attempt attempt, Format<?> format, String key) {
@@ -194,27 +198,6 @@ public final class CacheQuorum {
         .setTtlMillis(entry.getTtlMillis())
         .setEnvelope(
             format.convert(Replies.parseEnvelope(entry), attempt.getFormatState(format.getName())));
-  }
-
-  /**
-   * Rewrites preempt each other, so a session runs one for each key. The caller reads again,
-   * whatever its outcome.
-   */
-  private CompletableFuture<?> shareRewrite(
-      Attempt attempt, Format<?> format, String key, int priority) {
-    List<String> entryId = List.of(format.getName(), key);
-    CompletableFuture<Void> finished = new CompletableFuture<>();
-    CompletableFuture<Void> running = rewrites.putIfAbsent(entryId, finished);
-    if (running != null) {
-      return running;
-    }
-    return CompletableFuture.allOf()
-        .thenCompose(unused -> rewriteEntry(attempt, format, key, priority))
-        .whenComplete(
-            (result, error) -> {
-              rewrites.remove(entryId);
-              finished.complete(null);
-            });
   }
 
   private CompletableFuture<WriteResult> rewriteEntry(
@@ -269,7 +252,7 @@ public final class CacheQuorum {
             reservation,
             writeFactory,
             lastRevision::incrementAndGet,
-            () -> createSettlement(attempt, format, key, /* firstCurrent= */ null),
+            current -> readChosenEntry(attempt, format, key, current),
             attempt.getFormatState(format.getName()).getLiveVersions(0))
         .start()
         .thenApply(

@@ -135,8 +135,7 @@ public final class DefaultCache<T> extends Cache<T> {
     return ReadRules.isChosen(replies, current)
         ? CompletableFuture.completedFuture(resultFactory.apply(current))
         : quorum
-            .createSettlement(attempt, format, key, current)
-            .readChosenEntry()
+            .readChosenEntry(attempt, format, key, current)
             .thenApply(chosen -> chosen.map(resultFactory).orElse(ReadResult.Miss::new));
   }
 

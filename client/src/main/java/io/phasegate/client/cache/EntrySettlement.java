@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a cache-only entry whose last write may be incomplete, until one is {@linkplain
@@ -22,14 +21,14 @@ final class EntrySettlement {
   private static final int MAX_ROUND_COUNT = 128;
   private static final int UNCHANGED_ROUNDS_BEFORE_REWRITE = 3;
 
+  final EntryCommand read;
   private final Environment environment;
   private final ReplicaGroup group;
-  private final EntryCommand read;
   private final Function<EntryReply, EntryCommand.Builder> copyFactory;
   private final IntFunction<CompletableFuture<?>> rewriter;
   private final Backoff backoff;
+  private final EntryReply firstCurrent;
 
-  private @Nullable EntryReply firstCurrent;
   private long refusedRevision;
   private int unchangedRoundCount;
   private int roundCount;
@@ -40,7 +39,7 @@ final class EntrySettlement {
    * @param copyFactory creates a SET or DELETE with the content and expiry of an entry; runs
    *     converters
    * @param rewriter tries a rewrite with a given priority
-   * @param firstCurrent an entry that was current after the caller's operation began, if it has one
+   * @param firstCurrent an entry that was current after the caller's operation began
    */
   EntrySettlement(
       Environment environment,
@@ -48,7 +47,7 @@ final class EntrySettlement {
       EntryCommand.Builder read,
       Function<EntryReply, EntryCommand.Builder> copyFactory,
       IntFunction<CompletableFuture<?>> rewriter,
-      @Nullable EntryReply firstCurrent) {
+      EntryReply firstCurrent) {
     this.environment = environment;
     this.group = group;
     this.read = read.setMergeBelowVersion(Integer.MAX_VALUE).build();
@@ -56,6 +55,11 @@ final class EntrySettlement {
     this.rewriter = rewriter;
     this.firstCurrent = firstCurrent;
     this.backoff = new Backoff(environment);
+  }
+
+  /** Returns whether the caller may return {@code chosen}, whenever it was read. */
+  boolean isRecentEnough(EntryReply chosen) {
+    return !ReadRules.mayReplace(firstCurrent, chosen);
   }
 
   /** Completes with a chosen entry or tombstone, or with none for a miss. */
@@ -79,9 +83,6 @@ final class EntrySettlement {
     if (unchosen == null) {
       return CompletableFuture.completedFuture(
           Optional.ofNullable(result).filter(ReadRules::isEntry));
-    }
-    if (firstCurrent == null) {
-      firstCurrent = unchosen;
     }
     return CompletableFuture.supplyAsync(
             () -> copyFactory.apply(unchosen), environment.getApplicationExecutor())

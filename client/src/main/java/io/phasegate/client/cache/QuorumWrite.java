@@ -8,10 +8,10 @@ import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.WriteOrder;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ final class QuorumWrite {
   private final EntryCommand.Builder reservation;
   private final Function<@Nullable EntryReply, EntryCommand.Builder> writeFactory;
   private final LongSupplier revisionFactory;
-  private final Supplier<EntrySettlement> settlementFactory;
+  private final Function<EntryReply, CompletableFuture<Optional<EntryReply>>> chosenEntryReader;
   private final int oldestLiveVersion;
   private final WriteProgress progress;
   private final Backoff backoff;
@@ -45,7 +45,7 @@ final class QuorumWrite {
    * Creates a write that starts with the RESERVE command {@code reservation}.
    *
    * @param writeFactory given the entry to merge, if any, creates the DELETE or SET
-   * @param settlementFactory creates a settlement of the key
+   * @param chosenEntryReader given a current entry, runs an {@link EntrySettlement}
    */
   QuorumWrite(
       Environment environment,
@@ -54,9 +54,9 @@ final class QuorumWrite {
       EntryCommand.Builder reservation,
       Function<@Nullable EntryReply, EntryCommand.Builder> writeFactory,
       LongSupplier revisionFactory,
-      Supplier<EntrySettlement> settlementFactory,
+      Function<EntryReply, CompletableFuture<Optional<EntryReply>>> chosenEntryReader,
       int oldestLiveVersion) {
-    this.settlementFactory = settlementFactory;
+    this.chosenEntryReader = chosenEntryReader;
     this.oldestLiveVersion = oldestLiveVersion;
     this.environment = environment;
     this.group = group;
@@ -173,7 +173,7 @@ final class QuorumWrite {
             && ReadRules.isEntry(previous)
             && retryRules.isSuccessor(previous);
     if (mayHaveTakenEffect || isMergeUnsafe(replies, previous)) {
-      return finishOrRetry(highestOrder);
+      return finishOrRetry(Objects.requireNonNull(previous), highestOrder);
     }
     if (retryRules.isSuccessorLost(replies, previous)) {
       throw new PhasegateException(
@@ -230,10 +230,9 @@ final class QuorumWrite {
    * Completes if a chosen entry includes this write. Unlike a reservation, that read preempts no
    * writer.
    */
-  private CompletableFuture<Long> finishOrRetry(WriteOrder highestOrder) {
-    return settlementFactory
-        .get()
-        .readChosenEntry()
+  private CompletableFuture<Long> finishOrRetry(EntryReply current, WriteOrder highestOrder) {
+    return chosenEntryReader
+        .apply(current)
         .exceptionallyCompose(error -> handleFailure(PhasegateException.from(error)))
         .thenCompose(
             chosen ->

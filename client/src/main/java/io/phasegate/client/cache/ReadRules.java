@@ -127,7 +127,7 @@ final class ReadRules {
         && replies.hasMajority(other -> !mayReplace(other, candidate));
   }
 
-  private static boolean mayReplace(EntryReply other, EntryReply candidate) {
+  static boolean mayReplace(EntryReply other, EntryReply candidate) {
     int comparison = Replies.compareOrders(other, candidate);
     if (comparison != 0) {
       return comparison > 0;

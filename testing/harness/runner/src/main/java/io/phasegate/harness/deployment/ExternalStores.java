@@ -20,11 +20,14 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The PostgreSQL and Redis servers of one run. */
 public final class ExternalStores implements AutoCloseable {
   private final Map<String, StoreServer> servers = new LinkedHashMap<>();
   private final Map<StoreKind, StoreConfig> configs = new EnumMap<>(StoreKind.class);
+  private final Set<String> killedNames = ConcurrentHashMap.newKeySet();
   private final ExternalServers setup;
   private final Supervisor supervisor;
 
@@ -80,12 +83,21 @@ public final class ExternalStores implements AutoCloseable {
     return requireNonNull(servers.get(name));
   }
 
+  /** Returns whether the kill can lose cache entries, which needs a majority of a Redis group. */
+  boolean recordKill(String name) {
+    killedNames.add(name);
+    return setup.listRedisGroups().stream()
+        .anyMatch(group -> group.contains(name) && containsMajority(killedNames, group));
+  }
+
+  private static boolean containsMajority(Collection<String> names, List<String> group) {
+    return group.stream().filter(names::contains).count() > group.size() / 2;
+  }
+
   /** Returns whether every external store serves without the servers in {@code downNames}. */
   boolean hasAllQuorums(Collection<String> downNames) {
     return !downNames.contains(ExternalServers.POSTGRES_NAME)
-        && setup.listRedisGroups().stream()
-            .allMatch(
-                group -> group.stream().filter(downNames::contains).count() <= group.size() / 2);
+        && setup.listRedisGroups().stream().noneMatch(group -> containsMajority(downNames, group));
   }
 
   @Override

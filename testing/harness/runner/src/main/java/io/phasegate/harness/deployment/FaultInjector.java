@@ -103,7 +103,7 @@ public final class FaultInjector {
       throws IOException, InterruptedException {
     log.printProgress("Killing and restarting " + name);
     StoreServer server = externalStores.getServer(name);
-    int faultId = faults.recordServerKill(name);
+    int faultId = faults.recordServerKill(name, externalStores.recordKill(name));
     server.kill();
     faults.recordInjection(faultId);
     Thread.sleep(downtime.toMillis());
@@ -114,7 +114,7 @@ public final class FaultInjector {
   /** Kills a Redis server permanently, and evicts it so that changes continue. */
   public void loseRedisServer(String name) throws InterruptedException {
     log.printProgress("Killing and evicting " + name);
-    int faultId = faults.recordServerKill(name);
+    int faultId = faults.recordServerKill(name, externalStores.recordKill(name));
     externalStores.getServer(name).kill();
     faults.recordInjection(faultId);
     operator.executeCommand(

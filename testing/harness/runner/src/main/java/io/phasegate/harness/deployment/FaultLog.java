@@ -3,7 +3,6 @@ package io.phasegate.harness.deployment;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.process.PacketFilter;
-import io.phasegate.harness.setup.ExternalServers;
 import io.phasegate.harness.setup.Setup;
 import io.phasegate.node.NodeKind;
 import java.util.HashMap;
@@ -50,14 +49,10 @@ final class FaultLog {
   }
 
   /** Records that an external server is about to be killed, and returns the fault's ID. */
-  synchronized int recordServerKill(String serverName) {
+  synchronized int recordServerKill(String serverName, boolean cacheAffected) {
     int faultId = ++faultCount;
     downNodesByFaultId.put(faultId, serverName);
-    appendStart(
-        faultId,
-        Event.FaultKind.KILL,
-        List.of(),
-        /* cacheAffected= */ !serverName.equals(ExternalServers.POSTGRES_NAME));
+    appendStart(faultId, Event.FaultKind.KILL, List.of(), cacheAffected);
     return faultId;
   }
 
