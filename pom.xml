@@ -8,7 +8,10 @@
   <description>Coordinates data format changes across a fleet, its caches, queues and databases.</description>
 
   <modules>
-    <module>internal/core</module>
+    <module>internal/protocol</module>
+    <module>internal/runtime</module>
+    <module>internal/config</module>
+    <module>spi</module>
     <module>api</module>
     <module>internal/transport</module>
     <module>testing/simulator/runtime</module>
@@ -252,6 +255,28 @@
             <argLine>-Xmx3g -Dorg.slf4j.simpleLogger.log.io.microraft=error</argLine>
           </configuration>
         </plugin>
+        <plugin>
+          <groupId>io.github.ascopes</groupId>
+          <artifactId>protobuf-maven-plugin</artifactId>
+          <version>3.10.3</version>
+          <configuration>
+            <protocVersion>${protobuf.version}</protocVersion>
+            <embedSourcesInClassOutputs>true</embedSourcesInClassOutputs>
+            <failOnMissingSources>false</failOnMissingSources>
+            <ignoreProjectDependencies>true</ignoreProjectDependencies>
+            <importPaths>
+              <importPath>${maven.multiModuleProjectDirectory}/internal/protocol/src/main/protobuf</importPath>
+            </importPaths>
+          </configuration>
+          <executions>
+            <execution>
+              <goals>
+                <goal>generate</goal>
+                <goal>generate-test</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
       </plugins>
     </pluginManagement>
     <plugins>
@@ -306,24 +331,6 @@
           <plugin>
             <groupId>io.github.ascopes</groupId>
             <artifactId>protobuf-maven-plugin</artifactId>
-            <version>3.10.3</version>
-            <configuration>
-              <protocVersion>${protobuf.version}</protocVersion>
-              <embedSourcesInClassOutputs>true</embedSourcesInClassOutputs>
-              <failOnMissingSources>false</failOnMissingSources>
-              <ignoreProjectDependencies>true</ignoreProjectDependencies>
-              <importPaths>
-                <importPath>${maven.multiModuleProjectDirectory}/internal/core/src/main/protobuf</importPath>
-              </importPaths>
-            </configuration>
-            <executions>
-              <execution>
-                <goals>
-                  <goal>generate</goal>
-                  <goal>generate-test</goal>
-                </goals>
-              </execution>
-            </executions>
           </plugin>
         </plugins>
       </build>

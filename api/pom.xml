@@ -10,11 +10,37 @@
   <artifactId>phasegate-api</artifactId>
   <description>What applications program against: formats, tables, caches, queues and results.</description>
 
+  <properties>
+    <protobuf.version>${protobuf.oldest.version}</protobuf.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.phasegate</groupId>
-      <artifactId>phasegate-core</artifactId>
+      <artifactId>phasegate-spi</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java-util</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>

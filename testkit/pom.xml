@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>io.phasegate</groupId>
-      <artifactId>phasegate-core</artifactId>
+      <artifactId>phasegate-api</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -13,7 +13,13 @@
   <dependencies>
     <dependency>
       <groupId>io.phasegate</groupId>
-      <artifactId>phasegate-core</artifactId>
+      <artifactId>phasegate-api</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-spi</artifactId>
       <version>${project.version}</version>
     </dependency>
     <!-- The annotations in the driver's class files, without which javac warns. -->

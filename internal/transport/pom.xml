@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.phasegate</groupId>
-      <artifactId>phasegate-core</artifactId>
+      <artifactId>phasegate-spi</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -20,7 +20,7 @@
         <!-- The docs link to these. -->
         <include>journal/**</include>
         <include>**/src/main/protobuf/phasegate/**</include>
-        <include>internal/core/src/main/java/io/phasegate/core/store/**</include>
+        <include>spi/src/main/java/io/phasegate/internal/spi/**</include>
         <include>examples/*/src/**</include>
         <include>examples/marketplace/target/releases/*.jar</include>
       </includes>
@@ -28,7 +28,7 @@
   </fileSets>
   <files>
     <file>
-      <source>${project.basedir}/../server/node/src/main/resources/io/phasegate/node/jvm.options</source>
+      <source>${project.basedir}/../server/node/src/main/resources/io/phasegate/internal/node/jvm.options</source>
       <outputDirectory>lib</outputDirectory>
     </file>
   </files>

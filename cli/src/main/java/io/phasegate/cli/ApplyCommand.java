@@ -1,12 +1,12 @@
 package io.phasegate.cli;
 
-import io.phasegate.membership.AdminClient;
-import io.phasegate.protocol.AdminCommand;
-import io.phasegate.protocol.AdminResult;
-import io.phasegate.protocol.ApplyBuild;
-import io.phasegate.protocol.Blocker;
-import io.phasegate.protocol.CanDeployResponse;
-import io.phasegate.protocol.ServiceBuild;
+import io.phasegate.internal.membership.AdminClient;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.AdminResult;
+import io.phasegate.internal.protocol.ApplyBuild;
+import io.phasegate.internal.protocol.Blocker;
+import io.phasegate.internal.protocol.CanDeployResponse;
+import io.phasegate.internal.protocol.ServiceBuild;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

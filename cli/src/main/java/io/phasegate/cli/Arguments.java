@@ -1,7 +1,7 @@
 package io.phasegate.cli;
 
-import io.phasegate.protocol.Hold;
-import io.phasegate.protocol.Phase;
+import io.phasegate.internal.protocol.Hold;
+import io.phasegate.internal.protocol.Phase;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.ITypeConverter;

@@ -1,9 +1,9 @@
 package io.phasegate.cli;
 
-import io.phasegate.client.internal.StaticDeclarations;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.SqlTable;
+import io.phasegate.internal.client.StaticDeclarations;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatCapability;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.phasegate.cli;
 
-import io.phasegate.membership.AdminClient;
-import io.phasegate.protocol.Blocker;
-import io.phasegate.protocol.CanDeployResponse;
-import io.phasegate.protocol.ServiceBuild;
+import io.phasegate.internal.membership.AdminClient;
+import io.phasegate.internal.protocol.Blocker;
+import io.phasegate.internal.protocol.CanDeployResponse;
+import io.phasegate.internal.protocol.ServiceBuild;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -1,7 +1,7 @@
 package io.phasegate.cli;
 
-import io.phasegate.cli.plan.TableTrial;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.cli.plan.TableTrial;
 import io.phasegate.protocol.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletionException;

@@ -1,8 +1,8 @@
 package io.phasegate.cli;
 
 import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.internal.rpc.config.YamlFiles;
 import io.phasegate.rpc.config.ClusterFile;
-import io.phasegate.rpc.config.YamlFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,12 +1,12 @@
 package io.phasegate.cli;
 
 import io.phasegate.core.PhasegateException;
-import io.phasegate.membership.AdminClient;
-import io.phasegate.protocol.AdminCommand;
-import io.phasegate.protocol.Change;
-import io.phasegate.protocol.ChangeStatus;
+import io.phasegate.internal.membership.AdminClient;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.Change;
+import io.phasegate.internal.protocol.ChangeStatus;
+import io.phasegate.internal.protocol.Phase;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.Phase;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine.Command;

@@ -2,12 +2,12 @@ package io.phasegate.cli;
 
 import com.google.protobuf.util.Structs;
 import com.google.protobuf.util.Values;
-import io.phasegate.client.cache.CacheQuorum;
 import io.phasegate.core.runtime.Environment;
-import io.phasegate.core.store.BoundKeys;
-import io.phasegate.core.store.SqlTableRules;
 import io.phasegate.core.store.Stores;
-import io.phasegate.membership.AdminClient;
+import io.phasegate.internal.client.cache.CacheQuorum;
+import io.phasegate.internal.membership.AdminClient;
+import io.phasegate.internal.spi.BoundKeys;
+import io.phasegate.internal.spi.SqlTableRules;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.FleetState;

@@ -1,7 +1,7 @@
 package io.phasegate.cli;
 
 import io.phasegate.core.PhasegateException;
-import io.phasegate.node.http.AdminJson;
+import io.phasegate.internal.node.http.AdminJson;
 import io.phasegate.protocol.ErrorCode;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;

@@ -1,9 +1,9 @@
 package io.phasegate.cli;
 
-import io.phasegate.membership.AdminClient;
-import io.phasegate.protocol.AuditEntry;
-import io.phasegate.protocol.AuditHistory;
-import io.phasegate.protocol.HistoryRequest;
+import io.phasegate.internal.membership.AdminClient;
+import io.phasegate.internal.protocol.AuditEntry;
+import io.phasegate.internal.protocol.AuditHistory;
+import io.phasegate.internal.protocol.HistoryRequest;
 import java.io.IOException;
 import java.time.Instant;
 import picocli.CommandLine.Command;

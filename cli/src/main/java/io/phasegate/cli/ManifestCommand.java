@@ -1,8 +1,8 @@
 package io.phasegate.cli;
 
-import io.phasegate.node.http.AdminJson;
+import io.phasegate.internal.node.http.AdminJson;
+import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.protocol.FormatCapability;
-import io.phasegate.protocol.ServiceBuild;
 import io.phasegate.protocol.VersionLayout;
 import java.io.PrintWriter;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.phasegate.cli;
 
-import io.phasegate.membership.AdminClient;
+import io.phasegate.internal.membership.AdminClient;
+import io.phasegate.internal.protocol.MemberList;
+import io.phasegate.internal.protocol.MemberStatus;
 import io.phasegate.protocol.MemberIdentity;
-import io.phasegate.protocol.MemberList;
-import io.phasegate.protocol.MemberStatus;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;

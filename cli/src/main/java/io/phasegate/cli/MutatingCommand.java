@@ -1,8 +1,8 @@
 package io.phasegate.cli;
 
-import io.phasegate.membership.AdminClient;
-import io.phasegate.protocol.AdminCommand;
-import io.phasegate.protocol.AdminResult;
+import io.phasegate.internal.membership.AdminClient;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.AdminResult;
 import java.io.IOException;
 import java.util.List;
 

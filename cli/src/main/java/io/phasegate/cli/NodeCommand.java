@@ -1,10 +1,10 @@
 package io.phasegate.cli;
 
 import io.phasegate.core.config.ClusterConfig;
-import io.phasegate.node.ClusterNode;
-import io.phasegate.node.Node;
-import io.phasegate.node.OwnerOnlyFiles;
-import io.phasegate.node.PidFile;
+import io.phasegate.internal.node.ClusterNode;
+import io.phasegate.internal.node.Node;
+import io.phasegate.internal.node.OwnerOnlyFiles;
+import io.phasegate.internal.node.PidFile;
 import io.phasegate.rpc.SystemEnvironment;
 import java.io.IOException;
 import java.util.concurrent.Callable;

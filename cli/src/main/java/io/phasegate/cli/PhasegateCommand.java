@@ -1,6 +1,6 @@
 package io.phasegate.cli;
 
-import io.phasegate.core.config.Durations;
+import io.phasegate.internal.config.Durations;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;

@@ -2,13 +2,13 @@ package io.phasegate.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.phasegate.cli.plan.DryRun;
-import io.phasegate.cli.plan.PlanReport;
-import io.phasegate.cli.plan.TableTrial;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
-import io.phasegate.membership.AdminClient;
-import io.phasegate.postgres.ColumnChangeReport;
+import io.phasegate.internal.cli.plan.DryRun;
+import io.phasegate.internal.cli.plan.PlanReport;
+import io.phasegate.internal.cli.plan.TableTrial;
+import io.phasegate.internal.membership.AdminClient;
+import io.phasegate.internal.postgres.ColumnChangeReport;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatCapability;

@@ -1,7 +1,7 @@
 package io.phasegate.cli;
 
-import io.phasegate.cli.plan.PlanReport;
-import io.phasegate.postgres.ColumnChangeReport;
+import io.phasegate.internal.cli.plan.PlanReport;
+import io.phasegate.internal.postgres.ColumnChangeReport;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.phasegate.cli;
 
-import io.phasegate.protocol.AdminCommand;
-import io.phasegate.protocol.Hold;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.Hold;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -1,6 +1,6 @@
 package io.phasegate.cli;
 
-import io.phasegate.protocol.AdminCommand;
+import io.phasegate.internal.protocol.AdminCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

@@ -1,16 +1,16 @@
 package io.phasegate.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.phasegate.cli.plan.MessageRemoval;
-import io.phasegate.coordinator.state.Builds;
 import io.phasegate.core.PhasegateException;
-import io.phasegate.membership.AdminClient;
-import io.phasegate.protocol.AdminCommand;
-import io.phasegate.protocol.BuildStatus;
+import io.phasegate.internal.cli.plan.MessageRemoval;
+import io.phasegate.internal.coordinator.state.Builds;
+import io.phasegate.internal.membership.AdminClient;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.BuildStatus;
+import io.phasegate.internal.protocol.FleetStatus;
+import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
-import io.phasegate.protocol.FleetStatus;
-import io.phasegate.protocol.ServiceBuild;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -1,15 +1,15 @@
 package io.phasegate.cli;
 
-import io.phasegate.consensus.RaftMethods;
-import io.phasegate.consensus.protocol.TrustDiskRequest;
-import io.phasegate.consensus.protocol.TrustDiskResponse;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
-import io.phasegate.node.ClusterNode;
-import io.phasegate.node.http.AdminJson;
+import io.phasegate.internal.consensus.RaftMethods;
+import io.phasegate.internal.consensus.protocol.TrustDiskRequest;
+import io.phasegate.internal.consensus.protocol.TrustDiskResponse;
+import io.phasegate.internal.node.ClusterNode;
+import io.phasegate.internal.node.http.AdminJson;
+import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.rpc.Role;
-import io.phasegate.rpc.RpcChannel;
 import io.phasegate.rpc.Transport;
 import io.phasegate.rpc.netty.NettyTransport;
 import java.io.PrintWriter;

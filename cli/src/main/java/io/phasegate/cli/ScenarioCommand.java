@@ -4,7 +4,7 @@ import io.phasegate.harness.deployment.LogSummary;
 import io.phasegate.harness.history.HarnessJson;
 import io.phasegate.harness.runner.HostResult;
 import io.phasegate.harness.runner.MergedResult;
-import io.phasegate.rpc.tls.CertificateAuthority;
+import io.phasegate.internal.rpc.tls.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

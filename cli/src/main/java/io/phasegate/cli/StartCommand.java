@@ -1,9 +1,9 @@
 package io.phasegate.cli;
 
-import io.phasegate.membership.AdminClient;
-import io.phasegate.protocol.AdminCommand;
-import io.phasegate.protocol.Hold;
-import io.phasegate.protocol.StartChange;
+import io.phasegate.internal.membership.AdminClient;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.Hold;
+import io.phasegate.internal.protocol.StartChange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

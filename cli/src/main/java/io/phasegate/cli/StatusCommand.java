@@ -1,7 +1,7 @@
 package io.phasegate.cli;
 
-import io.phasegate.membership.AdminClient;
-import io.phasegate.protocol.FleetStatus;
+import io.phasegate.internal.membership.AdminClient;
+import io.phasegate.internal.protocol.FleetStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;

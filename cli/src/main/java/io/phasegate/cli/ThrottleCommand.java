@@ -1,7 +1,7 @@
 package io.phasegate.cli;
 
-import io.phasegate.protocol.AdminCommand;
-import io.phasegate.protocol.ThrottleChange;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.ThrottleChange;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -1,14 +1,14 @@
 package io.phasegate.cli;
 
 import io.phasegate.core.PhasegateException;
-import io.phasegate.membership.AdminClient;
-import io.phasegate.membership.ChangePhases;
-import io.phasegate.protocol.Blocker;
-import io.phasegate.protocol.Change;
-import io.phasegate.protocol.ChangeStatus;
+import io.phasegate.internal.membership.AdminClient;
+import io.phasegate.internal.membership.ChangePhases;
+import io.phasegate.internal.protocol.Blocker;
+import io.phasegate.internal.protocol.Change;
+import io.phasegate.internal.protocol.ChangeStatus;
+import io.phasegate.internal.protocol.FleetStatus;
+import io.phasegate.internal.protocol.Phase;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.FleetStatus;
-import io.phasegate.protocol.Phase;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

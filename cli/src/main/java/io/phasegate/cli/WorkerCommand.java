@@ -3,7 +3,7 @@ package io.phasegate.cli;
 import io.phasegate.client.Phasegate;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
-import io.phasegate.membership.ReservedServices;
+import io.phasegate.internal.membership.ReservedServices;
 import io.phasegate.protocol.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -24,14 +24,14 @@ class ArchitectureTest {
       delimiter = '|',
       textBlock =
           """
-      io.phasegate.core              | java.net java.nio.channels io.netty io.phasegate.rpc
-      io.phasegate.client            | io.phasegate.consensus io.phasegate.coordinator io.phasegate.store.replicated io.phasegate.store.cache
-      io.phasegate.coordinator       | io.phasegate.store io.phasegate.client io.phasegate.postgres io.phasegate.redis
-      io.phasegate.coordinator.state | io.phasegate.core.runtime io.phasegate.rpc
-      io.phasegate.consensus         | io.phasegate.store io.phasegate.coordinator io.phasegate.core.format
-      io.phasegate.store             | io.phasegate.client io.phasegate.coordinator io.phasegate.core.format
-      io.phasegate.redis             | io.phasegate.client io.phasegate.coordinator io.phasegate.store
-      io.phasegate.harness.checker   | io.phasegate.coordinator io.phasegate.store io.phasegate.membership
+      io.phasegate.internal.protocol              | java.net java.nio.channels io.netty io.phasegate.internal.rpc
+      io.phasegate.client            | io.phasegate.internal.consensus io.phasegate.internal.coordinator io.phasegate.internal.store.replicated io.phasegate.internal.store.cache
+      io.phasegate.internal.coordinator       | io.phasegate.internal.store io.phasegate.client io.phasegate.internal.postgres io.phasegate.internal.redis
+      io.phasegate.internal.coordinator.state | io.phasegate.internal.runtime io.phasegate.internal.rpc
+      io.phasegate.internal.consensus         | io.phasegate.internal.store io.phasegate.internal.coordinator io.phasegate.core.format
+      io.phasegate.internal.store             | io.phasegate.client io.phasegate.internal.coordinator io.phasegate.core.format
+      io.phasegate.internal.redis             | io.phasegate.client io.phasegate.internal.coordinator io.phasegate.internal.store
+      io.phasegate.harness.checker   | io.phasegate.internal.coordinator io.phasegate.internal.store io.phasegate.internal.membership
       """)
   void packageDoesNotDependOnOtherLayers(String sourcePackage, String forbiddenPackages) {
     noClasses()
@@ -45,11 +45,11 @@ class ArchitectureTest {
 
   @ParameterizedTest
   @CsvSource({
-    "io.microraft, io.phasegate.consensus",
-    "org.rocksdb, io.phasegate.store.replicated.storage",
+    "io.microraft, io.phasegate.internal.consensus",
+    "org.rocksdb, io.phasegate.internal.store.replicated.storage",
     // Lettuce is configured with Netty's types.
-    "io.netty, io.phasegate.rpc io.phasegate.redis",
-    "io.lettuce, io.phasegate.redis"
+    "io.netty, io.phasegate.internal.rpc io.phasegate.internal.redis",
+    "io.lettuce, io.phasegate.internal.redis"
   })
   void libraryIsUsedOnlyByItsOwners(String libraryPackage, String ownerPackages) {
     noClasses()
@@ -67,7 +67,7 @@ class ArchitectureTest {
         .that()
         .resideInAnyPackage(
             toPatterns(
-                "io.phasegate.core io.phasegate.consensus io.phasegate.membership io.phasegate.relay io.phasegate.coordinator io.phasegate.client io.phasegate.store"))
+                "io.phasegate.internal.protocol io.phasegate.internal.consensus io.phasegate.internal.membership io.phasegate.internal.relay io.phasegate.internal.coordinator io.phasegate.client io.phasegate.internal.store"))
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()

@@ -3,12 +3,12 @@ package io.phasegate.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.phasegate.cli.plan.DryRun;
-import io.phasegate.cli.plan.PlanReport;
 import io.phasegate.client.Phasegate;
 import io.phasegate.client.cache.ReadThroughCache;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
+import io.phasegate.internal.cli.plan.DryRun;
+import io.phasegate.internal.cli.plan.PlanReport;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -47,8 +47,8 @@ class PostgresChangeTest {
           INSERT INTO parents VALUES ('a', '{"mail": "x"}'), ('b', '{"mail": "x"}');
           INSERT INTO children TABLE parents
           """);
-      cluster.adoptTable("parents", "payloadColumn: body");
-      cluster.adoptTable("children", "payloadColumn: body");
+      cluster.baselineAndEnforceTable("parents", "payloadColumn: body");
+      cluster.baselineAndEnforceTable("children", "payloadColumn: body");
       try (Phasegate client =
           cluster
               .createBuilder("1")
@@ -112,7 +112,7 @@ class PostgresChangeTest {
       Format<Account> accounts = defineFormat("accounts");
       cluster.executeSql(
           "CREATE TABLE accounts (id bigint PRIMARY KEY, mail text); INSERT INTO accounts VALUES (1, 'kim')");
-      cluster.adoptTable("accounts", RENAMED_COLUMN);
+      cluster.baselineAndEnforceTable("accounts", RENAMED_COLUMN);
       try (Phasegate client =
           cluster.createBuilder("1").format(accounts).format(defineFormat("other")).connect()) {
         cluster.executeSql("CREATE VIEW report AS SELECT mail FROM accounts");
@@ -145,7 +145,7 @@ class PostgresChangeTest {
       Format<Account> accounts = defineFormat("accounts");
       cluster.executeSql(
           "CREATE TABLE accounts (id bigint PRIMARY KEY, mail text); INSERT INTO accounts VALUES (1, 'too long')");
-      cluster.adoptTable("accounts", RENAMED_COLUMN);
+      cluster.baselineAndEnforceTable("accounts", RENAMED_COLUMN);
       try (Phasegate client = cluster.createBuilder("1").format(accounts).connect()) {
         nodes.runSuccessfully("start accounts --to 2");
         String id =
@@ -179,7 +179,7 @@ class PostgresChangeTest {
           CREATE TABLE accounts (id bigint PRIMARY KEY, mail text UNIQUE);
           INSERT INTO accounts VALUES (1, 'kim'), (2, 'too long'), (3, 'lee')
           """);
-      cluster.adoptTable("accounts", RENAMED_COLUMN);
+      cluster.baselineAndEnforceTable("accounts", RENAMED_COLUMN);
       cluster.executeSql("ALTER TABLE accounts ADD CHECK (id <> 3 OR phasegate_version = 1)");
       try (Phasegate client = cluster.createBuilder("1").format(accounts).connect()) {
         cluster.nodes.runSuccessfully("start accounts --to 2 --hold before-expand");

@@ -3,8 +3,8 @@ package io.phasegate.cli;
 import io.phasegate.client.Phasegate;
 import io.phasegate.core.format.SqlTable;
 import io.phasegate.harness.servers.PostgresServer;
-import io.phasegate.node.http.AdminJson;
-import io.phasegate.protocol.ServiceBuild;
+import io.phasegate.internal.node.http.AdminJson;
+import io.phasegate.internal.protocol.ServiceBuild;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,7 +71,7 @@ final class PostgresCluster implements AutoCloseable {
   }
 
   /** Runs baseline and enforce for a format whose table has its name and the key column id. */
-  void adoptTable(String format, String columnSettings) throws IOException {
+  void baselineAndEnforceTable(String format, String columnSettings) throws IOException {
     nodes.runSuccessfully(
         "baseline "
             + writeFile(

@@ -10,12 +10,12 @@ import io.phasegate.client.queue.ConsumerOptions;
 import io.phasegate.client.queue.Queue;
 import io.phasegate.client.queue.QueueConsumer;
 import io.phasegate.client.table.Table;
-import io.phasegate.consensus.SystemDisk;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
-import io.phasegate.core.store.Generations;
 import io.phasegate.harness.servers.PostgresInstallation;
 import io.phasegate.harness.servers.PostgresServer;
+import io.phasegate.internal.consensus.SystemDisk;
+import io.phasegate.internal.spi.Generations;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -48,11 +48,11 @@ class PostgresRecoveryTest {
   private PostgresCluster cluster;
 
   @BeforeEach
-  void adoptTable() throws Exception {
+  void baselineAndEnforceTable() throws Exception {
     cluster = new PostgresCluster(directory);
     cluster.executeSql(
         "CREATE TABLE accounts (id text PRIMARY KEY, mail text); INSERT INTO accounts VALUES ('a', 'old')");
-    cluster.adoptTable(
+    cluster.baselineAndEnforceTable(
         "accounts",
         "versions: {1: {mail: {column: mail, type: text}}, 2: {email: {column: email, type: text}}}");
   }

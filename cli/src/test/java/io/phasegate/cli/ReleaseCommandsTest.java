@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
-import io.phasegate.cli.plan.DryRun;
 import io.phasegate.client.Phasegate;
 import io.phasegate.client.table.Table;
 import io.phasegate.core.format.Codec;
 import io.phasegate.core.format.Format;
+import io.phasegate.internal.cli.plan.DryRun;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.VersionLayout;

@@ -2,7 +2,7 @@ package io.phasegate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.phasegate.consensus.SystemDisk;
+import io.phasegate.internal.consensus.SystemDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -96,7 +96,7 @@ class SqlTransactionTest {
         CREATE CONSTRAINT TRIGGER apply_rename AFTER INSERT ON renames INITIALLY DEFERRED
           FOR EACH ROW EXECUTE FUNCTION apply_rename()
         """);
-    cluster.adoptTable("items", "versions: {1: {title: {column: title, type: text}}}");
+    cluster.baselineAndEnforceTable("items", "versions: {1: {title: {column: title, type: text}}}");
     cluster.nodes.runSuccessfully("enforce sellers");
     pool = new HikariDataSource();
     pool.setJdbcUrl(

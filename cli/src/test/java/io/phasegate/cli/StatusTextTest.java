@@ -2,12 +2,12 @@ package io.phasegate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.phasegate.protocol.BackfillProgress;
-import io.phasegate.protocol.Change;
-import io.phasegate.protocol.ChangeStatus;
-import io.phasegate.protocol.FleetStatus;
-import io.phasegate.protocol.Phase;
-import io.phasegate.protocol.QueueStatus;
+import io.phasegate.internal.protocol.BackfillProgress;
+import io.phasegate.internal.protocol.Change;
+import io.phasegate.internal.protocol.ChangeStatus;
+import io.phasegate.internal.protocol.FleetStatus;
+import io.phasegate.internal.protocol.Phase;
+import io.phasegate.internal.protocol.QueueStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,14 +1,14 @@
 package io.phasegate.client;
 
-import io.phasegate.client.operation.ClientMetrics;
-import io.phasegate.client.operation.EpochTracker;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.Stores;
-import io.phasegate.membership.MemberListener;
-import io.phasegate.protocol.Directive;
+import io.phasegate.internal.client.operation.ClientMetrics;
+import io.phasegate.internal.client.operation.EpochTracker;
+import io.phasegate.internal.membership.MemberListener;
+import io.phasegate.internal.protocol.Directive;
+import io.phasegate.internal.protocol.Heartbeat;
 import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
-import io.phasegate.protocol.Heartbeat;
 import io.phasegate.protocol.StoreKind;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,13 +1,13 @@
 package io.phasegate.client;
 
-import io.phasegate.client.cache.CacheQuorum;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.Stores;
+import io.phasegate.internal.client.cache.CacheQuorum;
+import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.membership.TrackingTransport;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.relay.RelayTransport;
-import io.phasegate.rpc.ChannelPool;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.Transport;

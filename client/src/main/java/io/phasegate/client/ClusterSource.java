@@ -2,18 +2,18 @@ package io.phasegate.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.phasegate.client.operation.BlockingCalls;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
-import io.phasegate.core.config.ClusterDescriptions;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
-import io.phasegate.membership.ClusterDiscovery;
+import io.phasegate.internal.client.operation.BlockingCalls;
+import io.phasegate.internal.config.ClusterDescriptions;
+import io.phasegate.internal.membership.ClusterDiscovery;
+import io.phasegate.internal.rpc.LocalIdentity;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
-import io.phasegate.rpc.LocalIdentity;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.Transport;

@@ -1,12 +1,12 @@
 package io.phasegate.client;
 
 import io.phasegate.core.config.ClusterConfig;
-import io.phasegate.core.config.ClusterIdentities;
+import io.phasegate.internal.config.ClusterIdentities;
+import io.phasegate.internal.rpc.LocalIdentity;
 import io.phasegate.protocol.ClusterIdentity;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
-import io.phasegate.rpc.LocalIdentity;
 import io.phasegate.rpc.Transport;
 import java.util.Optional;
 

@@ -4,7 +4,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.core.store.Stores;
-import io.phasegate.membership.MemberSession;
+import io.phasegate.internal.membership.MemberSession;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;

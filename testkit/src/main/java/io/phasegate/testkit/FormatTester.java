@@ -2,7 +2,7 @@ package io.phasegate.testkit;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
-import io.phasegate.core.store.BuildCompatibility;
+import io.phasegate.internal.spi.BuildCompatibility;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.VersionLayout;
 import java.io.IOException;

@@ -3,9 +3,9 @@ package io.phasegate.spring;
 import static java.util.Objects.requireNonNull;
 
 import io.phasegate.client.Phasegate;
-import io.phasegate.client.internal.StaticDeclarations;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.SqlTable;
+import io.phasegate.internal.client.StaticDeclarations;
 import java.io.File;
 import java.util.ArrayList;
 import java.util.List;

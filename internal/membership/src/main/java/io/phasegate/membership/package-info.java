@@ -1,4 +1,4 @@
-/** The member and operator sides of the coordinator's protocols. */
+/** The transport whose links a session reports to the coordinator. */
 @NullMarked
 package io.phasegate.membership;
 

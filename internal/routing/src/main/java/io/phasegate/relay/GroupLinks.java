@@ -2,12 +2,13 @@ package io.phasegate.relay;
 
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.runtime.Environment;
-import io.phasegate.membership.DirectLinks;
-import io.phasegate.membership.Links;
+import io.phasegate.internal.membership.DirectLinks;
+import io.phasegate.internal.membership.Links;
+import io.phasegate.internal.protocol.LinkCheck;
+import io.phasegate.internal.protocol.RelayCheckRequest;
+import io.phasegate.internal.routing.RelayMethods;
+import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.protocol.CacheReplicaMap;
-import io.phasegate.protocol.LinkCheck;
-import io.phasegate.protocol.RelayCheckRequest;
-import io.phasegate.rpc.RpcChannel;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

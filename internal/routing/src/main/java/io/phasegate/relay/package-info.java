@@ -1,4 +1,4 @@
-/** The optional tier between applications and store nodes, which docs/deployment.md describes. */
+/** Routes an application's requests through relays. */
 @NullMarked
 package io.phasegate.relay;
 

@@ -1,6 +1,12 @@
 package io.phasegate.rpc;
 
 import io.phasegate.core.config.Address;
+import io.phasegate.internal.rpc.Listener;
+import io.phasegate.internal.rpc.LocalIdentity;
+import io.phasegate.internal.rpc.Peer;
+import io.phasegate.internal.rpc.ProbeResult;
+import io.phasegate.internal.rpc.RpcChannel;
+import io.phasegate.internal.rpc.RpcHandlers;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

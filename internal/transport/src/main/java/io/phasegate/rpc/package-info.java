@@ -1,4 +1,4 @@
-/** Typed remote calls, behind interfaces that the simulator replaces. */
+/** The threads and connections that sessions can share. */
 @NullMarked
 package io.phasegate.rpc;
 

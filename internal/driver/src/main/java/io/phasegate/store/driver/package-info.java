@@ -1,4 +1,4 @@
-/** Client-side drivers of the built-in stores, and the RPC methods that they call. */
+/** Opens a cluster's stores. */
 @NullMarked
 package io.phasegate.store.driver;
 

@@ -1,6 +1,6 @@
 package io.phasegate.rpc.config;
 
-import static io.phasegate.rpc.config.YamlFiles.requireSetting;
+import static io.phasegate.internal.rpc.config.YamlFiles.requireSetting;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -10,6 +10,7 @@ import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.config.StoreConfig;
+import io.phasegate.internal.rpc.config.YamlFiles;
 import io.phasegate.protocol.StoreKind;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.phasegate.rpc.config;
 
-import static io.phasegate.rpc.config.YamlFiles.requireSetting;
+import static io.phasegate.internal.rpc.config.YamlFiles.requireSetting;
 
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
@@ -8,8 +8,8 @@ import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.config.StoreConfig;
+import io.phasegate.internal.rpc.Loopback;
 import io.phasegate.protocol.StoreKind;
-import io.phasegate.rpc.Loopback;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,4 +1,4 @@
-/** Reads and writes configuration files. */
+/** Loads and validates the cluster file. */
 @NullMarked
 package io.phasegate.rpc.config;
 

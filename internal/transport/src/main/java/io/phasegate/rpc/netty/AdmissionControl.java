@@ -1,8 +1,8 @@
 package io.phasegate.rpc.netty;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.rpc.Priority;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.rpc.Priority;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;

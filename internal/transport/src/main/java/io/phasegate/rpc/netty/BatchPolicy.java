@@ -1,7 +1,7 @@
 package io.phasegate.rpc.netty;
 
 import io.phasegate.core.config.RelayConfig;
-import io.phasegate.rpc.CpuSampler;
+import io.phasegate.internal.rpc.CpuSampler;
 
 /** Decides how long a busy I/O thread collects messages before it wakes up. Thread-safe. */
 @FunctionalInterface

@@ -2,8 +2,8 @@ package io.phasegate.rpc.netty;
 
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
-import io.phasegate.core.Limits;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.protocol.Limits;
 import io.phasegate.protocol.ErrorCode;
 
 /** An outgoing frame. docs/protocol.md describes the layout. */

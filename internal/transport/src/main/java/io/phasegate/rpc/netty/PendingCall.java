@@ -3,7 +3,7 @@ package io.phasegate.rpc.netty;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.MessageLite;
 import io.phasegate.core.PhasegateException;
-import io.phasegate.rpc.RpcMethod;
+import io.phasegate.internal.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

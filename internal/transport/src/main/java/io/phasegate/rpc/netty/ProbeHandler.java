@@ -3,7 +3,7 @@ package io.phasegate.rpc.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.phasegate.rpc.ProbeResult;
+import io.phasegate.internal.rpc.ProbeResult;
 import java.net.ConnectException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

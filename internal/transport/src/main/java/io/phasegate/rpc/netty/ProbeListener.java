@@ -2,8 +2,8 @@ package io.phasegate.rpc.netty;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
+import io.phasegate.internal.rpc.Listener;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.rpc.Listener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;

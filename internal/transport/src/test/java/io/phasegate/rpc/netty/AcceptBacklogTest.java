@@ -5,10 +5,10 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.google.protobuf.StringValue;
 import io.phasegate.core.config.Address;
-import io.phasegate.rpc.Priority;
-import io.phasegate.rpc.ProbeResult;
+import io.phasegate.internal.rpc.Priority;
+import io.phasegate.internal.rpc.ProbeResult;
+import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.rpc.Role;
-import io.phasegate.rpc.RpcMethod;
 import io.phasegate.rpc.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;

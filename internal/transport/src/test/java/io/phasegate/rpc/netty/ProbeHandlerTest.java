@@ -2,7 +2,7 @@ package io.phasegate.rpc.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.phasegate.rpc.ProbeResult;
+import io.phasegate.internal.rpc.ProbeResult;
 import java.net.ConnectException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

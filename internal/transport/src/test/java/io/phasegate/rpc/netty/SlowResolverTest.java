@@ -3,7 +3,7 @@ package io.phasegate.rpc.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.core.config.Address;
-import io.phasegate.rpc.ProbeResult;
+import io.phasegate.internal.rpc.ProbeResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.core.store.CacheStore;
-import io.phasegate.core.store.EntryBatches;
-import io.phasegate.core.store.WriteOrders;
+import io.phasegate.internal.spi.EntryBatches;
+import io.phasegate.internal.spi.WriteOrders;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryCommand;

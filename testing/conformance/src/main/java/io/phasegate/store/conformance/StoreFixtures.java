@@ -1,7 +1,7 @@
 package io.phasegate.store.conformance;
 
 import com.google.protobuf.ByteString;
-import io.phasegate.core.store.ExemptMessages;
+import io.phasegate.internal.spi.ExemptMessages;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertedRecord;
 import io.phasegate.protocol.Envelope;

@@ -12,8 +12,8 @@ import static io.phasegate.store.conformance.TableFixtures.createLoads;
 import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.phasegate.core.Limits;
 import io.phasegate.core.store.TableStore;
+import io.phasegate.internal.protocol.Limits;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.CommitResponse.Outcome;

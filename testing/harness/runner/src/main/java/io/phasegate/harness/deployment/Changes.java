@@ -1,10 +1,10 @@
 package io.phasegate.harness.deployment;
 
-import io.phasegate.membership.ChangePhases;
-import io.phasegate.protocol.BackfillProgress;
-import io.phasegate.protocol.Change;
-import io.phasegate.protocol.ChangeStatus;
-import io.phasegate.protocol.FleetStatus;
+import io.phasegate.internal.membership.ChangePhases;
+import io.phasegate.internal.protocol.BackfillProgress;
+import io.phasegate.internal.protocol.Change;
+import io.phasegate.internal.protocol.ChangeStatus;
+import io.phasegate.internal.protocol.FleetStatus;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

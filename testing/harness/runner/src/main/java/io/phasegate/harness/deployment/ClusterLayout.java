@@ -10,7 +10,7 @@ import io.phasegate.harness.process.Network;
 import io.phasegate.harness.setup.NodeGroup;
 import io.phasegate.harness.setup.Setup;
 import io.phasegate.harness.setup.Topology;
-import io.phasegate.node.NodeKind;
+import io.phasegate.internal.node.NodeKind;
 import io.phasegate.protocol.StoreKind;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.process.PacketFilter;
 import io.phasegate.harness.setup.Setup;
-import io.phasegate.node.NodeKind;
+import io.phasegate.internal.node.NodeKind;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

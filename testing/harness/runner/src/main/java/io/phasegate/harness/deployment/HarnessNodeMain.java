@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.harness.spec.ProcessProtocol;
-import io.phasegate.node.ClusterNode;
-import io.phasegate.node.Node;
+import io.phasegate.internal.node.ClusterNode;
+import io.phasegate.internal.node.Node;
 import io.phasegate.rpc.config.ClusterFile;
 import java.io.BufferedReader;
 import java.io.IOException;

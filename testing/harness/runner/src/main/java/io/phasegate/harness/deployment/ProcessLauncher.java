@@ -12,7 +12,7 @@ import io.phasegate.harness.setup.Setup;
 import io.phasegate.harness.spec.ApplicationSpec;
 import io.phasegate.harness.spec.KeySlice;
 import io.phasegate.harness.spec.ProcessProtocol;
-import io.phasegate.node.JavaCommand;
+import io.phasegate.internal.node.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

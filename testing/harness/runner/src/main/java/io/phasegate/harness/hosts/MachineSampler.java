@@ -1,6 +1,6 @@
 package io.phasegate.harness.hosts;
 
-import io.phasegate.rpc.CpuSampler;
+import io.phasegate.internal.rpc.CpuSampler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

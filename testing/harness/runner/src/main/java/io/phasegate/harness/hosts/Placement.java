@@ -6,7 +6,7 @@ import io.phasegate.harness.process.PacketFilter;
 import io.phasegate.harness.process.RunFailure;
 import io.phasegate.harness.setup.Setup;
 import io.phasegate.harness.spec.KeySlice;
-import io.phasegate.rpc.config.YamlFiles;
+import io.phasegate.internal.rpc.config.YamlFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

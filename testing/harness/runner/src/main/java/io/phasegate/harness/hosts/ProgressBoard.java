@@ -3,7 +3,7 @@ package io.phasegate.harness.hosts;
 import io.phasegate.harness.protocol.HostProgress;
 import io.phasegate.harness.protocol.RunProgress;
 import io.phasegate.harness.spec.Ranges;
-import io.phasegate.protocol.FleetStatus;
+import io.phasegate.internal.protocol.FleetStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,10 +2,10 @@ package io.phasegate.harness.hosts;
 
 import io.phasegate.harness.protocol.HostProgress;
 import io.phasegate.harness.protocol.RunProgress;
-import io.phasegate.protocol.FleetStatus;
-import io.phasegate.rpc.Priority;
+import io.phasegate.internal.protocol.FleetStatus;
+import io.phasegate.internal.rpc.Priority;
+import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.rpc.Role;
-import io.phasegate.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package io.phasegate.harness.hosts;
 
 import io.phasegate.core.config.Address;
-import io.phasegate.rpc.RpcChannel;
-import io.phasegate.rpc.RpcHandlers;
+import io.phasegate.internal.rpc.RpcChannel;
+import io.phasegate.internal.rpc.RpcHandlers;
 import io.phasegate.rpc.Transport;
 
 /** Passes the reports of other hosts to host 0, over one connection. Thread-safe. */

@@ -2,9 +2,9 @@ package io.phasegate.harness.hosts;
 
 import io.phasegate.core.config.Address;
 import io.phasegate.harness.deployment.RunLog;
-import io.phasegate.protocol.FleetStatus;
-import io.phasegate.rpc.Listener;
-import io.phasegate.rpc.RpcHandlers;
+import io.phasegate.internal.protocol.FleetStatus;
+import io.phasegate.internal.rpc.Listener;
+import io.phasegate.internal.rpc.RpcHandlers;
 import io.phasegate.rpc.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package io.phasegate.harness.process;
 
-import io.phasegate.protocol.FleetStatus;
+import io.phasegate.internal.protocol.FleetStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -14,7 +14,7 @@ import io.phasegate.harness.process.Network;
 import io.phasegate.harness.process.Supervisor;
 import io.phasegate.harness.setup.Setup;
 import io.phasegate.harness.timeline.Scenario;
-import io.phasegate.node.JavaCommand;
+import io.phasegate.internal.node.JavaCommand;
 import io.phasegate.protocol.ErrorCode;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.phasegate.harness.setup;
 
 import static io.phasegate.harness.spec.Ranges.checkRange;
-import static io.phasegate.rpc.config.YamlFiles.requireSetting;
+import static io.phasegate.internal.rpc.config.YamlFiles.requireSetting;
 import static java.util.Objects.requireNonNullElse;
 
 import io.phasegate.harness.spec.Task;

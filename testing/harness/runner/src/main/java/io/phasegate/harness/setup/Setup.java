@@ -1,10 +1,10 @@
 package io.phasegate.harness.setup;
 
 import static io.phasegate.harness.spec.Ranges.checkRange;
-import static io.phasegate.rpc.config.YamlFiles.requireSetting;
+import static io.phasegate.internal.rpc.config.YamlFiles.requireSetting;
 
 import io.phasegate.harness.spec.Task;
-import io.phasegate.node.NodeKind;
+import io.phasegate.internal.node.NodeKind;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,11 +1,11 @@
 package io.phasegate.harness.setup;
 
-import static io.phasegate.rpc.config.YamlFiles.requireSetting;
+import static io.phasegate.internal.rpc.config.YamlFiles.requireSetting;
 import static java.util.Objects.requireNonNullElse;
 
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.RelayConfig;
-import io.phasegate.node.NodeKind;
+import io.phasegate.internal.node.NodeKind;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.phasegate.harness.timeline;
 
-import static io.phasegate.rpc.config.YamlFiles.requireSetting;
+import static io.phasegate.internal.rpc.config.YamlFiles.requireSetting;
 
 import io.phasegate.core.format.Format;
 import io.phasegate.harness.application.ReleaseLoader;
@@ -10,12 +10,12 @@ import io.phasegate.harness.setup.FleetGroup;
 import io.phasegate.harness.setup.Release;
 import io.phasegate.harness.setup.Setup;
 import io.phasegate.harness.workload.Dataset;
-import io.phasegate.protocol.AdminCommand;
-import io.phasegate.protocol.ApplyBuild;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.ApplyBuild;
+import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.FormatState;
-import io.phasegate.protocol.ServiceBuild;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;

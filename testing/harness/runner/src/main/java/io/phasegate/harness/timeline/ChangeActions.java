@@ -1,24 +1,24 @@
 package io.phasegate.harness.timeline;
 
 import static io.phasegate.harness.spec.Ranges.checkRange;
-import static io.phasegate.rpc.config.YamlFiles.requireSetting;
+import static io.phasegate.internal.rpc.config.YamlFiles.requireSetting;
 import static java.util.Objects.requireNonNullElse;
 
 import io.phasegate.harness.deployment.Changes;
 import io.phasegate.harness.deployment.Operator;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.process.RunFailure;
-import io.phasegate.protocol.AdminCommand;
-import io.phasegate.protocol.Change;
-import io.phasegate.protocol.ContractChange;
-import io.phasegate.protocol.FleetStatus;
-import io.phasegate.protocol.Hold;
-import io.phasegate.protocol.Phase;
-import io.phasegate.protocol.PromoteChange;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.Change;
+import io.phasegate.internal.protocol.ContractChange;
+import io.phasegate.internal.protocol.FleetStatus;
+import io.phasegate.internal.protocol.Hold;
+import io.phasegate.internal.protocol.Phase;
+import io.phasegate.internal.protocol.PromoteChange;
+import io.phasegate.internal.protocol.RollbackChange;
+import io.phasegate.internal.protocol.StartChange;
+import io.phasegate.internal.protocol.ThrottleChange;
 import io.phasegate.protocol.QueueName;
-import io.phasegate.protocol.RollbackChange;
-import io.phasegate.protocol.StartChange;
-import io.phasegate.protocol.ThrottleChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;

@@ -1,11 +1,11 @@
 package io.phasegate.harness.timeline;
 
-import static io.phasegate.rpc.config.YamlFiles.requireSetting;
+import static io.phasegate.internal.rpc.config.YamlFiles.requireSetting;
 
 import io.phasegate.harness.history.Event;
-import io.phasegate.protocol.AdminCommand;
-import io.phasegate.protocol.PauseChange;
-import io.phasegate.protocol.ResumeChange;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.PauseChange;
+import io.phasegate.internal.protocol.ResumeChange;
 import java.util.List;
 
 /**

@@ -1,7 +1,7 @@
 package io.phasegate.harness.timeline;
 
 import static io.phasegate.harness.spec.Ranges.checkRange;
-import static io.phasegate.rpc.config.YamlFiles.requireSetting;
+import static io.phasegate.internal.rpc.config.YamlFiles.requireSetting;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -9,7 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.phasegate.harness.setup.Setup;
-import io.phasegate.rpc.config.YamlFiles;
+import io.phasegate.internal.rpc.config.YamlFiles;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.phasegate.harness.timeline;
 
-import static io.phasegate.rpc.config.YamlFiles.requireSetting;
+import static io.phasegate.internal.rpc.config.YamlFiles.requireSetting;
 import static java.util.Objects.requireNonNullElse;
 
 import io.phasegate.harness.deployment.Deployment;
@@ -9,7 +9,7 @@ import io.phasegate.harness.setup.FleetGroup;
 import io.phasegate.harness.setup.Setup;
 import io.phasegate.harness.setup.Topology;
 import io.phasegate.harness.spec.Ranges;
-import io.phasegate.rpc.config.YamlFiles;
+import io.phasegate.internal.rpc.config.YamlFiles;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;

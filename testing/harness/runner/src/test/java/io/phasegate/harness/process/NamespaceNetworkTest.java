@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.phasegate.node.JavaCommand;
+import io.phasegate.internal.node.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

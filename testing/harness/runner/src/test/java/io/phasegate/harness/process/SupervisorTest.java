@@ -3,7 +3,7 @@ package io.phasegate.harness.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.phasegate.node.JavaCommand;
+import io.phasegate.internal.node.JavaCommand;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.io.FileUtils;

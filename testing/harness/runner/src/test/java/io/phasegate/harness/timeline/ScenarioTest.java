@@ -7,7 +7,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.harness.history.Operation;
 import io.phasegate.harness.setup.Setup;
 import io.phasegate.harness.spec.Task;
-import io.phasegate.rpc.config.YamlFiles;
+import io.phasegate.internal.rpc.config.YamlFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.phasegate.simulator.cluster;
 
-import io.phasegate.consensus.RaftOptions;
-import io.phasegate.coordinator.term.LeaderTerm;
 import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.internal.consensus.RaftOptions;
+import io.phasegate.internal.coordinator.term.LeaderTerm;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.phasegate.simulator.random;
 import io.phasegate.core.format.Codec;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
-import io.phasegate.core.store.BuildCompatibility;
+import io.phasegate.internal.spi.BuildCompatibility;
 import io.phasegate.protocol.FleetState;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.phasegate.simulator.random;
 
-import io.phasegate.coordinator.log.LogCommand;
+import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.simulator.DeliveredCall;
 

@@ -29,7 +29,7 @@ final class Checkers {
     this.fleet = fleet;
     partitions = new Partitions(run.simulation);
     health = new HealthModel(run.simulation, cluster, fleet, partitions);
-    StepParticipants step = fleet.addChecker(new StepParticipants(fleet));
+    FleetStepParticipants step = fleet.addChecker(new FleetStepParticipants(fleet));
     fleet.addChecker(new DecodabilityChecker(run, fleet));
     durability = fleet.addChecker(new DurabilityChecker(run, fleet));
     fleet.addChecker(new StagingChecker(run, fleet));

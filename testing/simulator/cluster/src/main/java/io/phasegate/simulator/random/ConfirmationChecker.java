@@ -1,10 +1,10 @@
 package io.phasegate.simulator.random;
 
 import com.google.protobuf.MessageLite;
-import io.phasegate.protocol.Directive;
+import io.phasegate.internal.protocol.Directive;
+import io.phasegate.internal.protocol.Heartbeat;
+import io.phasegate.internal.protocol.RegisterRequest;
 import io.phasegate.protocol.FleetState;
-import io.phasegate.protocol.Heartbeat;
-import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.simulator.DeliveredCall;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,11 +19,11 @@ final class ConfirmationChecker implements Checker {
 
   private final RunContext run;
   private final FleetObserver fleet;
-  private final StepParticipants step;
+  private final FleetStepParticipants step;
   private final Map<Long, FleetState> proposedStates = new HashMap<>();
   private final Set<Confirmation> confirmations = new HashSet<>();
 
-  ConfirmationChecker(RunContext run, FleetObserver fleet, StepParticipants step) {
+  ConfirmationChecker(RunContext run, FleetObserver fleet, FleetStepParticipants step) {
     this.run = run;
     this.fleet = fleet;
     this.step = step;

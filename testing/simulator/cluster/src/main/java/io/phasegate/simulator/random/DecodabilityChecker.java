@@ -1,7 +1,8 @@
 package io.phasegate.simulator.random;
 
 import com.google.protobuf.MessageLite;
-import io.phasegate.core.store.ScannedPages;
+import io.phasegate.internal.spi.ScannedPages;
+import io.phasegate.internal.store.driver.Messages;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.Envelope;
@@ -11,7 +12,6 @@ import io.phasegate.protocol.ReceivedMessage;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.simulator.DeliveredCall;
-import io.phasegate.store.driver.Messages;
 import java.util.List;
 
 /** P1: no store sends a process a record whose version its build lacks. */

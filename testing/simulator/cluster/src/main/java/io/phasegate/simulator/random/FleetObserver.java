@@ -1,17 +1,17 @@
 package io.phasegate.simulator.random;
 
-import io.phasegate.coordinator.log.LogCommand;
-import io.phasegate.coordinator.log.Operation;
-import io.phasegate.coordinator.state.CoordinatorState;
-import io.phasegate.coordinator.state.Operations;
-import io.phasegate.coordinator.state.Steps;
-import io.phasegate.coordinator.term.LeaderTerm;
+import io.phasegate.internal.coordinator.log.LogCommand;
+import io.phasegate.internal.coordinator.log.Operation;
+import io.phasegate.internal.coordinator.state.CoordinatorState;
+import io.phasegate.internal.coordinator.state.FleetStepProgress;
+import io.phasegate.internal.coordinator.state.Operations;
+import io.phasegate.internal.coordinator.term.LeaderTerm;
+import io.phasegate.internal.protocol.Change;
+import io.phasegate.internal.protocol.Phase;
+import io.phasegate.internal.protocol.RegisterRequest;
 import io.phasegate.protocol.AdmitProcessRequest;
-import io.phasegate.protocol.Change;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.MemberIdentity;
-import io.phasegate.protocol.Phase;
-import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.simulator.DeliveredCall;
 import io.phasegate.simulator.SimulatedProcess;
 import java.util.ArrayList;
@@ -122,7 +122,7 @@ final class FleetObserver {
       unregistered.removeIf(participant -> participant.everRegistered || !participant.isRunning());
     }
     checkers.forEach(Checker::onEvent);
-    Steps steps = state.getSteps();
+    FleetStepProgress steps = state.getSteps();
     if (!incompleteOperations.equals(steps.getIncompleteOperations())) {
       incompleteOperations.stream()
           .filter(operation -> !steps.getIncompleteOperations().contains(operation))

@@ -2,7 +2,7 @@ package io.phasegate.simulator.random;
 
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
-import io.phasegate.core.store.Sharding;
+import io.phasegate.internal.spi.Sharding;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;

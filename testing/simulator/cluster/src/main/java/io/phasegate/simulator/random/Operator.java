@@ -1,15 +1,15 @@
 package io.phasegate.simulator.random;
 
-import io.phasegate.client.queue.DefaultDeadLetters;
-import io.phasegate.protocol.AdminCommand;
-import io.phasegate.protocol.Change;
-import io.phasegate.protocol.ContractChange;
-import io.phasegate.protocol.EvictMembers;
-import io.phasegate.protocol.Hold;
-import io.phasegate.protocol.PromoteChange;
-import io.phasegate.protocol.ResumeChange;
-import io.phasegate.protocol.RollbackChange;
-import io.phasegate.protocol.StartChange;
+import io.phasegate.internal.client.queue.DefaultDeadLetters;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.Change;
+import io.phasegate.internal.protocol.ContractChange;
+import io.phasegate.internal.protocol.EvictMembers;
+import io.phasegate.internal.protocol.Hold;
+import io.phasegate.internal.protocol.PromoteChange;
+import io.phasegate.internal.protocol.ResumeChange;
+import io.phasegate.internal.protocol.RollbackChange;
+import io.phasegate.internal.protocol.StartChange;
 import io.phasegate.simulator.cluster.SimulatedCluster;
 import java.util.List;
 

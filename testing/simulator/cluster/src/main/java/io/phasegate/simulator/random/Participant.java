@@ -1,6 +1,6 @@
 package io.phasegate.simulator.random;
 
-import io.phasegate.coordinator.state.CoordinatorState;
+import io.phasegate.internal.coordinator.state.CoordinatorState;
 import io.phasegate.simulator.SimulatedProcess;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package io.phasegate.simulator.random;
 
-import io.phasegate.consensus.protocol.NodePing;
-import io.phasegate.coordinator.log.LogCommand;
+import io.phasegate.internal.consensus.protocol.NodePing;
+import io.phasegate.internal.coordinator.log.LogCommand;
+import io.phasegate.internal.protocol.Heartbeat;
+import io.phasegate.internal.protocol.RegisterRequest;
 import io.phasegate.protocol.FleetState;
-import io.phasegate.protocol.Heartbeat;
-import io.phasegate.protocol.RegisterRequest;
 import io.phasegate.simulator.DeliveredCall;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.cluster.SimulatedNode;
@@ -26,7 +26,7 @@ final class PartitionChecker implements Checker {
 
   private final RunContext run;
   private final FleetObserver fleet;
-  private final StepParticipants step;
+  private final FleetStepParticipants step;
   private final Partitions partitions;
   private final List<SimulatedNode> relays;
   private final Duration sessionTimeout;
@@ -44,7 +44,7 @@ final class PartitionChecker implements Checker {
   PartitionChecker(
       RunContext run,
       FleetObserver fleet,
-      StepParticipants step,
+      FleetStepParticipants step,
       Partitions partitions,
       List<SimulatedNode> relays,
       Duration sessionTimeout) {

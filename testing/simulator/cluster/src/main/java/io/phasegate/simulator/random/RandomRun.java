@@ -1,8 +1,8 @@
 package io.phasegate.simulator.random;
 
-import io.phasegate.consensus.RaftOptions;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.core.store.TableStore;
+import io.phasegate.internal.consensus.RaftOptions;
 import io.phasegate.protocol.DescribeQueuesRequest;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.ListPendingWorkRequest;

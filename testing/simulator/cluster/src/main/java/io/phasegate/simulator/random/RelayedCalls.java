@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.core.config.Address;
-import io.phasegate.membership.SessionMethods;
-import io.phasegate.protocol.ForwardRequest;
-import io.phasegate.protocol.LeaderForwardRequest;
+import io.phasegate.internal.membership.SessionMethods;
+import io.phasegate.internal.protocol.ForwardRequest;
+import io.phasegate.internal.protocol.LeaderForwardRequest;
 import io.phasegate.simulator.DeliveredCall;
 import io.phasegate.simulator.SimulatedProcess;
 import java.util.HashMap;

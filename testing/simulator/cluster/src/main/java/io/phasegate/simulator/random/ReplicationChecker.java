@@ -1,8 +1,8 @@
 package io.phasegate.simulator.random;
 
-import io.phasegate.consensus.protocol.AppendRequest;
-import io.phasegate.consensus.protocol.ChunkRequest;
-import io.phasegate.consensus.protocol.PeerMessage;
+import io.phasegate.internal.consensus.protocol.AppendRequest;
+import io.phasegate.internal.consensus.protocol.ChunkRequest;
+import io.phasegate.internal.consensus.protocol.PeerMessage;
 import io.phasegate.simulator.DeliveredCall;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

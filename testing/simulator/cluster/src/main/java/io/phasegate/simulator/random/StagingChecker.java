@@ -1,6 +1,6 @@
 package io.phasegate.simulator.random;
 
-import io.phasegate.core.store.StagingRules;
+import io.phasegate.internal.spi.StagingRules;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.FleetState;

@@ -1,12 +1,12 @@
 package io.phasegate.simulator.random;
 
 import com.google.protobuf.MessageLite;
-import io.phasegate.rpc.RpcMethod;
+import io.phasegate.internal.rpc.RpcMethod;
+import io.phasegate.internal.store.driver.Messages;
+import io.phasegate.internal.store.driver.TableMethods;
+import io.phasegate.internal.store.driver.protocol.DeduplicatedRequest;
+import io.phasegate.internal.store.driver.protocol.DeduplicatedResponse;
 import io.phasegate.simulator.DeliveredCall;
-import io.phasegate.store.driver.Messages;
-import io.phasegate.store.driver.TableMethods;
-import io.phasegate.store.driver.protocol.DeduplicatedRequest;
-import io.phasegate.store.driver.protocol.DeduplicatedResponse;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 

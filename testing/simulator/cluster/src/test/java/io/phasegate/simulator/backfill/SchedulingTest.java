@@ -2,8 +2,8 @@ package io.phasegate.simulator.backfill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.phasegate.coordinator.backfill.BackfillPolicy;
-import io.phasegate.protocol.BackfillProgress;
+import io.phasegate.internal.coordinator.backfill.BackfillPolicy;
+import io.phasegate.internal.protocol.BackfillProgress;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
 import io.phasegate.store.conformance.StoreFixtures;

@@ -2,14 +2,14 @@ package io.phasegate.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.phasegate.core.runtime.Futures;
-import io.phasegate.protocol.AdminCommand;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.LeaseTerms;
+import io.phasegate.internal.protocol.Phase;
+import io.phasegate.internal.protocol.ThrottleChange;
+import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.GetRowRequest;
-import io.phasegate.protocol.LeaseTerms;
-import io.phasegate.protocol.Phase;
 import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ScanRequest;
-import io.phasegate.protocol.ThrottleChange;
 import io.phasegate.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
-import io.phasegate.core.runtime.Futures;
+import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.EntryCommand;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.config.NodeConfig;
-import io.phasegate.core.runtime.Futures;
+import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;

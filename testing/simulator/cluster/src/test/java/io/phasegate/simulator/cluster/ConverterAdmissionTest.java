@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
-import io.phasegate.protocol.AdminCommand;
-import io.phasegate.protocol.Blocker;
-import io.phasegate.protocol.Hold;
-import io.phasegate.protocol.Phase;
-import io.phasegate.protocol.PromoteChange;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.Blocker;
+import io.phasegate.internal.protocol.Hold;
+import io.phasegate.internal.protocol.Phase;
+import io.phasegate.internal.protocol.PromoteChange;
 import java.time.Duration;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;

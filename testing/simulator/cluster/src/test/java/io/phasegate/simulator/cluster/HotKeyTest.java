@@ -6,7 +6,7 @@ import io.phasegate.client.Phasegate;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.client.table.RowMutation;
 import io.phasegate.client.table.Table;
-import io.phasegate.core.runtime.Futures;
+import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.RequestHeader;

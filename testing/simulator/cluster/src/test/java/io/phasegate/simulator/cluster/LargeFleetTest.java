@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
-import io.phasegate.protocol.Phase;
+import io.phasegate.internal.protocol.Phase;
 import io.phasegate.simulator.SimulatedNetwork;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /**
- * Steps in a fleet that always has failed relay links and paused processes. {@code
+ * FleetStepProgress in a fleet that always has failed relay links and paused processes. {@code
  * -DmachineCount=1000} selects the full topology, and {@code -Dseed} another run.
  */
 class LargeFleetTest {

@@ -2,7 +2,7 @@ package io.phasegate.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.phasegate.protocol.StoreError;
+import io.phasegate.internal.protocol.StoreError;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.Collections;

@@ -2,9 +2,9 @@ package io.phasegate.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.phasegate.protocol.Blocker;
-import io.phasegate.protocol.FleetStatus;
-import io.phasegate.protocol.Phase;
+import io.phasegate.internal.protocol.Blocker;
+import io.phasegate.internal.protocol.FleetStatus;
+import io.phasegate.internal.protocol.Phase;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.client.table.Table;
 import io.phasegate.core.PhasegateException;
-import io.phasegate.protocol.AdminCommand;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.Hold;
+import io.phasegate.internal.protocol.PromoteChange;
 import io.phasegate.protocol.FleetState;
-import io.phasegate.protocol.Hold;
-import io.phasegate.protocol.PromoteChange;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedDisk;
 import io.phasegate.simulator.cluster.QueueFixture.Payment;

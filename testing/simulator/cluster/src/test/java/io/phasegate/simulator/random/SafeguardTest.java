@@ -33,7 +33,7 @@ class SafeguardTest {
             Property.P4,
             skipFence("CommitRequest"),
             new MethodPatch("core.store.FenceRules", "checkWrite", "return;"),
-            new MethodPatch("store.replicated.ShardReplica", "isStale", "return false;")),
+            new MethodPatch("internal.store.replicated.ShardReplica", "isStale", "return false;")),
         describeSafeguard(
             "read checks",
             Property.P1,
@@ -47,87 +47,90 @@ class SafeguardTest {
         describeSafeguard(
             "converter identity",
             Property.P2,
-            new MethodPatch("core.store.BuildCompatibility", "areEquivalent", "return true;"),
+            new MethodPatch("internal.spi.BuildCompatibility", "areEquivalent", "return true;"),
             // A rollback discards staged values, so only a conversion in place exposes them to it.
             new MethodPatch(
-                "store.driver.ReplicatedStoreDriver",
+                "internal.store.driver.ReplicatedStoreDriver",
                 "getMinStagedRecordCount",
                 "return java.util.OptionalLong.empty();")),
         describeSafeguard(
             "confirmation",
             Property.P7,
             new MethodPatch(
-                "coordinator.barrier.Round", "isAnswered", "awaitedSessionIds.clear();")),
+                "internal.coordinator.barrier.Round", "isAnswered", "awaitedSessionIds.clear();")),
         describeSafeguard(
             "zero count",
             Property.P2,
             new MethodPatch(
-                "coordinator.barrier.ZeroCountCollector",
+                "internal.coordinator.barrier.ZeroCountCollector",
                 "recordCounts",
                 "$4 = io.phasegate.protocol.VersionCounts.newBuilder($4).clearRecordCounts().build();")),
         describeSafeguard(
             "tombstone in the staged copy",
             Property.P2,
-            new MethodPatch("store.replicated.VersionedRecords", "hideStagedRecord", "return;")),
+            new MethodPatch(
+                "internal.store.replicated.VersionedRecords", "hideStagedRecord", "return;")),
         describeSafeguard(
             "inbox marker",
             Property.P3,
-            new MethodPatch("store.table.Inbox", "addMarker", "return;")),
+            new MethodPatch("internal.store.table.Inbox", "addMarker", "return;")),
         describeSafeguard(
             "search for committed steps",
             Property.P3,
             new MethodPatch(
-                "client.queue.Delivery",
+                "internal.client.queue.Delivery",
                 "findCommittedShard",
                 "return java.util.Optional.empty();")),
         describeSafeguard(
             "fill token",
             Property.P5,
             new MethodPatch(
-                "store.cache.EntryOperations", "fillEntry", "$1 = memory.issueToken();")),
+                "internal.store.cache.EntryOperations", "fillEntry", "$1 = memory.issueToken();")),
         describeSafeguard(
             "invalidation before acknowledgement",
             Property.P5,
             new MethodPatch(
-                "client.table.CacheInvalidator",
+                "internal.client.table.CacheInvalidator",
                 "invalidateCommit",
                 "return java.util.concurrent.CompletableFuture.completedFuture($2);")),
         describeSafeguard(
             "partition verdict",
             Property.P6,
             new MethodPatch(
-                "coordinator.liveness.VerdictRules",
+                "internal.coordinator.liveness.VerdictRules",
                 "isExcluded",
                 "if ($1.name().equals(\"UNREACHABLE\")) return true;")),
         describeSafeguard(
             "restart rule",
             Property.P2,
             new MethodPatch(
-                "consensus.AllPeersRestartRule",
+                "internal.consensus.AllPeersRestartRule",
                 "findWaitReason",
                 "return java.util.Optional.empty();")),
         describeSafeguard(
             "vote floor",
             Property.P2,
-            new MethodPatch("consensus.VoteFloor", "allowsMessage", "return true;")),
+            new MethodPatch("internal.consensus.VoteFloor", "allowsMessage", "return true;")),
         describeSafeguard(
             "peer check",
             Property.P6,
-            new MethodPatch("coordinator.barrier.LinkMonitor", "isConnected", "return true;")),
+            new MethodPatch(
+                "internal.coordinator.barrier.LinkMonitor", "isConnected", "return true;")),
         describeSafeguard(
             "expiry of link evidence",
             Property.P6,
-            new MethodPatch("coordinator.barrier.LinkMonitor", "getMinFreshId", "return 1L;")),
+            new MethodPatch(
+                "internal.coordinator.barrier.LinkMonitor", "getMinFreshId", "return 1L;")),
         describeSafeguard(
             "verdict on non-members",
             Property.P6,
             new MethodPatch(
-                "coordinator.liveness.NonMemberMonitor", "recordHeardProcess", "return;")),
+                "internal.coordinator.liveness.NonMemberMonitor", "recordHeardProcess", "return;")),
         describeSafeguard(
             "retry after a stale epoch",
             Property.P8,
             new MethodPatch(
-                "client.operation.RetryPolicy", "recordFenceRefusal", "return false;")));
+                "internal.client.operation.RetryPolicy", "recordFenceRefusal", "return false;")));
   }
 
   @ParameterizedTest(name = "{0}")
@@ -161,7 +164,7 @@ class SafeguardTest {
 
   private static MethodPatch skipFence(String requestType) {
     return new MethodPatch(
-        "store.replicated.ShardOperations",
+        "internal.store.replicated.ShardOperations",
         "runFenced",
         "if ($2 instanceof io.phasegate.protocol." + requestType + ") return $3.apply($1, $2);");
   }

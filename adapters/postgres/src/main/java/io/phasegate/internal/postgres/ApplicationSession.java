@@ -1,0 +1,223 @@
+package io.phasegate.internal.postgres;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.SqlSession;
+import io.phasegate.internal.postgres.Database.Work;
+import io.phasegate.internal.spi.SqlTableRules;
+import io.phasegate.protocol.CacheBinding;
+import io.phasegate.protocol.ChangedRows;
+import io.phasegate.protocol.CommitRequest;
+import io.phasegate.protocol.CommitResponse;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.GetRowRequest;
+import io.phasegate.protocol.GetRowResponse;
+import io.phasegate.protocol.OutboxMessage;
+import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.StoreKind;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGStatement;
+import org.postgresql.core.BaseConnection;
+
+/**
+ * Runs the library's statements in an application's transactions. They hold no lock on an epoch
+ * before the commit, so a transaction of any length neither delays a fence nor is terminated by
+ * one.
+ */
+final class ApplicationSession implements SqlSession {
+  /** A snapshot of a higher isolation level can be older than the fill's token. */
+  private static final Sql UNCACHEABLE_QUERY =
+      Sql.of(
+          """
+          SELECT pg_current_xact_id_if_assigned() IS NOT NULL
+            OR current_setting('transaction_isolation') <> 'read committed'
+          """);
+
+  private final PostgresTable table;
+  private final Connection connection;
+  private final BaseConnection driverConnection;
+  private final SortedMap<String, Integer> versions;
+  private String columnTypesLabel = "";
+
+  ApplicationSession(
+      PostgresTable table, Connection connection, SortedMap<String, Integer> versions)
+      throws SQLException {
+    this.table = table;
+    this.connection = connection;
+    this.driverConnection = connection.unwrap(BaseConnection.class);
+    this.versions = versions;
+  }
+
+  @Override
+  public TransactionState getTransactionState() {
+    return switch (driverConnection.getTransactionState()) {
+      case IDLE -> TransactionState.IDLE;
+      case OPEN -> TransactionState.OPEN;
+      case FAILED -> TransactionState.FAILED;
+    };
+  }
+
+  @Override
+  public TaggedSql tagStatements(String sql, @Nullable RequestHeader header) throws SQLException {
+    StringBuilder comment = new StringBuilder("/*phasegate ").append(columnTypesLabel);
+    versions.forEach(
+        (format, version) -> comment.append(format).append('=').append(version).append(' '));
+    if (header != null) {
+      comment
+          .append('@')
+          .append(header.getEpoch())
+          .append(':')
+          .append(header.getClusterId())
+          .append(' ');
+    }
+    return StatementTagger.tagStatements(
+        sql, comment.append("*/").toString(), driverConnection.getStandardConformingStrings());
+  }
+
+  @Override
+  public boolean adoptColumnTypes(FleetState state) {
+    boolean pending = SqlTableRules.hasPendingWidening(state);
+    if (state.getWideningEpoch() > 0) {
+      columnTypesLabel = pending ? "widening " : "widened:" + state.getWideningEpoch() + " ";
+    }
+    return !pending;
+  }
+
+  @Override
+  public void disableServerPreparation(Statement statement) throws SQLException {
+    statement.unwrap(PGStatement.class).setPrepareThreshold(0);
+  }
+
+  @Override
+  public boolean isFenceRefusal(SQLException error) {
+    return SqlErrors.isFenceRefusal(error);
+  }
+
+  @Override
+  public GetRowResponse getRow(GetRowRequest request) {
+    return runNested(
+        request.getHeader(),
+        session -> {
+          List<Boolean> uncacheable =
+              session.pipeline().addQuery(UNCACHEABLE_QUERY, row -> row.getBoolean(1));
+          GetRowResponse row = RowReads.getRow(session, request);
+          return uncacheable.get(0) ? row.toBuilder().setUncacheable(true).build() : row;
+        });
+  }
+
+  @Override
+  public CommitResponse writeRows(CommitRequest request) {
+    return runNested(request.getHeader(), session -> PostgresTable.commitRequest(session, request));
+  }
+
+  @Override
+  public Commit commit(RequestHeader header, FleetState state, List<OutboxMessage> messages)
+      throws SQLException {
+    Sql statements =
+        Sql.of(
+            "SAVEPOINT phasegate; $1 SELECT phasegate.check_commit($2, $3, $4, $5); COMMIT",
+            messages.isEmpty() ? Sql.of("") : Sql.of("$1;", Outbox.createInsertion(messages)),
+            header.getEpoch(),
+            header.getClusterId(),
+            state.getCacheBindingsList().stream()
+                .map(CacheBinding::getTableFormat)
+                .collect(Collectors.joining(" ", " ", " ")),
+            Sql.bindTexts(
+                state.getFormatsMap().entrySet().stream()
+                    .map(format -> format.getKey() + "=" + format.getValue().getWriteVersion())
+                    .toList()));
+    try (PreparedStatement prepared = connection.prepareStatement(statements.text())) {
+      statements.bindParameters(prepared);
+      prepared.execute();
+      long firstSequence = 0;
+      if (!messages.isEmpty() && prepared.getMoreResults() && prepared.getResultSet().next()) {
+        firstSequence = prepared.getResultSet().getLong(1);
+      }
+      return new Commit(firstSequence, prepared.getWarnings());
+    } catch (SQLException e) {
+      if (!isFenceRefusal(e) || getTransactionState() != TransactionState.FAILED) {
+        throw e;
+      }
+      try (Statement rollback = connection.createStatement()) {
+        rollback.execute("ROLLBACK TO phasegate; RELEASE phasegate");
+      }
+      throw createFenceRefusal(
+          e, Catalog.load(Pipeline.createNested(connection), StoreKind.TABLE).getFence());
+    }
+  }
+
+  @Override
+  public boolean isChangedRowNotice(SQLWarning warning) {
+    return ChangedRowNotices.isNotice(warning);
+  }
+
+  @Override
+  public void readChangedRows(List<SQLWarning> warnings, Consumer<ChangedRows> consumer)
+      throws SQLException {
+    ChangedRowNotices.readRows(connection, warnings, consumer);
+    for (SQLWarning warning : warnings) {
+      if (!isChangedRowNotice(warning)) {
+        SqlErrors.checkReplicated(warning);
+      }
+    }
+  }
+
+  /**
+   * Tries the cached catalog, then the one that the transaction sees, and then the current one.
+   * Only a transaction with an old snapshot needs the last, which takes a second connection.
+   */
+  private <R> R runNested(RequestHeader header, Work<FencedSession, R> work) {
+    Catalog catalog = table.findCachedCatalog().orElse(null);
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        if (attemptCount == 3) {
+          catalog = loadCurrentCatalog();
+        } else if (attemptCount == 2 || catalog == null) {
+          catalog = table.refreshCatalog(Pipeline.createNested(connection));
+        }
+        return work.run(FencedSession.openNested(connection, catalog, header));
+      } catch (SQLException e) {
+        if (attemptCount == 3 || !SqlErrors.suggestsOutdatedCatalog(e)) {
+          throw isFenceRefusal(e)
+              ? createFenceRefusal(e, FleetState.getDefaultInstance())
+              : SqlErrors.translateError(e);
+        }
+      } catch (PhasegateException e) {
+        if (attemptCount == 3
+            || !e.getFailure().hasFence()
+            || e.getCode() == ErrorCode.STALE_EPOCH) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Catalog loadCurrentCatalog() {
+    try {
+      return table.callUnfenced(Database.CallClass.FOREGROUND, table::refreshCatalog).join();
+    } catch (CompletionException e) {
+      throw PhasegateException.from(e);
+    }
+  }
+
+  private static PhasegateException createFenceRefusal(SQLException error, FleetState fence) {
+    return new PhasegateException(
+        Failure.newBuilder()
+            .setCode(ErrorCode.STALE_EPOCH)
+            .setMessage(SqlErrors.getMessage(error))
+            .setFence(fence)
+            .build(),
+        error);
+  }
+}

@@ -1,0 +1,115 @@
+package io.phasegate.internal.postgres;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+
+/**
+ * Hides conversions from the application's triggers by extending their WHEN conditions. Unlike
+ * session_replication_role, this needs no superuser and keeps foreign keys checked.
+ */
+record ApplicationTriggers(TableName table) {
+  private static final String CONDITION_NAME = "a trigger would fire for a conversion";
+
+  /** A cascade runs at a depth above 0, and changes a row's value. */
+  static final String GUARD =
+      "(current_setting('phasegate.converting', true) IS DISTINCT FROM 'on' OR pg_trigger_depth() > 0)";
+
+  private static final Pattern WHEN_CLAUSE =
+      Pattern.compile("FOR EACH (?:ROW|STATEMENT)( WHEN (.*)|) EXECUTE FUNCTION ", Pattern.DOTALL);
+
+  private record Trigger(
+      long id, String definition, String dropStatement, List<String> restoreStatements) {}
+
+  /** Adds the statements of a conversion, and returns the list that its commit fills. */
+  @FunctionalInterface
+  interface ConversionStatements<R> {
+    R addStatements();
+  }
+
+  /** Commits {@code conversion}, after extending each trigger that would fire for it. */
+  <R> R commitConversion(Pipeline pipeline, ConversionStatements<R> conversion)
+      throws SQLException {
+    while (true) {
+      // The lock conflicts with that of CREATE TRIGGER.
+      pipeline.addStatement(Sql.of("LOCK $1 IN ROW EXCLUSIVE MODE", table.quoteTableName()));
+      pipeline.addCondition(
+          CONDITION_NAME, Sql.of("NOT EXISTS (SELECT FROM $1)", selectUnguardedTriggers()));
+      pipeline.addSetting("phasegate.converting", "on");
+      R result = conversion.addStatements();
+      try {
+        pipeline.commit();
+        return result;
+      } catch (SQLException e) {
+        if (!SqlErrors.findFailedCondition(e).equals(Optional.of(CONDITION_NAME))) {
+          throw e;
+        }
+      }
+      guardTriggers(pipeline);
+    }
+  }
+
+  private void guardTriggers(Pipeline pipeline) throws SQLException {
+    List<Trigger> triggers =
+        pipeline.commitQuery(
+            Sql.of(
+                """
+                SELECT t.oid, pg_get_triggerdef(t.oid),
+                  format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass),
+                  ARRAY[
+                    format('ALTER TABLE %s ENABLE %s TRIGGER %I', tgrelid::regclass,
+                      CASE tgenabled WHEN 'A' THEN 'ALWAYS' END, tgname),
+                    format('COMMENT ON TRIGGER %I ON %s IS %L', tgname, tgrelid::regclass,
+                      obj_description(t.oid, 'pg_trigger'))]
+                FROM $1
+                """,
+                selectUnguardedTriggers()),
+            row ->
+                new Trigger(
+                    row.getLong(1),
+                    row.getString(2),
+                    row.getString(3),
+                    ResultColumns.readList(row, 4, String[].class)));
+    for (Trigger trigger : triggers) {
+      TableDdl.addTableLocks(pipeline, List.of(table));
+      pipeline.addCondition(
+          "a trigger changed",
+          Sql.of("pg_get_triggerdef($1::oid) = $2", trigger.id(), trigger.definition()));
+      pipeline.addStatement(Sql.ofVerbatim(trigger.dropStatement()));
+      pipeline.addStatement(Sql.ofVerbatim(addGuard(trigger.definition())));
+      trigger
+          .restoreStatements()
+          .forEach(statement -> pipeline.addStatement(Sql.ofVerbatim(statement)));
+      pipeline.commit();
+    }
+  }
+
+  /** Bit 16 of tgtype is the UPDATE event. */
+  private Sql selectUnguardedTriggers() {
+    return Sql.of(
+        """
+        pg_trigger t
+        WHERE tgrelid IN (SELECT $1 UNION SELECT relid FROM pg_partition_tree($1))
+          AND tgtype & 16 <> 0 AND tgenabled IN ('O', 'A') AND NOT tgisinternal AND tgparentid = 0
+          AND CASE WHEN tgname !~ '^.?phasegate_'
+            THEN strpos(pg_get_triggerdef(t.oid), 'phasegate.converting') = 0 END
+        """,
+        table.getTableId());
+  }
+
+  private static String addGuard(String definition) {
+    MatchResult clause =
+        WHEN_CLAUSE.matcher(Sql.maskQuotedText(definition)).results().findFirst().orElseThrow();
+    String condition =
+        clause.group(2) == null
+            ? GUARD
+            : GUARD + " AND " + definition.substring(clause.start(2), clause.end(2));
+    return definition.substring(0, clause.start(1))
+        + " WHEN ("
+        + condition
+        + ")"
+        + definition.substring(clause.end(1));
+  }
+}

@@ -1,0 +1,62 @@
+package io.phasegate.internal.postgres;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one change of a SQL table would do.
+ *
+ * @param objects each index and constraint that it creates, copies or drops
+ * @param contractBlockers the objects that must be rewritten or dropped before the contract
+ * @param checkedRowCount the rows that were converted in a trial; 0 if an earlier change is not
+ *     applied yet
+ * @param lossyRowCounts for a dropped column, the checked rows whose value the contract would lose
+ */
+public record ColumnChangeReport(
+    int version,
+    List<String> objects,
+    List<String> expandStatements,
+    List<String> contractStatements,
+    List<String> contractBlockers,
+    long checkedRowCount,
+    Map<String, Long> lossyRowCounts) {
+
+  static ColumnChangeReport create(
+      ColumnDdl ddl,
+      List<String> contractBlockers,
+      long checkedRowCount,
+      Map<String, Long> lossyRowCounts) {
+    ColumnPlan plan = ddl.plan();
+    List<String> created = plan.objects().stream().map(TableObject::describeObject).toList();
+    List<String> replaced =
+        plan.replacedObjects().stream().map(TableObject::describeObject).toList();
+    List<String> objects = new ArrayList<>();
+    created.forEach(
+        object -> objects.add(object + (replaced.contains(object) ? " is copied" : " is created")));
+    replaced.stream()
+        .filter(object -> !created.contains(object))
+        .forEach(object -> objects.add(object + " is dropped"));
+    plan.recreatedChecks()
+        .forEach(check -> objects.add(check.describeObject() + " is validated again"));
+
+    List<String> statements = new ArrayList<>(ddl.listColumnAdditions());
+    if (!plan.added().isEmpty()) {
+      statements.add(
+          "UPDATE %s SET %s /* in batches */".formatted(ddl.table(), plan.formatAssignments()));
+    }
+    ddl.listLeafIndexes().forEach(index -> statements.add(ColumnDdl.formatIndexBuild(index)));
+    ddl.listUnvalidatedConstraints()
+        .forEach(constraint -> statements.add(ColumnDdl.formatConstraintAddition(constraint)));
+    statements.addAll(ddl.listValidations());
+    statements.addAll(ddl.listCompletions());
+    return new ColumnChangeReport(
+        plan.version(),
+        objects,
+        statements,
+        ddl.listContractStatements(object -> true),
+        contractBlockers,
+        checkedRowCount,
+        lossyRowCounts);
+  }
+}

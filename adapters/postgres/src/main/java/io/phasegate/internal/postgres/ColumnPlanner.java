@@ -1,0 +1,407 @@
+package io.phasegate.internal.postgres;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ColumnChange;
+import io.phasegate.protocol.ErrorCode;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Resolves declared column changes by trying them on a {@link ScratchTable}. Changes nothing. */
+final class ColumnPlanner {
+  private static final Pattern UNSUPPORTED_CLAUSE =
+      Pattern.compile(
+          "(?i)\\b(REFERENCES|PRIMARY|GENERATED|DEFERRABLE|DEFERRED|COMPRESSION|STORAGE)\\b|^\\s*(small|big)?serial\\d?\\b");
+
+  private final ScratchTable scratch;
+  private final TableName table;
+
+  /** The objects of the version that the scratch table has. */
+  private final List<TableObject> objects = new ArrayList<>();
+
+  private ColumnPlanner(ScratchTable scratch, TableName table) {
+    this.scratch = scratch;
+    this.table = table;
+  }
+
+  /**
+   * Returns a plan for each of {@code changes}, which follow the uncontracted {@code earlierPlans}.
+   * Throws FAILED_PRECONDITION with the cause if one cannot be made safely.
+   */
+  static List<ColumnPlan> planChanges(
+      Connection connection,
+      TableName table,
+      List<ColumnPlan> earlierPlans,
+      List<ColumnChange> changes)
+      throws SQLException {
+    Pipeline pipeline = new Pipeline(connection, List.of());
+    for (ColumnChange change : changes) {
+      List<String> refusals = ColumnRefusals.listRefusals(pipeline, table, change);
+      if (!refusals.isEmpty()) {
+        throw createRefusal(String.join("; ", refusals));
+      }
+    }
+    List<TableObjectQuery.Row> rows =
+        pipeline.commitQuery(
+            TableObjectQuery.createQuery(table),
+            row -> TableObjectQuery.readRow(row, RowExpression::new));
+    // A BEFORE trigger cannot read a generated column.
+    List<String> generatedColumns =
+        pipeline.commitTextQuery(
+            Sql.of(
+                "SELECT attname FROM pg_attribute WHERE attrelid = $1 AND attgenerated <> ''",
+                table.getTableId()));
+    try (ScratchTable scratch = new ScratchTable(connection, table)) {
+      scratch.copyColumns(table);
+      ColumnPlanner planner = new ColumnPlanner(scratch, table);
+      planner.loadObjects(rows, earlierPlans, changes);
+      List<ColumnPlan> plans = new ArrayList<>();
+      for (ColumnChange change : changes) {
+        ColumnPlan plan = planner.planChange(change);
+        for (ColumnPlan.Column column :
+            Stream.concat(plan.added().stream(), plan.dropped().stream()).toList()) {
+          if (column.value().usesAny(generatedColumns)) {
+            throw createRefusal(
+                "the expression of column=%s reads one of generatedColumns=%s"
+                    .formatted(column.name(), generatedColumns));
+          }
+        }
+        plans.add(plan);
+      }
+      return plans;
+    }
+  }
+
+  private void loadObjects(
+      List<TableObjectQuery.Row> rows, List<ColumnPlan> earlierPlans, List<ColumnChange> changes)
+      throws SQLException {
+    List<String> earlierColumns =
+        earlierPlans.stream()
+            .flatMap(plan -> ColumnPlan.listNames(plan.dropped()).stream())
+            .toList();
+    List<String> changedColumns =
+        changes.stream()
+            .flatMap(
+                change ->
+                    Stream.concat(
+                        ColumnRefusals.listDroppedNames(change).stream(),
+                        ColumnRefusals.listWidenedNames(change).stream()))
+            .toList();
+    dropColumns(earlierColumns);
+    for (TableObjectQuery.Row row : rows) {
+      TableObject object = row.object();
+      if (Collections.disjoint(row.columns(), changedColumns)
+          || !Collections.disjoint(row.columns(), earlierColumns)) {
+        continue;
+      }
+      if (!row.valid()) {
+        throw createRefusal(object.describeObject() + " is not valid; validate it or drop it");
+      }
+      String finalName =
+          earlierPlans.stream()
+              .flatMap(plan -> plan.objects().stream())
+              .filter(
+                  copy -> copy.table().equals(object.table()) && copy.name().equals(object.name()))
+              .map(TableObject::finalName)
+              .findFirst()
+              .orElse(object.name());
+      objects.add(
+          parseObject(
+              object.withIdentity(object.kind(), object.table(), object.name(), finalName)));
+    }
+  }
+
+  /** Returns {@code object} as the server prints it, with markers. */
+  private TableObject parseObject(TableObject object) throws SQLException {
+    if (object.kind() == TableObject.Kind.FOREIGN_KEY) {
+      return object;
+    }
+    return runTrial(
+        object.describeObject(),
+        () ->
+            scratch.rollBackAfter(
+                () -> {
+                  scratch.createObject(object, "phasegate_trial");
+                  return scratch
+                      .readObjects()
+                      .get(0)
+                      .withIdentity(
+                          object.kind(), object.table(), object.name(), object.finalName());
+                }));
+  }
+
+  private ColumnPlan planChange(ColumnChange change) throws SQLException {
+    List<String> droppedNames = ColumnRefusals.listDroppedNames(change);
+    Map<String, String> widenedTypes = new TreeMap<>();
+    for (ColumnChange.WidenedColumn column : change.getWidenedColumnsList()) {
+      widenedTypes.put(
+          column.getName(),
+          runTrial("widening column=" + column.getName(), () -> widenColumn(column)));
+    }
+    List<TableObject> recreatedChecks =
+        objects.stream()
+            .filter(
+                object ->
+                    object.kind() == TableObject.Kind.CHECK
+                        && object.usesAny(widenedTypes.keySet()))
+            .toList();
+    Map<String, ColumnDefinition> oldColumns = scratch.readColumns();
+    droppedNames.forEach(name -> getColumn(oldColumns, name));
+
+    List<ColumnPlan.Column> added = new ArrayList<>();
+    for (ColumnChange.AddedColumn column : change.getAddedColumnsList()) {
+      added.add(
+          runTrial(
+              "column=" + column.getName(),
+              () -> planAddedColumn(column, oldColumns, droppedNames)));
+    }
+    dropColumns(droppedNames);
+    List<TableObject> declaredObjects =
+        runTrial("the added columns", () -> addColumns(change, added));
+    List<ColumnPlan.Column> dropped = new ArrayList<>();
+    for (ColumnChange.DroppedColumn column : change.getDroppedColumnsList()) {
+      ColumnDefinition definition = getColumn(oldColumns, column.getName());
+      dropped.add(
+          new ColumnPlan.Column(
+              column.getName(),
+              definition,
+              runTrial(
+                  "down of column=" + column.getName(),
+                  () -> scratch.parseExpression(column.getDown(), definition.type()))));
+    }
+
+    ObjectCopier copier = new ObjectCopier(change.getVersion(), added, dropped);
+    List<TableObject> created = new ArrayList<>();
+    List<TableObject> replaced = new ArrayList<>();
+    for (TableObject object :
+        objects.stream().filter(object -> object.usesAny(droppedNames)).toList()) {
+      if (copier.canCopy(object)) {
+        if (object.kind() == TableObject.Kind.FOREIGN_KEY && !copier.keepsValues(object)) {
+          throw createRefusal(
+              object.describeObject()
+                  + " is a foreign key, whose columns can only be renamed or cast");
+        }
+        created.add(parseObject(copier.copyObject(object)));
+        replaced.add(object);
+      } else if (droppedNames.containsAll(object.listColumns())) {
+        replaced.add(object);
+      }
+    }
+    for (TableObject object :
+        Stream.concat(declaredObjects.stream(), planNotNull(added, dropped).stream()).toList()) {
+      created.add(
+          object.withIdentity(
+              object.kind(), table, copier.createTemporaryName(object.name()), object.name()));
+    }
+    objects.removeIf(object -> object.usesAny(droppedNames));
+    created.stream()
+        .filter(object -> object.kind() != TableObject.Kind.NOT_NULL)
+        .forEach(objects::add);
+    return new ColumnPlan(
+        change.getVersion(), added, dropped, widenedTypes, created, replaced, recreatedChecks);
+  }
+
+  private String widenColumn(ColumnChange.WidenedColumn column) throws SQLException {
+    ColumnDefinition old = getColumn(scratch.readColumns(), column.getName());
+    String oldType = old.type();
+    String action =
+        "ALTER %s TYPE %s%s"
+            .formatted(SqlNames.quoteName(column.getName()), column.getType(), old.collateClause());
+    // Another type would break the cached plans of the functions that open sessions have run.
+    if (!scratch.areSameBaseType(oldType, column.getType()) || scratch.isRewrittenBy(action)) {
+      throw createRefusal(
+          "type=%s of column=%s is not type=%s with a higher limit; add a column and drop this one"
+              .formatted(column.getType(), column.getName(), oldType));
+    }
+    for (TableObject object : objects) {
+      if (object.hasIndex()
+          && object.usesAny(List.of(column.getName()))
+          && scratch.rollBackAfter(
+              () -> {
+                scratch.createObject(object, "phasegate_trial");
+                return scratch.isRewrittenBy(action);
+              })) {
+        throw createRefusal(
+            "widening column=%s would rebuild %s under an exclusive lock"
+                .formatted(column.getName(), object.describeObject()));
+      }
+    }
+    scratch.alterTable(action);
+    return getColumn(scratch.readColumns(), column.getName()).type() + old.collateClause();
+  }
+
+  private ColumnPlan.Column planAddedColumn(
+      ColumnChange.AddedColumn column,
+      Map<String, ColumnDefinition> oldColumns,
+      List<String> droppedNames)
+      throws SQLException {
+    if (column.getDefinition().isEmpty()) {
+      ColumnDefinition definition = getColumn(oldColumns, column.getUp());
+      checkNoRewrite(column.getName(), definition);
+      return new ColumnPlan.Column(
+          column.getName(), definition, RowExpression.ofColumn(column.getUp()));
+    }
+    ColumnDefinition definition = readAddedColumn(column, "");
+    checkNoRewrite(column.getName(), definition);
+    RowExpression up = scratch.parseExpression(column.getUp(), definition.type());
+    List<String> inputs = up.listColumns();
+    if (definition.defaultValue().isEmpty()
+        && droppedNames.containsAll(inputs)
+        && inputs.stream()
+            .anyMatch(input -> !getColumn(oldColumns, input).defaultValue().isEmpty())) {
+      definition =
+          readAddedColumn(
+              column,
+              " DEFAULT ("
+                  + up.replaceColumns(
+                          input -> new RowExpression(getColumn(oldColumns, input).castDefault()))
+                      .text()
+                  + ")");
+    }
+    return new ColumnPlan.Column(column.getName(), definition, up);
+  }
+
+  private ColumnDefinition readAddedColumn(ColumnChange.AddedColumn column, String defaultClause)
+      throws SQLException {
+    Matcher unsupported = UNSUPPORTED_CLAUSE.matcher(Sql.maskQuotedText(column.getDefinition()));
+    if (unsupported.find()) {
+      throw createRefusal(
+          "the definition of column=%s has %s, which is not supported"
+              .formatted(column.getName(), unsupported.group().strip()));
+    }
+    return scratch.rollBackAfter(
+        () -> {
+          scratch.alterTable(
+              "ADD "
+                  + SqlNames.quoteName(column.getName())
+                  + " "
+                  + column.getDefinition()
+                  + defaultClause);
+          return getColumn(scratch.readColumns(), column.getName());
+        });
+  }
+
+  private void checkNoRewrite(String name, ColumnDefinition definition) throws SQLException {
+    if (scratch.isRewrittenBy(
+        "ADD %s %s DEFAULT NULL".formatted(SqlNames.quoteName(name), definition.type()))) {
+      throw createRefusal(
+          "type=%s of column=%s is a domain with a constraint, so adding it would rewrite the table under an exclusive lock"
+              .formatted(definition.type(), name));
+    }
+  }
+
+  /** Adds the columns to the scratch table, and returns the constraints that they declare. */
+  private List<TableObject> addColumns(ColumnChange change, List<ColumnPlan.Column> added)
+      throws SQLException {
+    for (int index = 0; index < added.size(); index++) {
+      ColumnPlan.Column column = added.get(index);
+      String declared = change.getAddedColumns(index).getDefinition();
+      scratch.alterTable(
+          "ADD "
+              + SqlNames.quoteName(column.name())
+              + " "
+              + (declared.isEmpty()
+                  ? column.definition().type() + column.definition().collateClause()
+                  : declared));
+      for (String statement : ColumnDdl.listPropertyStatements(scratch.getName(), column)) {
+        scratch.executeStatement(statement);
+      }
+    }
+    List<TableObject> constraints = scratch.readObjects();
+    for (TableObject constraint : constraints) {
+      scratch.alterTable("DROP CONSTRAINT " + SqlNames.quoteName(constraint.name()));
+    }
+    return constraints;
+  }
+
+  /**
+   * Carries NOT NULL to each added column whose NULL would make the dropped column NULL, and as a
+   * check if there is none. So the new version permits exactly the rows that the old one does.
+   */
+  private List<TableObject> planNotNull(
+      List<ColumnPlan.Column> added, List<ColumnPlan.Column> dropped) throws SQLException {
+    List<TableObject> constraints = new ArrayList<>();
+    Set<String> notNullNames =
+        new LinkedHashSet<>(
+            ColumnPlan.listNames(
+                added.stream().filter(column -> column.definition().notNull()).toList()));
+    for (ColumnPlan.Column old :
+        dropped.stream().filter(column -> column.definition().notNull()).toList()) {
+      List<ColumnPlan.Column> inputs =
+          added.stream().filter(column -> old.value().usesAny(List.of(column.name()))).toList();
+      boolean isCarried = inputs.isEmpty();
+      for (ColumnPlan.Column input : inputs) {
+        ColumnPlan.Column nullInput =
+            new ColumnPlan.Column(input.name(), input.definition(), new RowExpression("NULL"));
+        if (scratch.isAlwaysNull(ColumnPlan.substituteValues(old.value(), List.of(nullInput)))) {
+          notNullNames.add(input.name());
+          isCarried = true;
+        }
+      }
+      if (!isCarried) {
+        constraints.add(
+            TableObject.createConstraint(
+                TableObject.Kind.CHECK,
+                table,
+                SqlNames.appendSuffix(table.table() + "_" + old.name(), "_required"),
+                new RowExpression(old.castValue().text() + " IS DISTINCT FROM NULL")));
+      }
+    }
+    for (String name : notNullNames) {
+      scratch.alterTable("ALTER " + SqlNames.quoteName(name) + " SET NOT NULL");
+      constraints.add(
+          TableObject.createConstraint(
+              TableObject.Kind.NOT_NULL,
+              table,
+              SqlNames.appendSuffix(name, "_not_null"),
+              RowExpression.ofColumn(name)));
+    }
+    return constraints;
+  }
+
+  private void dropColumns(List<String> names) throws SQLException {
+    for (String name : names) {
+      scratch.alterTable("DROP " + SqlNames.quoteName(name));
+    }
+  }
+
+  private static ColumnDefinition getColumn(Map<String, ColumnDefinition> columns, String name) {
+    ColumnDefinition definition = columns.get(name);
+    if (definition == null) {
+      throw createRefusal("column=" + name + " is not among columns=" + columns.keySet());
+    }
+    return definition;
+  }
+
+  /** Names {@code subject} in an error that its SQL causes. */
+  private static <R> R runTrial(String subject, ScratchTable.Trial<R> trial) throws SQLException {
+    try {
+      return trial.runTrial();
+    } catch (SQLException e) {
+      PhasegateException failure = SqlErrors.createRefusal(e);
+      if (failure.isRetryable()) {
+        throw e;
+      }
+      throw createRefusal(
+          subject
+              + ": "
+              + failure
+                  .getFailure()
+                  .getMessage()
+                  .replaceAll("(column )?generation expression", "the expression"));
+    }
+  }
+
+  private static PhasegateException createRefusal(String message) {
+    return new PhasegateException(ErrorCode.FAILED_PRECONDITION, message);
+  }
+}

@@ -1,0 +1,303 @@
+package io.phasegate.internal.postgres;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.postgres.StoredColumnChange.Stage;
+import io.phasegate.protocol.AdvanceColumnsRequest;
+import io.phasegate.protocol.ColumnChange;
+import io.phasegate.protocol.ErrorCode;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Runs one {@link ColumnStep}. Its DDL commits together with the next stage, on condition that the
+ * table's changes are still {@code stored}, so any leader can repeat or continue it.
+ */
+record ColumnStepRunner(
+    Connection connection,
+    Pipeline pipeline,
+    AdvanceColumnsRequest request,
+    List<StoredColumnChange> stored) {
+
+  /** No statement under the exclusive lock should read rows. This ends one that does. */
+  private static final String LOCKED_STATEMENT_TIMEOUT = "1s";
+
+  private static final Duration STOPPED_POLL_INTERVAL = Duration.ofMillis(200);
+
+  /**
+   * @param round the pages that remain to be visited in this call
+   */
+  record Result(int version, String activity, Optional<PageRound> round) {
+    Result(int version, String activity) {
+      this(version, activity, Optional.empty());
+    }
+  }
+
+  Result runStep(ColumnStep step) throws SQLException {
+    if (step instanceof ColumnStep.Start start) {
+      return startChange(start);
+    } else if (step instanceof ColumnStep.Advance advance) {
+      return advanceChange(advance.change());
+    } else if (step instanceof ColumnStep.Contract contract) {
+      return contractChange(contract.change());
+    }
+    return undoChange(((ColumnStep.Undo) step).change());
+  }
+
+  private Result startChange(ColumnStep.Start start) throws SQLException {
+    ColumnChange change = start.change();
+    List<ColumnPlan> earlierPlans =
+        stored.stream()
+            .filter(StoredColumnChange::hasColumns)
+            .map(StoredColumnChange::plan)
+            .toList();
+    ColumnPlan plan =
+        ColumnPlanner.planChanges(connection, getTable(), earlierPlans, List.of(change)).get(0);
+    if (!start.live()) {
+      ColumnRefusals.checkEnforced(pipeline, request.getFormat());
+    }
+    addUnchangedCondition();
+    return commitStage(
+        new StoredColumnChange(
+            request.getFormat(),
+            change.getStartEpoch(),
+            RowCheck.isNeeded(plan) ? Stage.CHECK_ROWS : Stage.ADD_COLUMNS,
+            plan));
+  }
+
+  private Result advanceChange(StoredColumnChange change) throws SQLException {
+    return switch (change.stage()) {
+      case CHECK_ROWS -> visitPages(change, Stage.ADD_COLUMNS);
+      case ADD_COLUMNS -> addColumns(change);
+      case BACKFILL -> visitPages(change, Stage.BUILD_INDEXES);
+      default -> createObjects(change);
+    };
+  }
+
+  private Result visitPages(StoredColumnChange change, Stage nextStage) throws SQLException {
+    if (request.getConcurrency() <= 0) {
+      LockSupport.parkNanos(STOPPED_POLL_INTERVAL.toNanos());
+      return new Result(change.getVersion(), "the backfill is stopped");
+    }
+    PageRound round = PageRound.load(pipeline, change, request);
+    if (!round.slices().isEmpty()) {
+      return new Result(
+          change.getVersion(),
+          describeStage(change.stage()) + ", " + round.percentDone() + "%",
+          Optional.of(round));
+    }
+    addUnchangedCondition();
+    if (change.hasColumns()) {
+      addFunctionUpdate(change.withStage(nextStage));
+    }
+    return commitStage(change.withStage(nextStage));
+  }
+
+  private Result addColumns(StoredColumnChange change) throws SQLException {
+    StoredColumnChange next =
+        change.withStage(change.plan().added().isEmpty() ? Stage.BUILD_INDEXES : Stage.BACKFILL);
+    ColumnDdl ddl = ColumnDdl.load(pipeline, getTable(), change.plan());
+    addExclusiveLocks(change.plan());
+    addFunctionUpdate(next);
+    addStatements(ddl.listColumnAdditions());
+    return commitStage(next);
+  }
+
+  /** Each call looks for missing objects again, because a partition can be added at any time. */
+  private Result createObjects(StoredColumnChange change) throws SQLException {
+    ColumnDdl ddl = ColumnDdl.load(pipeline, getTable(), change.plan());
+    IndexBuilder builder = new IndexBuilder(connection, pipeline);
+    List<ColumnDdl.LeafObject> indexes = builder.listUnbuiltIndexes(ddl.listLeafIndexes());
+    if (!indexes.isEmpty()) {
+      builder.buildIndex(indexes.get(0));
+      return new Result(change.getVersion(), describeStage(Stage.BUILD_INDEXES));
+    }
+    Set<List<String>> existingNames = loadObjectNames();
+    List<String> additions =
+        ddl.listUnvalidatedConstraints().stream()
+            .filter(
+                constraint ->
+                    !existingNames.contains(
+                        List.of(constraint.leaf().toString(), constraint.getName())))
+            .map(ColumnDdl::formatConstraintAddition)
+            .toList();
+    if (!additions.isEmpty()) {
+      addExclusiveLocks(change.plan());
+      addStatements(additions);
+      return commitStage(change.withStage(Stage.VALIDATE_CONSTRAINTS));
+    }
+    if (change.stage() != Stage.ATTACH_CONSTRAINTS) {
+      for (String validation : ddl.listValidations()) {
+        for (String method : List.of("enable_seqscan", "enable_hashjoin", "enable_mergejoin")) {
+          pipeline.addSetting(method, "on");
+        }
+        addStatements(List.of(validation));
+        pipeline.commit();
+      }
+      addUnchangedCondition();
+      return commitStage(
+          change.withStage(
+              ddl.listCompletions().isEmpty() ? Stage.READY : Stage.ATTACH_CONSTRAINTS));
+    }
+    addExclusiveLocks(change.plan());
+    // The server would build the index of a further partition under the lock.
+    pipeline.addCondition(
+        "the partitions changed",
+        Sql.of(
+            "NOT EXISTS (SELECT FROM pg_class WHERE oid IN $1 AND relkind = 'r' AND oid <> ALL($2::regclass[]))",
+            getTable().selectTree(),
+            Sql.bindTexts(
+                ddl.layout().leaves().values().stream()
+                    .flatMap(List::stream)
+                    .map(TableName::toString)
+                    .toList())));
+    addStatements(ddl.listCompletions());
+    return commitStage(change.withStage(Stage.READY));
+  }
+
+  private Result contractChange(StoredColumnChange change) throws SQLException {
+    ColumnPlan plan = change.plan();
+    checkUnused(
+        "old",
+        ColumnRefusals.listDropBlockers(
+            pipeline,
+            getTable(),
+            ColumnPlan.listNames(plan.dropped()),
+            plan.replacedObjects(),
+            List.of()));
+    Set<List<String>> existingNames = loadObjectNames();
+    ColumnDdl ddl = ColumnDdl.load(pipeline, getTable(), plan);
+    addExclusiveLocks(plan);
+    addFunctionUpdate(change.withStage(Stage.CONTRACTED));
+    addStatements(
+        ddl.listContractStatements(
+            object -> existingNames.contains(List.of(object.table().toString(), object.name()))));
+    for (StoredColumnChange other : stored) {
+      if (other.getVersion() < change.getVersion()) {
+        other.addDeletion(pipeline);
+      } else if (!other.isReady() && !other.plan().recreatedChecks().isEmpty()) {
+        new StoredColumnChange(
+                other.format(),
+                other.startEpoch(),
+                other.stage(),
+                other.plan().withFinalNamesOf(plan))
+            .addUpsert(pipeline);
+      }
+    }
+    return commitStage(change.withStage(Stage.CONTRACTED));
+  }
+
+  /** A widened column stays wide, because it may hold values that the old type refuses. */
+  private Result undoChange(StoredColumnChange change) throws SQLException {
+    ColumnPlan plan = change.plan();
+    if (change.isReady()) {
+      checkUnused(
+          "new",
+          ColumnRefusals.listUsers(pipeline, getTable(), ColumnPlan.listNames(plan.added())));
+    }
+    if (change.hasColumns()) {
+      ColumnDdl ddl = ColumnDdl.load(pipeline, getTable(), plan);
+      if (!change.isReady()) {
+        addStatements(ddl.listRecreatedCheckValidations());
+        pipeline.commit();
+      }
+      addExclusiveLocks(plan);
+      addFunctionUpdate(change.withStage(Stage.ADD_COLUMNS));
+      addStatements(ddl.listColumnDrops(plan.added()));
+    } else {
+      addUnchangedCondition();
+    }
+    change.addDeletion(pipeline);
+    pipeline.commit();
+    return new Result(change.getVersion(), "removed an earlier attempt");
+  }
+
+  private static void checkUnused(String age, List<String> blockers) {
+    if (!blockers.isEmpty()) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "the " + age + " columns cannot be dropped: " + String.join("; ", blockers));
+    }
+  }
+
+  /** Returns the table and the name of each index and constraint. */
+  private Set<List<String>> loadObjectNames() throws SQLException {
+    return Set.copyOf(
+        pipeline.commitQuery(
+            Sql.of(
+                """
+        SELECT nspname, t.relname, name FROM pg_class t JOIN pg_namespace n ON n.oid = relnamespace,
+          LATERAL (SELECT conname FROM pg_constraint WHERE conrelid = t.oid
+            UNION SELECT relname FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = t.oid) names(name)
+        WHERE t.oid IN $1
+        """,
+                getTable().selectTree()),
+            row -> List.of(TableName.read(row, 1).toString(), row.getString(3))));
+  }
+
+  /** Also locks the other tables of the affected foreign keys, so that one timeout covers all. */
+  private void addExclusiveLocks(ColumnPlan plan) throws SQLException {
+    Set<TableName> tables = new LinkedHashSet<>(List.of(getTable()));
+    tables.addAll(
+        pipeline.commitQuery(
+            Sql.of(
+                """
+        SELECT nspname, relname FROM pg_attribute
+          JOIN pg_constraint ON contype = 'f' AND (conrelid = attrelid AND attnum = ANY(conkey)
+            OR confrelid = attrelid AND attnum = ANY(confkey))
+          JOIN pg_class c ON c.oid IN (conrelid, confrelid) JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE attrelid IN $1 AND attname = ANY($2) ORDER BY c.oid
+        """,
+                getTable().selectTree(),
+                Sql.bindTexts(plan.listChangedColumns())),
+            row -> TableName.read(row, 1)));
+    addUnchangedCondition();
+    TableDdl.addTableLocks(pipeline, tables);
+    pipeline.addSetting("statement_timeout", LOCKED_STATEMENT_TIMEOUT);
+  }
+
+  private void addFunctionUpdate(StoredColumnChange updated) {
+    List<StoredColumnChange> changes =
+        stored.stream()
+            .map(change -> change.getVersion() == updated.getVersion() ? updated : change)
+            .filter(StoredColumnChange::hasColumns)
+            .toList();
+    addStatements(List.of(new ConversionTrigger(getTable(), changes).formatFunctionUpdate()));
+  }
+
+  private void addUnchangedCondition() {
+    StoredColumnChange.addUnchangedCondition(pipeline, request.getFormat(), stored);
+  }
+
+  private void addStatements(List<String> statements) {
+    statements.forEach(statement -> pipeline.addStatement(Sql.ofVerbatim(statement)));
+  }
+
+  private Result commitStage(StoredColumnChange change) throws SQLException {
+    change.addUpsert(pipeline);
+    pipeline.commit();
+    return new Result(change.getVersion(), describeStage(change.stage()));
+  }
+
+  private static String describeStage(Stage stage) {
+    return switch (stage) {
+      case CHECK_ROWS -> "checking rows";
+      case ADD_COLUMNS -> "adding columns";
+      case BACKFILL -> "converting rows";
+      case BUILD_INDEXES -> "building indexes";
+      case VALIDATE_CONSTRAINTS -> "validating constraints";
+      case ATTACH_CONSTRAINTS -> "attaching constraints";
+      case READY -> "the columns are ready";
+      case CONTRACTED -> "dropped the old columns";
+    };
+  }
+
+  private TableName getTable() {
+    return TableName.ofSqlTable(request.getFormat());
+  }
+}

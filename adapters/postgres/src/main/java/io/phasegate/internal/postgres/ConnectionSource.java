@@ -1,0 +1,17 @@
+package io.phasegate.internal.postgres;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/** Lends connections in autocommit mode to a {@link Database}. Thread-safe. */
+interface ConnectionSource extends AutoCloseable {
+  Connection borrowConnection() throws SQLException;
+
+  void returnConnection(Connection connection);
+
+  /** Reports that the server of a borrowed connection has stopped or is no longer the primary. */
+  void reportServerLoss(Connection connection) throws SQLException;
+
+  @Override
+  void close();
+}

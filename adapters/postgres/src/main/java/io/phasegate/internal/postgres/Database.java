@@ -1,0 +1,259 @@
+package io.phasegate.internal.postgres;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.runtime.WorkerPool;
+import io.phasegate.protocol.ErrorCode;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** Runs blocking JDBC work on bounded thread pools, and repeats it after retryable failures. */
+final class Database implements AutoCloseable {
+
+  private static final int MAX_PENDING_CALL_COUNT = 20_000;
+  private static final int CONTROL_THREAD_COUNT = 2;
+
+  /** About half a second, within which the primary receives the fence of a new generation. */
+  private static final int FENCE_WAIT_ATTEMPT_COUNT = 8;
+
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration COUNT_RESPONSE_TIMEOUT = Duration.ofHours(6);
+  private static final long BACKOFF_STEP_MILLIS = 20;
+  private static final long MAX_BACKOFF_MILLIS = 200;
+
+  /** Each class has its own threads, so a backfill or a count delays no other call. */
+  enum CallClass {
+    FOREGROUND,
+    BACKGROUND,
+    CONTROL,
+    COUNT,
+    COLUMNS
+  }
+
+  /** Whether an attempt is repeated after a failure with an unknown outcome. */
+  enum Repetition {
+    IDEMPOTENT,
+    AT_MOST_ONCE,
+    /** Not even after a refusal, because the caller polls. */
+    NEVER
+  }
+
+  /** One attempt of a call. */
+  @FunctionalInterface
+  interface Work<C, R> {
+    R run(C context) throws SQLException;
+  }
+
+  private final Environment environment;
+  private final ConnectionSource connections;
+
+  /**
+   * Runs the callbacks of results. A callback can block on another call, so it must hold none of
+   * the bounded threads, and must not wait behind another callback.
+   */
+  private final ExecutorService completions =
+      Executors.newCachedThreadPool(Database::createCompletionThread);
+
+  private final Map<CallClass, WorkerPool> pools = new EnumMap<>(CallClass.class);
+  private final Set<Call<?>> pendingCalls = ConcurrentHashMap.newKeySet();
+  private volatile boolean prepared;
+  private volatile boolean closed;
+
+  /** Opens no connection; the first call does, and checks the server. */
+  Database(ConnectionSource connections, int concurrentCallCount, Environment environment) {
+    this.environment = environment;
+    this.connections = connections;
+    for (CallClass callClass : CallClass.values()) {
+      int threadCount =
+          switch (callClass) {
+            case FOREGROUND, BACKGROUND, COLUMNS -> concurrentCallCount;
+            case CONTROL, COUNT -> CONTROL_THREAD_COUNT;
+          };
+      pools.put(
+          callClass,
+          environment.createWorkerPool(
+              "postgres-" + callClass.name().toLowerCase(Locale.ROOT), threadCount));
+    }
+  }
+
+  private static Thread createCompletionThread(Runnable task) {
+    Thread thread = new Thread(task, "postgres-completion");
+    thread.setDaemon(true);
+    return thread;
+  }
+
+  Environment getEnvironment() {
+    return environment;
+  }
+
+  <R> CompletableFuture<R> submitCall(
+      CallClass callClass, Repetition repetition, Work<Connection, R> work) {
+    Call<R> call = new Call<>(callClass, repetition, work);
+    CompletableFuture<R> result = call.result;
+    pendingCalls.add(call);
+    result.whenComplete((value, error) -> pendingCalls.remove(call));
+    if (closed) {
+      result.completeExceptionally(createClosedError());
+    } else if (callClass != CallClass.CONTROL && pendingCalls.size() > MAX_PENDING_CALL_COUNT) {
+      result.completeExceptionally(
+          new PhasegateException(
+              ErrorCode.OVERLOADED,
+              "pendingCallCount=%d exceeds the limit of %d"
+                  .formatted(pendingCalls.size(), MAX_PENDING_CALL_COUNT)));
+    } else {
+      call.submitAttempt();
+    }
+    return result;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    connections.close();
+    pools.values().forEach(WorkerPool::close);
+    completions.shutdown();
+    pendingCalls.forEach(
+        call -> call.result.completeExceptionally(createClosedError().withUnknownOutcome()));
+  }
+
+  private static PhasegateException createClosedError() {
+    return new PhasegateException(ErrorCode.UNAVAILABLE, "the PostgreSQL store is closed");
+  }
+
+  /**
+   * A process that is paused in the middle of a large request or response keeps its locks, and no
+   * server timeout of PostgreSQL 14 covers that state.
+   */
+  private static void terminateStalledTransactions(Connection connection) {
+    Pipeline pipeline = new Pipeline(connection, List.of());
+    pipeline.addStatement(
+        Sql.of(
+            """
+        SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+        WHERE datname = current_database() AND usename = current_user AND application_name = $1
+          AND wait_event_type = 'Client' AND xact_start IS NOT NULL
+          AND state_change < now() - interval '1 second'
+          AND pid IN (SELECT pid FROM pg_locks WHERE mode = 'ExclusiveLock' AND granted
+            AND locktype IN ('advisory', 'transactionid'))
+        """,
+            ConnectionPool.APPLICATION_NAME));
+    try {
+      pipeline.commit();
+    } catch (SQLException e) {
+      throw SqlErrors.createRefusal(e);
+    }
+  }
+
+  private final class Call<R> {
+    final CompletableFuture<R> result = new CompletableFuture<>();
+    private final long deadlineNanos = environment.getMonotonicNanos() + RETRY_TIMEOUT.toNanos();
+    private final CallClass callClass;
+    private final Repetition repetition;
+    private final Work<Connection, R> work;
+    private @Nullable PhasegateException lastFailure;
+    private int failureCount;
+    private boolean outcomeUnknown;
+
+    Call(CallClass callClass, Repetition repetition, Work<Connection, R> work) {
+      this.callClass = callClass;
+      this.repetition = repetition;
+      this.work = work;
+    }
+
+    void submitAttempt() {
+      requireNonNull(pools.get(callClass)).execute(this::runAttempt);
+    }
+
+    private void runAttempt() {
+      if (environment.getMonotonicNanos() - deadlineNanos > 0) {
+        failCall(
+            requireNonNullElse(
+                lastFailure,
+                new PhasegateException(
+                    ErrorCode.TIMEOUT, "no connection was free within timeout=" + RETRY_TIMEOUT)));
+        return;
+      }
+      try {
+        R value = runWithConnection();
+        completions.execute(() -> result.complete(value));
+      } catch (RuntimeException | Error e) {
+        handleFailure(PhasegateException.from(e));
+      }
+    }
+
+    private R runWithConnection() {
+      Connection connection;
+      try {
+        connection = connections.borrowConnection();
+      } catch (SQLException e) {
+        throw SqlErrors.createRefusal(e);
+      }
+      try {
+        return runWork(connection);
+      } catch (SQLException e) {
+        throw SqlErrors.translateError(e);
+      } finally {
+        connections.returnConnection(connection);
+      }
+    }
+
+    private R runWork(Connection connection) throws SQLException {
+      try {
+        Duration timeout =
+            callClass == CallClass.COUNT || callClass == CallClass.COLUMNS
+                ? COUNT_RESPONSE_TIMEOUT
+                : RESPONSE_TIMEOUT;
+        connection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
+        if (!prepared) {
+          Schema.prepareDatabase(Pipeline.createUnchecked(connection));
+          prepared = true;
+        }
+        return work.run(connection);
+      } catch (SQLException e) {
+        if (SqlErrors.isConnectionLoss(e)
+            || SqlErrors.isWrongServer(e)
+            || (SqlErrors.isOlderGeneration(e) && failureCount >= FENCE_WAIT_ATTEMPT_COUNT)) {
+          // After a restart or a failover, the other connections are broken and the server can
+          // differ.
+          prepared = false;
+          connections.reportServerLoss(connection);
+        } else if (SqlErrors.isLockTimeout(e)) {
+          terminateStalledTransactions(connection);
+        }
+        throw e;
+      }
+    }
+
+    private void handleFailure(PhasegateException failure) {
+      lastFailure = failure;
+      outcomeUnknown |= failure.isOutcomeUnknown();
+      if (failure.isRetryable()
+          && repetition != Repetition.NEVER
+          && (!outcomeUnknown || repetition == Repetition.IDEMPOTENT)) {
+        long backoffMillis = Math.min(MAX_BACKOFF_MILLIS, BACKOFF_STEP_MILLIS * failureCount++);
+        environment.schedule(Duration.ofMillis(backoffMillis), this::submitAttempt);
+      } else {
+        failCall(failure);
+      }
+    }
+
+    private void failCall(PhasegateException failure) {
+      result.completeExceptionally(outcomeUnknown ? failure.withUnknownOutcome() : failure);
+    }
+  }
+}

@@ -1,0 +1,237 @@
+package io.phasegate.internal.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.internal.config.ClusterIdentities;
+import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RecoveryState;
+import io.phasegate.protocol.ResumeShardRequest;
+import io.phasegate.protocol.ShardControlState;
+import io.phasegate.protocol.StoreKind;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Suspends a store whose database was restored, copied or promoted, and resumes it. Each poll of
+ * the coordinator commits a {@link Heartbeat}, which a later server must have. Thread-safe.
+ */
+final class DatabaseRecovery {
+  /** After a longer interval without a poll, another leader may have committed heartbeats. */
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(5);
+
+  private record Snapshot(
+      Heartbeat stored, ServerRun currentRun, FleetState fence, boolean followsCleanStop) {}
+
+  private final StoreKind kind;
+  private final Environment environment;
+
+  /** The database has had a fence of at least this epoch. */
+  private final AtomicLong storedEpoch = new AtomicLong();
+
+  /** The highest fence that the coordinator has sent. */
+  private final AtomicReference<FleetState> requestedFence =
+      new AtomicReference<>(FleetState.getDefaultInstance());
+
+  private volatile long clusterId;
+  private volatile @Nullable Heartbeat previousHeartbeat;
+  private volatile long pollEndNanos;
+
+  DatabaseRecovery(StoreKind kind, Environment environment) {
+    this.kind = kind;
+    this.environment = environment;
+  }
+
+  /** Remembers what the coordinator expects of the database. */
+  void recordFenceRequest(RaiseFenceRequest request) {
+    clusterId = request.getState().getCluster().getId();
+    requestedFence.accumulateAndGet(
+        request.getState(), (known, sent) -> sent.getEpoch() > known.getEpoch() ? sent : known);
+    recordStoredEpoch(request.getCompletedEpoch());
+  }
+
+  void recordStoredEpoch(long epoch) {
+    storedEpoch.accumulateAndGet(epoch, Math::max);
+  }
+
+  /** Returns the statement that aborts a transaction unless the store serves this cluster. */
+  Sql createServingCheck() {
+    return Sql.of("SELECT phasegate.check_serving($1, $2)", kind.name(), clusterId);
+  }
+
+  /** Runs {@code poll}, which calls {@link #commitHeartbeat}. */
+  CompletableFuture<RecoveryState> trackPoll(Supplier<CompletableFuture<RecoveryState>> poll) {
+    if (environment.getMonotonicNanos() - pollEndNanos > MAX_POLL_INTERVAL.toNanos()) {
+      previousHeartbeat = null;
+    }
+    return poll.get()
+        .whenComplete((state, error) -> pollEndNanos = environment.getMonotonicNanos());
+  }
+
+  RecoveryState commitHeartbeat(Pipeline pipeline) throws SQLException {
+    Snapshot snapshot = loadCheckedSnapshot(pipeline);
+    Heartbeat next =
+        snapshot
+            .stored()
+            .createSuccessor(
+                snapshot.currentRun(),
+                snapshot.followsCleanStop(),
+                previousHeartbeat,
+                environment.nextRandomLong() | 1);
+    addUnchangedCondition(pipeline, snapshot.stored(), snapshot.currentRun());
+    pipeline.addStatement(
+        Sql.of(
+            """
+            UPDATE phasegate.heartbeats SET heartbeat_count = $1, run_id = $2, database_id = $3,
+              timeline = $4, synchronous = $5, suspension = $6, recovery_id = $7
+            WHERE store = $8
+            """,
+            next.count(),
+            next.run().runId(),
+            next.run().databaseId(),
+            next.run().timeline(),
+            next.run().synchronous(),
+            next.suspension().name(),
+            next.recoveryId(),
+            kind.name()));
+    pipeline.commit();
+    previousHeartbeat = next;
+    return RecoveryState.newBuilder()
+        .setFence(snapshot.fence())
+        .setSuspended(next.suspension() != Heartbeat.Suspension.NONE)
+        .setIntact(next.suspension() == Heartbeat.Suspension.FAILOVER)
+        .setRecoveryId(next.recoveryId())
+        .build();
+  }
+
+  /** Throws if the database is another cluster's, or serves although the cluster has left it. */
+  void checkDatabase(Pipeline pipeline) throws SQLException {
+    loadCheckedSnapshot(pipeline);
+  }
+
+  /** Ends the suspension. The store has the fence of {@code request} already. */
+  void resumeStore(Pipeline pipeline, ResumeShardRequest request) throws SQLException {
+    Snapshot snapshot = loadCheckedSnapshot(pipeline);
+    if (snapshot.stored().recoveryId() != request.getRecoveryId()) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "recoveryId=%d is not the database's recoveryId=%d"
+              .formatted(request.getRecoveryId(), snapshot.stored().recoveryId()));
+    }
+    // setval could undo the nextval of a store that serves.
+    if (snapshot.stored().suspension() != Heartbeat.Suspension.NONE) {
+      addUnchangedCondition(pipeline, snapshot.stored(), snapshot.currentRun());
+      long sequenceFloor = Generations.getSequenceFloor(request.getFence().getEpoch());
+      pipeline.addStatement(
+          Sql.of("SELECT phasegate.raise_counters($1, $2)", kind.name(), sequenceFloor));
+      if (kind == StoreKind.QUEUE
+          && snapshot.stored().suspension() == Heartbeat.Suspension.DATA_LOSS) {
+        Producers.exhaustUnsequencedMessages(pipeline, request.getFence());
+        addUnchangedCondition(pipeline, snapshot.stored(), snapshot.currentRun());
+      }
+      pipeline.addStatement(
+          Sql.of(
+              """
+              UPDATE phasegate.heartbeats
+              SET suspension = 'NONE', delivery_count_floor = greatest(delivery_count_floor, $1)
+              WHERE store = $2
+              """,
+              Generations.getDeliveryCountFloor(sequenceFloor),
+              kind.name()));
+      pipeline.commit();
+    }
+  }
+
+  private void addUnchangedCondition(Pipeline pipeline, Heartbeat stored, ServerRun currentRun) {
+    pipeline.addCondition(
+        "the heartbeat changed",
+        Sql.of(
+            """
+            (SELECT heartbeat_count = $1 AND suspension = $2 AND phasegate.get_run_id() = $3
+              FROM phasegate.heartbeats WHERE store = $4 FOR UPDATE)
+            """,
+            stored.count(),
+            stored.suspension().name(),
+            currentRun.runId(),
+            kind.name()));
+  }
+
+  private Snapshot loadCheckedSnapshot(Pipeline pipeline) throws SQLException {
+    long minEpoch = storedEpoch.get();
+    Heartbeat previous = previousHeartbeat;
+    // Crash recovery resets the statistics, and a clean stop saves them.
+    Sql query =
+        Sql.of(
+            """
+            SELECT heartbeat_count, suspension, recovery_id, run_id, database_id, timeline, synchronous,
+              phasegate.get_run_id(),
+              (SELECT system_identifier FROM pg_control_system()) || '/' || phasegate.get_copy_id(),
+              left(pg_walfile_name(pg_current_wal_lsn()), 8),
+              current_setting('synchronous_standby_names') <> ''
+                AND NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IS DISTINCT FROM 'sync'),
+              state, (SELECT stats_reset < pg_postmaster_start_time() FROM pg_stat_bgwriter)
+            FROM phasegate.heartbeats JOIN phasegate.control USING (store) WHERE store = $1
+            """,
+            kind.name());
+    Snapshot snapshot = pipeline.commitQuery(query, DatabaseRecovery::readSnapshot).get(0);
+    ClusterIdentities.checkStore(snapshot.fence(), clusterId);
+    if (snapshot.stored().isOfReplacedServer(snapshot.currentRun(), previous)
+        || (snapshot.stored().isServing(snapshot.currentRun())
+            && (snapshot.fence().getEpoch() < minEpoch || lacksLatestRecovery(snapshot)))) {
+      throw SqlErrors.createWrongServerError(
+          "the database with minimumEpoch=%d is empty or an old primary; to use it anyway, run SELECT phasegate.accept_data_loss()"
+              .formatted(snapshot.fence().getEpoch()));
+    }
+    if (snapshot.fence().getEpoch() < minEpoch
+        && snapshot.stored().suspension() != Heartbeat.Suspension.DATA_LOSS) {
+      // A step can follow the last heartbeat, and the next fence would hide its loss.
+      addUnchangedCondition(pipeline, snapshot.stored(), snapshot.currentRun());
+      pipeline.addStatement(
+          Sql.of(
+              "UPDATE phasegate.heartbeats SET suspension = 'DATA_LOSS', recovery_id = $1 WHERE store = $2",
+              environment.nextRandomLong() | 1,
+              kind.name()));
+      pipeline.commit();
+      return loadCheckedSnapshot(pipeline);
+    }
+    return snapshot;
+  }
+
+  /** Returns whether the generation that awaits this database began for another server. */
+  private boolean lacksLatestRecovery(Snapshot snapshot) {
+    FleetState requested = requireNonNull(requestedFence.get());
+    long recoveryId = snapshot.stored().recoveryId();
+    return snapshot.fence().getEpoch() < requested.getEpoch()
+        && requested.getRecoveryIdsOrDefault(kind.name(), recoveryId) != recoveryId;
+  }
+
+  private static Snapshot readSnapshot(ResultSet row) throws SQLException {
+    return new Snapshot(
+        new Heartbeat(
+            row.getLong(1),
+            readRun(row, 4),
+            Heartbeat.Suspension.valueOf(row.getString(2)),
+            row.getLong(3)),
+        readRun(row, 8),
+        ResultColumns.readMessage(row, 12, ShardControlState.parser()).getFence(),
+        row.getBoolean(13));
+  }
+
+  private static ServerRun readRun(ResultSet row, int firstIndex) throws SQLException {
+    return new ServerRun(
+        row.getString(firstIndex),
+        row.getString(firstIndex + 1),
+        row.getString(firstIndex + 2),
+        row.getBoolean(firstIndex + 3));
+  }
+}

@@ -1,0 +1,75 @@
+package io.phasegate.internal.postgres;
+
+import io.phasegate.protocol.StoreKind;
+import java.sql.SQLException;
+
+/**
+ * The minimum epoch of one store inside the server. Each transaction holds a shared advisory lock
+ * on its epoch, and then compares the epoch with a sequence.
+ */
+record EpochFence(StoreKind kind) {
+  /** Returns the first statement of a transaction that was checked against {@code fenceEpoch}. */
+  Sql createCheck(long epoch, long fenceEpoch) {
+    return Sql.of(
+        "SELECT phasegate.lock_epoch($1, $2, $3), set_config('phasegate.epoch', $2::text, true)",
+        getSequenceId(),
+        epoch,
+        fenceEpoch);
+  }
+
+  /**
+   * Durably refuses the epochs below {@code epoch}, and returns when none of their transactions is
+   * in progress. After a lock timeout it terminates them and throws, so the caller repeats the
+   * call.
+   */
+  void raiseMinimumEpoch(Pipeline pipeline, long epoch) throws SQLException {
+    // The update orders concurrent calls, and makes the commit flush the sequence's log record.
+    addLogFlush(pipeline);
+    pipeline.addStatement(
+        Sql.of(
+            "SELECT setval($1, greatest(last_value, $2)) FROM $3",
+            getSequenceId(),
+            epoch,
+            getSequenceName()));
+    pipeline.commit();
+    Sql staleLocks =
+        Sql.of(
+            """
+        pg_locks WHERE locktype = 'advisory' AND objsubid = 2 AND mode = 'ShareLock' AND granted
+          AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+          AND classid = $1 AND (($2 - objid::bigint) & 2147483647) BETWEEN 1 AND 1073741824
+        """,
+            getSequenceId(),
+            epoch);
+    try {
+      pipeline.addStatement(
+          Sql.of(
+              """
+          SELECT pg_advisory_xact_lock(classid::integer, objid::integer)
+          FROM (SELECT DISTINCT classid, objid FROM $1 ORDER BY objid) epochs
+          """,
+              staleLocks));
+      pipeline.commit();
+    } catch (SQLException e) {
+      if (SqlErrors.isLockTimeout(e)) {
+        pipeline.addStatement(Sql.of("SELECT pg_terminate_backend(pid) FROM $1", staleLocks));
+        pipeline.commit();
+      }
+      throw e;
+    }
+  }
+
+  /** Adds a write, so that the commit waits until the log is durable up to this transaction. */
+  void addLogFlush(Pipeline pipeline) {
+    pipeline.addStatement(
+        Sql.of("UPDATE phasegate.control SET revision = revision WHERE store = $1", kind.name()));
+  }
+
+  private Sql getSequenceName() {
+    return Sql.of(kind == StoreKind.TABLE ? "phasegate.table_fence" : "phasegate.queue_fence");
+  }
+
+  private Sql getSequenceId() {
+    return Sql.of("'$1'::regclass", getSequenceName());
+  }
+}

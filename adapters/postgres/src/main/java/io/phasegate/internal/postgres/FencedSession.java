@@ -1,0 +1,75 @@
+package io.phasegate.internal.postgres;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.FenceRules;
+import io.phasegate.internal.protocol.Limits;
+import io.phasegate.internal.spi.ExemptMessages;
+import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RequestHeader;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * One attempt of a fenced request. The server refuses each transaction of {@code pipeline} if its
+ * fence is above that of {@code catalog}, so checks against {@code catalog} are atomic with it.
+ */
+record FencedSession(Pipeline pipeline, Catalog catalog, RequestHeader header) {
+  static FencedSession open(Connection connection, Catalog catalog, RequestHeader header)
+      throws SQLException {
+    checkHeader(catalog, header);
+    Sql check =
+        new EpochFence(catalog.kind())
+            .createCheck(header.getEpoch(), catalog.getFence().getEpoch());
+    return new FencedSession(new Pipeline(connection, List.of(check)), catalog, header);
+  }
+
+  /** Opens a session in an application's transaction, whose commit checks the fence again. */
+  static FencedSession openNested(Connection connection, Catalog catalog, RequestHeader header)
+      throws SQLException {
+    checkHeader(catalog, header);
+    Sql check =
+        Sql.of(
+            "SELECT phasegate.check_epoch($1, $2), set_config('phasegate.epoch', $3::text, true)",
+            catalog.getFence().getEpoch(),
+            header.getClusterId(),
+            header.getEpoch());
+    return new FencedSession(
+        Pipeline.createNested(connection).withPreamble(check), catalog, header);
+  }
+
+  private static void checkHeader(Catalog catalog, RequestHeader header) throws SQLException {
+    FenceRules.checkEpoch(catalog.getFence(), header);
+    long fenceEpoch = catalog.getFence().getEpoch();
+    if (Generations.getGeneration(header.getEpoch()) > Generations.getGeneration(fenceEpoch)) {
+      throw SqlErrors.createGenerationError(fenceEpoch, header.getEpoch());
+    }
+  }
+
+  void checkWrite(String format, Envelope envelope) {
+    Limits.checkEnvelope(envelope);
+    ExemptMessages.checkWrite(catalog.getFence(), header, format, envelope);
+  }
+
+  RecordTable getRowTable(String format) {
+    FleetState fence = catalog.getFence();
+    return catalog
+        .findRowTable(format)
+        .orElseThrow(
+            () ->
+                new PhasegateException(
+                    Failure.newBuilder()
+                        .setCode(
+                            header.getEpoch() > fence.getEpoch()
+                                ? ErrorCode.LAGGING
+                                : ErrorCode.UNKNOWN_FORMAT)
+                        .setMessage(
+                            "format=" + format + " has no table at epoch=" + fence.getEpoch())
+                        .setFence(fence)
+                        .build()));
+  }
+}

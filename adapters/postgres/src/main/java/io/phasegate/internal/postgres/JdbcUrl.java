@@ -1,0 +1,69 @@
+package io.phasegate.internal.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
+import java.net.URLDecoder;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A JDBC URL, divided so that the driver gets no secret in the part that it logs. No message
+ * contains any part of the URL: after a typing error, the password can be in any of them.
+ */
+final class JdbcUrl {
+  private static final String HOST = "(?:[\\p{L}\\w.-]*|\\[[\\w:.%]+])(?::\\d{1,5})?";
+  private static final Pattern SYNTAX =
+      Pattern.compile(
+          "(jdbc:postgresql:(?://%s(?:,%s)*/)?[^?&;=@/:]*)(?:\\?(.*))?".formatted(HOST, HOST));
+  private static final Pattern EMBEDDED_PASSWORD = Pattern.compile("(?i)password\\s*[=:]");
+
+  private final String address;
+  private final Map<String, String> parameters = new HashMap<>();
+
+  JdbcUrl(String url) {
+    Matcher parts = SYNTAX.matcher(url);
+    if (!parts.matches() || !new org.postgresql.Driver().acceptsURL(parts.group(1))) {
+      throw createError("must have the form jdbc:postgresql://HOST:PORT/DATABASE?NAME=VALUE&...");
+    }
+    address = parts.group(1);
+    for (String parameter : requireNonNullElse(parts.group(2), "").split("&", -1)) {
+      String[] nameAndValue = parameter.split("=", 2);
+      String value = nameAndValue.length == 1 ? "" : nameAndValue[1];
+      if ((!nameAndValue[0].endsWith("password") && EMBEDDED_PASSWORD.matcher(value).find())
+          || (nameAndValue[0].equals("user") && value.contains("="))) {
+        throw createError("has a parameter inside the value of another; separate them with &");
+      }
+      parameters.put(nameAndValue[0], decodeValue(value));
+    }
+  }
+
+  /** Opens a connection. The URL's parameters take precedence over {@code defaults}. */
+  Connection openConnection(Map<String, String> defaults) throws SQLException {
+    Properties properties = new Properties();
+    properties.putAll(defaults);
+    properties.putAll(parameters);
+    return requireNonNull(new org.postgresql.Driver().connect(address, properties));
+  }
+
+  private static String decodeValue(String value) {
+    try {
+      return URLDecoder.decode(value, UTF_8);
+    } catch (IllegalArgumentException e) {
+      throw createError("has a parameter with an invalid escape sequence; write % as %25");
+    }
+  }
+
+  private static PhasegateException createError(String problem) {
+    return new PhasegateException(
+        ErrorCode.INVALID_ARGUMENT, "type=postgres: options.url " + problem);
+  }
+}

@@ -1,0 +1,106 @@
+package io.phasegate.internal.postgres;
+
+import io.phasegate.core.store.FenceRules;
+import io.phasegate.internal.protocol.Limits;
+import io.phasegate.protocol.ListOutboxRequest;
+import io.phasegate.protocol.ListOutboxResponse;
+import io.phasegate.protocol.OutboxEntry;
+import io.phasegate.protocol.OutboxMessage;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+
+/** The follow-up messages that have committed but are not yet known to be enqueued. */
+final class Outbox {
+  private static final KeyColumns KEYS =
+      new KeyColumns(List.of("sequence"), List.of(KeyColumns.KeyType.BIGINT));
+
+  private Outbox() {}
+
+  static RecordTable getRecordTable(String format) {
+    return RecordTable.createShared(Sql.of("phasegate.outbox"), KEYS, format);
+  }
+
+  /**
+   * Locks the counter until the commit, so add it last. After the commit, the result holds the
+   * sequence of the first message.
+   */
+  static List<Long> addMessages(Pipeline pipeline, List<OutboxMessage> messages) {
+    return pipeline.addQuery(createInsertion(messages), row -> row.getLong(1));
+  }
+
+  /** Returns the statement of {@link #addMessages}. */
+  static Sql createInsertion(List<OutboxMessage> messages) {
+    InputRows<OutboxMessage> input =
+        new InputRows<>(messages, OutboxMessage::getEnvelope)
+            .addTexts("format", OutboxMessage::getFormat)
+            .addTexts("queue", OutboxMessage::getQueue)
+            .addLongs("delay_millis", OutboxMessage::getDelayMillis);
+    return Sql.of(
+        """
+        WITH counter AS (
+          UPDATE phasegate.outbox_counter SET last_sequence = last_sequence + $1 WHERE id = 0
+          RETURNING last_sequence - $1 AS previous_sequence),
+        inserted AS (
+          INSERT INTO phasegate.outbox (sequence, format, queue, delay_millis, payload, $2)
+          SELECT previous_sequence + u.ordinality, u.format, u.queue, u.delay_millis, u.payload, $3
+          FROM counter, $4)
+        SELECT previous_sequence + 1 FROM counter
+        """,
+        messages.size(),
+        InputRows.METADATA_NAMES,
+        InputRows.METADATA_VALUES,
+        input.toRelation());
+  }
+
+  static ListOutboxResponse listEntries(Pipeline pipeline, ListOutboxRequest request)
+      throws SQLException {
+    List<Long> completedBelow =
+        pipeline.addQuery(
+            Sql.of(
+                """
+        SELECT coalesce((SELECT min(sequence) FROM phasegate.outbox WHERE format = $1), last_sequence + 1)
+        FROM phasegate.outbox_counter WHERE id = 0
+        """,
+                request.getFormat()),
+            row -> row.getLong(1));
+    List<OutboxEntry> entries =
+        pipeline.commitQuery(
+            Sql.of(
+                """
+        SELECT * FROM (
+          SELECT sequence, format, queue, delay_millis, phasegate_version, payload,
+            phasegate_residuals, sum($4) OVER (ORDER BY sequence) AS cumulative_bytes
+          FROM phasegate.outbox WHERE format = $1 AND sequence >= $2 ORDER BY sequence LIMIT $3) entries
+        WHERE cumulative_bytes <= $5 ORDER BY sequence
+        """,
+                request.getFormat(),
+                request.getMinSequence(),
+                Integer.toUnsignedLong(request.getMaxCount()),
+                RecordTable.ENVELOPE_BYTES,
+                Limits.MAX_BATCH_BYTES),
+            Outbox::readEntry);
+    for (OutboxEntry entry : entries) {
+      FenceRules.checkReadable(
+          request.getFormat(),
+          entry.getMessage().getEnvelope().getVersion(),
+          request.getReadableVersionsList());
+    }
+    return ListOutboxResponse.newBuilder()
+        .addAllEntries(entries)
+        .setCompletedBelow(completedBelow.get(0))
+        .build();
+  }
+
+  private static OutboxEntry readEntry(ResultSet row) throws SQLException {
+    return OutboxEntry.newBuilder()
+        .setSequence(row.getLong(1))
+        .setMessage(
+            OutboxMessage.newBuilder()
+                .setFormat(row.getString(2))
+                .setQueue(row.getString(3))
+                .setDelayMillis(row.getLong(4))
+                .setEnvelope(ResultColumns.readEnvelope(row, 5)))
+        .build();
+  }
+}

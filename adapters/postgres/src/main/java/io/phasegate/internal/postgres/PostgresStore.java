@@ -1,0 +1,289 @@
+package io.phasegate.internal.postgres;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.FencedStore;
+import io.phasegate.internal.postgres.Database.CallClass;
+import io.phasegate.internal.postgres.Database.Repetition;
+import io.phasegate.internal.postgres.Database.Work;
+import io.phasegate.protocol.AdmitProcessRequest;
+import io.phasegate.protocol.ConfirmProposalRequest;
+import io.phasegate.protocol.ConfirmProposalResponse;
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.ConvertResponse;
+import io.phasegate.protocol.CountVersionsRequest;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.InspectRecordRequest;
+import io.phasegate.protocol.InspectRecordResponse;
+import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RecoveryState;
+import io.phasegate.protocol.RepairRecordRequest;
+import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.ResumeShardRequest;
+import io.phasegate.protocol.ScanRequest;
+import io.phasegate.protocol.ScanResponse;
+import io.phasegate.protocol.SplitRangeRequest;
+import io.phasegate.protocol.SplitRangeResponse;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.protocol.VersionCounts;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What the table and the queue share: one shard, its fence, and the backfill's operations. */
+abstract class PostgresStore implements FencedStore {
+  private final Database database;
+  private final ControlOperations control;
+  private final DatabaseRecovery recovery;
+  private final HeapScanner scanner = new HeapScanner();
+  private volatile @Nullable Catalog cachedCatalog;
+
+  PostgresStore(Database database, StoreKind kind, SchemaChanges schemaChanges) {
+    this.database = database;
+    this.control = new ControlOperations(kind, schemaChanges);
+    this.recovery = new DatabaseRecovery(kind, database.getEnvironment());
+  }
+
+  /** Returns the tables with records of {@code format}. Locators contain an index in this list. */
+  abstract List<RecordTable> listRecordTables(Catalog catalog, String format);
+
+  @Override
+  public final int getShardCount() {
+    return 1;
+  }
+
+  @Override
+  public final List<String> getNodeIds(int shard) {
+    return List.of();
+  }
+
+  @Override
+  public final CompletableFuture<Empty> checkLink(int shard) {
+    return runControlQuery(Sql.of("SELECT 1"));
+  }
+
+  @Override
+  public final CompletableFuture<Empty> announceSession(int shard, MemberIdentity identity) {
+    return runControlQuery(
+        Sql.of(
+            "INSERT INTO phasegate.announced_sessions VALUES ($1, $2) ON CONFLICT DO NOTHING RETURNING 1",
+            identity.getSessionId(),
+            identity.toByteArray()));
+  }
+
+  @Override
+  public final CompletableFuture<List<MemberIdentity>> drainAnnouncedSessions(int shard) {
+    return callUnfenced(
+        CallClass.CONTROL,
+        pipeline ->
+            pipeline.commitQuery(
+                Sql.of("DELETE FROM phasegate.announced_sessions RETURNING identity"),
+                row -> ResultColumns.readMessage(row, 1, MemberIdentity.parser())));
+  }
+
+  private CompletableFuture<Empty> runControlQuery(Sql query) {
+    return callUnfenced(CallClass.CONTROL, pipeline -> pipeline.commitTextQuery(query))
+        .thenApply(rows -> Empty.getDefaultInstance());
+  }
+
+  @Override
+  public final CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
+    recovery.recordFenceRequest(request);
+    return callUnchecked(
+        CallClass.CONTROL,
+        Repetition.IDEMPOTENT,
+        pipeline -> {
+          recovery.checkDatabase(pipeline);
+          control.raiseFence(pipeline, request.getState());
+          recovery.recordStoredEpoch(request.getState().getEpoch());
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  @Override
+  public final CompletableFuture<RecoveryState> getRecoveryState(int shard) {
+    return recovery.trackPoll(
+        () -> callUnchecked(CallClass.CONTROL, Repetition.NEVER, recovery::commitHeartbeat));
+  }
+
+  @Override
+  public final CompletableFuture<Empty> resumeShard(ResumeShardRequest request) {
+    return awaitRestoredSchema().thenCompose(unused -> endSuspension(request));
+  }
+
+  /** Completes when a restored database has what the admitted builds need. */
+  CompletableFuture<Void> awaitRestoredSchema() {
+    return CompletableFuture.allOf();
+  }
+
+  private CompletableFuture<Empty> endSuspension(ResumeShardRequest request) {
+    return callUnchecked(
+        CallClass.CONTROL,
+        Repetition.IDEMPOTENT,
+        pipeline -> {
+          recovery.checkDatabase(pipeline);
+          control.raiseFence(pipeline, request.getFence());
+          recovery.resumeStore(pipeline, request);
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  @Override
+  public final CompletableFuture<Empty> checkHealth(int shard) {
+    return callUnchecked(
+        CallClass.BACKGROUND,
+        Repetition.NEVER,
+        pipeline -> {
+          recovery.checkDatabase(pipeline);
+          ServerHealth.checkWritable(pipeline.withPreamble(recovery.createServingCheck()));
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  @Override
+  public final CompletableFuture<ConfirmProposalResponse> confirmProposal(
+      ConfirmProposalRequest request) {
+    return callUnfenced(CallClass.CONTROL, pipeline -> control.confirmProposal(pipeline, request));
+  }
+
+  @Override
+  public final CompletableFuture<FleetState> admitProcess(AdmitProcessRequest request) {
+    return callUnfenced(
+        CallClass.CONTROL, pipeline -> control.admitProcess(pipeline, request.getProcess()));
+  }
+
+  @Override
+  public final CompletableFuture<VersionCounts> countVersions(CountVersionsRequest request) {
+    return callUnfenced(
+        CallClass.COUNT,
+        pipeline -> {
+          Catalog catalog = Catalog.load(pipeline, control.kind());
+          return new VersionCounter(
+                  pipeline, catalog, listRecordTables(catalog, request.getFormat()))
+              .countVersions(request.getFormat());
+        });
+  }
+
+  @Override
+  public final CompletableFuture<SplitRangeResponse> splitRange(SplitRangeRequest request) {
+    return callUnfenced(
+        CallClass.BACKGROUND,
+        pipeline ->
+            HeapScanner.splitRange(
+                pipeline, loadRecordTables(pipeline, request.getFormat()), request));
+  }
+
+  @Override
+  public final CompletableFuture<ScanResponse> scanRecords(ScanRequest request) {
+    return callFenced(
+        CallClass.BACKGROUND,
+        request.getHeader(),
+        session ->
+            scanner.scanRecords(
+                session.pipeline(),
+                listRecordTables(session.catalog(), request.getFormat()),
+                request));
+  }
+
+  @Override
+  public final CompletableFuture<ConvertResponse> convertRecords(ConvertRequest request) {
+    return callFenced(
+        CallClass.BACKGROUND,
+        request.getHeader(),
+        session ->
+            RecordConversion.convertRecords(
+                session, listRecordTables(session.catalog(), request.getFormat()), request));
+  }
+
+  @Override
+  public CompletableFuture<InspectRecordResponse> inspectRecord(InspectRecordRequest request) {
+    return callUnfenced(
+        CallClass.BACKGROUND,
+        pipeline ->
+            RecordRepair.inspectRecord(
+                pipeline, loadRecordTables(pipeline, request.getFormat()), request));
+  }
+
+  @Override
+  public final CompletableFuture<Empty> repairRecord(RepairRecordRequest request) {
+    return callFenced(
+        CallClass.BACKGROUND,
+        request.getHeader(),
+        session ->
+            RecordRepair.repairRecord(
+                session, listRecordTables(session.catalog(), request.getFormat()), request));
+  }
+
+  @Override
+  public final void close() {
+    database.close();
+  }
+
+  final Optional<Catalog> findCachedCatalog() {
+    return Optional.ofNullable(cachedCatalog);
+  }
+
+  final <R> CompletableFuture<R> callUnfenced(CallClass callClass, Work<Pipeline, R> work) {
+    return callUnchecked(
+        callClass,
+        Repetition.IDEMPOTENT,
+        pipeline -> work.run(pipeline.withPreamble(recovery.createServingCheck())));
+  }
+
+  /** Runs {@code work} also while the store is suspended. */
+  final <R> CompletableFuture<R> callUnchecked(
+      CallClass callClass, Repetition repetition, Work<Pipeline, R> work) {
+    return database.submitCall(
+        callClass, repetition, connection -> work.run(new Pipeline(connection, List.of())));
+  }
+
+  final <R> CompletableFuture<R> callFenced(
+      CallClass callClass, RequestHeader header, Work<FencedSession, R> work) {
+    return database.submitCall(
+        callClass, Repetition.IDEMPOTENT, connection -> runFenced(connection, header, work));
+  }
+
+  final <R> CompletableFuture<R> callFencedAtMostOnce(
+      CallClass callClass, RequestHeader header, Work<FencedSession, R> work) {
+    return database.submitCall(
+        callClass, Repetition.AT_MOST_ONCE, connection -> runFenced(connection, header, work));
+  }
+
+  /**
+   * Uses the cached catalog, and the current one after a refusal that the cached one may explain.
+   */
+  private <R> R runFenced(Connection connection, RequestHeader header, Work<FencedSession, R> work)
+      throws SQLException {
+    Catalog catalog = cachedCatalog;
+    if (catalog != null) {
+      try {
+        return work.run(FencedSession.open(connection, catalog, header));
+      } catch (SQLException e) {
+        if (!SqlErrors.suggestsOutdatedCatalog(e)) {
+          throw e;
+        }
+      } catch (PhasegateException e) {
+        if (!e.getFailure().hasFence()) {
+          throw e;
+        }
+      }
+    }
+    catalog = refreshCatalog(new Pipeline(connection, List.of()));
+    return work.run(FencedSession.open(connection, catalog, header));
+  }
+
+  final Catalog refreshCatalog(Pipeline pipeline) throws SQLException {
+    Catalog catalog =
+        Catalog.load(pipeline.withPreamble(recovery.createServingCheck()), control.kind());
+    cachedCatalog = catalog;
+    return catalog;
+  }
+
+  private List<RecordTable> loadRecordTables(Pipeline pipeline, String format) throws SQLException {
+    return listRecordTables(Catalog.load(pipeline, control.kind()), format);
+  }
+}

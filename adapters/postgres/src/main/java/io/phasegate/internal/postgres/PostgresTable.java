@@ -1,0 +1,267 @@
+package io.phasegate.internal.postgres;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.store.SchemaStore;
+import io.phasegate.core.store.SqlSession;
+import io.phasegate.core.store.SqlStore;
+import io.phasegate.internal.postgres.Database.CallClass;
+import io.phasegate.internal.postgres.Database.Repetition;
+import io.phasegate.protocol.AdvanceColumnsRequest;
+import io.phasegate.protocol.AdvanceColumnsResponse;
+import io.phasegate.protocol.AdvanceWatermarksRequest;
+import io.phasegate.protocol.AdvanceWatermarksResponse;
+import io.phasegate.protocol.CommitRequest;
+import io.phasegate.protocol.CommitResponse;
+import io.phasegate.protocol.CompletePendingWorkRequest;
+import io.phasegate.protocol.ConvertedRecord;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.FenceDeliveriesRequest;
+import io.phasegate.protocol.FenceDeliveriesResponse;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.GetRowRequest;
+import io.phasegate.protocol.GetRowResponse;
+import io.phasegate.protocol.ListOutboxRequest;
+import io.phasegate.protocol.ListOutboxResponse;
+import io.phasegate.protocol.ListPendingWorkRequest;
+import io.phasegate.protocol.ListPendingWorkResponse;
+import io.phasegate.protocol.ListRowsRequest;
+import io.phasegate.protocol.ListRowsResponse;
+import io.phasegate.protocol.LoadRowsRequest;
+import io.phasegate.protocol.LoadRowsResponse;
+import io.phasegate.protocol.Row;
+import io.phasegate.protocol.StoreKind;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** The table store on one PostgreSQL database, and the adoption of its existing tables. */
+public final class PostgresTable extends PostgresStore implements SqlStore, SchemaStore {
+  /** The index of a format's rows in {@link #listRecordTables}. */
+  private static final int ROW_TABLE_INDEX = 2;
+
+  private final RowReads reads = new RowReads();
+  private final SqlTableColumns sqlTables;
+
+  PostgresTable(Database database) {
+    super(database, StoreKind.TABLE, new RowTableChanges());
+    sqlTables = new SqlTableColumns(database);
+  }
+
+  /**
+   * Declares an existing table as the rows of a format, without rewriting it. For a format that has
+   * this table already, it adds the mapping's new versions.
+   */
+  public CompletableFuture<Empty> baselineTable(TableMapping mapping) {
+    return callUnchecked(
+        CallClass.COUNT,
+        Repetition.IDEMPOTENT,
+        pipeline -> TableBaseline.baselineTable(pipeline, mapping));
+  }
+
+  /** Makes the table of {@code format} refuse writers without an epoch, and returns the fence. */
+  public CompletableFuture<FleetState> enforceTable(String format) {
+    return callUnchecked(
+        CallClass.COUNT,
+        Repetition.IDEMPOTENT,
+        pipeline -> TableBaseline.enforceTable(pipeline, format));
+  }
+
+  /**
+   * Fails with FAILED_PRECONDITION if a change to {@code targetVersion} cannot start. Otherwise
+   * returns the dependencies that its contract will wait for. Changes nothing.
+   *
+   * @param targetVersion 0 for the newest live version
+   */
+  public CompletableFuture<List<String>> inspectChange(String format, int targetVersion) {
+    return callUnfenced(
+        CallClass.BACKGROUND,
+        pipeline -> {
+          Optional<VersionColumns> columns = VersionColumns.load(pipeline, format);
+          return columns.isEmpty() ? List.of() : columns.get().inspectChange(targetVersion);
+        });
+  }
+
+  /**
+   * Returns, by locator, why the table would refuse some of {@code records}, which have one
+   * version. Changes nothing.
+   */
+  public CompletableFuture<Map<ByteString, String>> findRefusedConversions(
+      String format, List<ConvertedRecord> records) {
+    return callUnfenced(
+        CallClass.BACKGROUND,
+        pipeline -> {
+          List<Row> rows = new ArrayList<>();
+          for (ConvertedRecord record : records) {
+            RecordLocator locator = RecordLocator.decode(record.getLocator(), ROW_TABLE_INDEX + 1);
+            if (locator.tableIndex() == ROW_TABLE_INDEX) {
+              rows.add(
+                  Row.newBuilder().setKey(locator.key()).setEnvelope(record.getEnvelope()).build());
+            }
+          }
+          Map<ByteString, String> refusals = new HashMap<>();
+          if (!rows.isEmpty()) {
+            TableDefinition definition =
+                Catalog.load(pipeline, StoreKind.TABLE).findDefinition(format).orElseThrow();
+            new ConversionTrial(pipeline, definition, rows.get(0).getEnvelope().getVersion())
+                .findRefusals(rows)
+                .forEach(
+                    (key, reason) ->
+                        refusals.put(new RecordLocator(ROW_TABLE_INDEX, key).encode(), reason));
+          }
+          return refusals;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Empty> prepareVersions(String format, List<Integer> liveVersions) {
+    return callUnfenced(
+        CallClass.BACKGROUND,
+        pipeline -> {
+          RowTableChanges.prepareVersions(pipeline, format, liveVersions);
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  @Override
+  public CompletableFuture<Empty> cleanUpVersions(String format) {
+    return callUnfenced(
+        CallClass.COUNT,
+        pipeline -> {
+          RowTableChanges.cleanUpColumns(pipeline, format);
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  /**
+   * Describes the uncontracted changes of a SQL table, or fails with the reason why one would be
+   * refused. Converts up to {@code maxRowCount} rows in a trial, and changes nothing.
+   */
+  public CompletableFuture<List<ColumnChangeReport>> planColumnChanges(
+      FormatCapability table, long maxRowCount) {
+    return sqlTables.planChanges(table, maxRowCount);
+  }
+
+  @Override
+  public CompletableFuture<AdvanceColumnsResponse> advanceColumns(AdvanceColumnsRequest request) {
+    return sqlTables.advanceColumns(request);
+  }
+
+  @Override
+  CompletableFuture<Void> awaitRestoredSchema() {
+    return sqlTables.awaitLiveColumns();
+  }
+
+  /** A baseline can replace a generated table only while its format has one live version. */
+  @Override
+  public boolean needsOlderForms(String format) {
+    return findCachedCatalog()
+        .filter(catalog -> Catalog.getLiveVersions(catalog.getFence(), format).size() > 1)
+        .map(catalog -> catalog.columnsByFormat().containsKey(format))
+        .orElse(true);
+  }
+
+  @Override
+  List<RecordTable> listRecordTables(Catalog catalog, String format) {
+    return Stream.concat(
+            Stream.of(Inbox.getRecordTable(format), Outbox.getRecordTable(format)),
+            catalog.findRowTable(format).stream())
+        .toList();
+  }
+
+  @Override
+  public SqlSession openSqlSession(Connection connection, SortedMap<String, Integer> versions)
+      throws SQLException {
+    return new ApplicationSession(this, connection, versions);
+  }
+
+  @Override
+  public CompletableFuture<GetRowResponse> getRow(GetRowRequest request) {
+    return callFenced(
+        CallClass.FOREGROUND, request.getHeader(), session -> RowReads.getRow(session, request));
+  }
+
+  @Override
+  public CompletableFuture<CommitResponse> commit(CommitRequest request) {
+    return callFencedAtMostOnce(
+        CallClass.FOREGROUND, request.getHeader(), session -> commitRequest(session, request));
+  }
+
+  static CommitResponse commitRequest(FencedSession session, CommitRequest request)
+      throws SQLException {
+    CommitResponse response = new RowWrites(session).commit(request);
+    if (response.hasStoredMarker()) {
+      session.pipeline().awaitReplication();
+    }
+    return response;
+  }
+
+  @Override
+  public CompletableFuture<FenceDeliveriesResponse> fenceDeliveries(
+      FenceDeliveriesRequest request) {
+    return callFenced(
+        CallClass.FOREGROUND,
+        request.getHeader(),
+        session -> {
+          FenceDeliveriesResponse response = Inbox.fenceDeliveries(session.pipeline(), request);
+          if (response.getCommittedStepsCount() > 0) {
+            session.pipeline().awaitReplication();
+          }
+          return response;
+        });
+  }
+
+  @Override
+  public CompletableFuture<AdvanceWatermarksResponse> advanceWatermarks(
+      AdvanceWatermarksRequest request) {
+    return callUnfenced(
+        CallClass.BACKGROUND, pipeline -> Inbox.advanceWatermarks(pipeline, request));
+  }
+
+  @Override
+  public CompletableFuture<ListPendingWorkResponse> listPendingWork(
+      ListPendingWorkRequest request) {
+    return callUnfenced(CallClass.BACKGROUND, pipeline -> PendingWork.listWork(pipeline, request));
+  }
+
+  @Override
+  public CompletableFuture<ListOutboxResponse> listOutbox(ListOutboxRequest request) {
+    return callFenced(
+        CallClass.BACKGROUND,
+        request.getHeader(),
+        session -> {
+          ListOutboxResponse response = Outbox.listEntries(session.pipeline(), request);
+          if (response.getEntriesCount() > 0) {
+            session.pipeline().awaitReplication();
+          }
+          return response;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Empty> completePendingWork(CompletePendingWorkRequest request) {
+    return callUnfenced(
+        CallClass.FOREGROUND, pipeline -> PendingWork.completeWork(pipeline, request));
+  }
+
+  @Override
+  public CompletableFuture<LoadRowsResponse> loadRows(LoadRowsRequest request) {
+    return callFencedAtMostOnce(
+        CallClass.BACKGROUND,
+        request.getHeader(),
+        session -> new RowWrites(session).loadRows(request));
+  }
+
+  @Override
+  public CompletableFuture<ListRowsResponse> listRows(ListRowsRequest request) {
+    return callFenced(
+        CallClass.BACKGROUND, request.getHeader(), session -> reads.listRows(session, request));
+  }
+}

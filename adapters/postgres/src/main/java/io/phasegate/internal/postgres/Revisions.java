@@ -1,0 +1,68 @@
+package io.phasegate.internal.postgres;
+
+import io.phasegate.protocol.RowWrite;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Allocates the revision of a transaction after locking its keys, so that the revisions of a key
+ * rise in commit order. The locks are advisory because an absent row cannot be locked.
+ */
+final class Revisions {
+  /** The revision that this transaction has allocated. Triggers also advance the sequence. */
+  static final Sql CURRENT = Sql.of("current_setting('phasegate.revision')::bigint");
+
+  /** The default of max_locks_per_transaction. A larger commit locks its formats instead. */
+  private static final int MAX_KEY_LOCK_COUNT = 64;
+
+  // The high 32 bits of lock IDs, which separate them from an application's advisory locks.
+  private static final long FORMAT_LOCK_PREFIX = 0x5047_4654L << Integer.SIZE;
+  private static final long KEY_LOCK_PREFIX = 0x5047_4B59L << Integer.SIZE;
+
+  private Revisions() {}
+
+  /** Locks the keys of {@code writes}. After the commit, the result holds the revision. */
+  static List<Long> addKeyAllocation(Pipeline pipeline, List<RowWrite> writes) {
+    Stream<String> formats = writes.stream().map(RowWrite::getFormat);
+    if (writes.size() > MAX_KEY_LOCK_COUNT) {
+      return addFormatAllocation(pipeline, formats);
+    }
+    pipeline.addStatement(
+        Sql.of(
+            "SELECT pg_advisory_xact_lock_shared(unnest($1))",
+            bindLockIds(FORMAT_LOCK_PREFIX, formats)));
+    return addAllocation(
+        pipeline,
+        bindLockIds(
+            KEY_LOCK_PREFIX,
+            writes.stream().map(write -> write.getFormat() + "/" + write.getKey())));
+  }
+
+  /** Locks every key of {@code formats}. After the commit, the result holds the revision. */
+  static List<Long> addFormatAllocation(Pipeline pipeline, Stream<String> formats) {
+    return addAllocation(pipeline, bindLockIds(FORMAT_LOCK_PREFIX, formats));
+  }
+
+  private static List<Long> addAllocation(Pipeline pipeline, Sql lockIds) {
+    pipeline.addStatement(Sql.of("SELECT pg_advisory_xact_lock(unnest($1))", lockIds));
+    return addNextRevision(pipeline);
+  }
+
+  /** Replaces the transaction's revision. After the commit, the result holds the new one. */
+  static List<Long> addNextRevision(Pipeline pipeline) {
+    return pipeline.addQuery(
+        Sql.of(
+            "SELECT set_config('phasegate.revision', nextval('phasegate.revisions')::text, true)::bigint"),
+        row -> row.getLong(1));
+  }
+
+  /** Sorts the IDs, so that two transactions cannot deadlock. */
+  private static Sql bindLockIds(long prefix, Stream<String> names) {
+    return Sql.bindLongs(
+        names
+            .map(name -> prefix | Integer.toUnsignedLong(name.hashCode()))
+            .distinct()
+            .sorted()
+            .toList());
+  }
+}

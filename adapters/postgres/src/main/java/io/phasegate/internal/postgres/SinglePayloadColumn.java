@@ -1,0 +1,56 @@
+package io.phasegate.internal.postgres;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.protocol.Envelope;
+import java.io.IOException;
+import java.util.List;
+
+/** One column that holds the payload of every version. */
+record SinglePayloadColumn(String name, PayloadType type) implements PayloadColumns {
+  static final SinglePayloadColumn DEFAULT = new SinglePayloadColumn("payload", PayloadType.BYTEA);
+
+  enum PayloadType {
+    BYTEA,
+    JSONB,
+    JSON,
+    TEXT
+  }
+
+  @Override
+  public Sql getReadExpression() {
+    return Sql.of(
+        type == PayloadType.BYTEA
+            ? "coalesce(t.$1, '')"
+            : "coalesce(convert_to(t.$1::text, 'UTF8'), '')",
+        listNames());
+  }
+
+  @Override
+  public Sql listNames() {
+    return Sql.quoteIdentifier(name);
+  }
+
+  @Override
+  public Sql listValues() {
+    return type == PayloadType.BYTEA
+        ? Sql.of("u.payload")
+        : Sql.of("convert_from(u.payload, 'UTF8')::$1", Sql.of(type.name()));
+  }
+
+  @Override
+  public Sql decodeInput(Sql relation) {
+    return relation;
+  }
+
+  @Override
+  public Envelope encodeEnvelope(Envelope envelope, List<Envelope> olderForms) throws IOException {
+    if (type != PayloadType.JSONB) {
+      return envelope;
+    }
+    try (JsonText json = new JsonText(envelope.getPayload())) {
+      String payload = json.readValue(parser -> ColumnType.JSONB.encodeScalar(name, parser));
+      json.checkEnd();
+      return envelope.toBuilder().setPayload(ByteString.copyFromUtf8(payload)).build();
+    }
+  }
+}

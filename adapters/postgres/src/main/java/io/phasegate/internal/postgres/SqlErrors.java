@@ -1,0 +1,169 @@
+package io.phasegate.internal.postgres;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.PSQLWarning;
+import org.postgresql.util.ServerErrorMessage;
+
+/** Classifies errors by their SQLSTATE. */
+final class SqlErrors {
+  private static final String FENCE_RAISED = "PG001";
+  private static final String CONDITION_FAILED = "PG002";
+  private static final String WRONG_SERVER = "PG004";
+  private static final String UNREPLICATED_COMMIT = "PG005";
+  private static final String SUSPENDED = "PG006";
+  private static final String UNCHECKED_SERVER = "PG007";
+  private static final String OTHER_CLUSTER = "PG008";
+  private static final String OLDER_GENERATION = "PG009";
+  private static final String LOCK_NOT_AVAILABLE = "55P03";
+  private static final String INSUFFICIENT_PRIVILEGE = "42501";
+  private static final String UNDEFINED_COLUMN = "42703";
+  private static final String UNDEFINED_TABLE = "42P01";
+
+  private SqlErrors() {}
+
+  /**
+   * Returns the name of the {@link Pipeline#addCondition} that aborted the transaction, if one did.
+   */
+  static Optional<String> findFailedCondition(SQLException error) {
+    return getState(error).equals(CONDITION_FAILED)
+        ? Optional.of(getMessage(error))
+        : Optional.empty();
+  }
+
+  static SQLException createWrongServerError(String reason) {
+    return new SQLException(reason, WRONG_SERVER);
+  }
+
+  /** Returns whether the server is a standby or a former primary. */
+  static boolean isWrongServer(SQLException error) {
+    return getState(error).equals(WRONG_SERVER);
+  }
+
+  static SQLException createGenerationError(long fenceEpoch, long requestEpoch) {
+    return new SQLException(
+        "minimumEpoch=%d is of an older generation than epoch=%d; the server may be an old primary"
+            .formatted(fenceEpoch, requestEpoch),
+        OLDER_GENERATION);
+  }
+
+  static boolean isOlderGeneration(SQLException error) {
+    return getState(error).equals(OLDER_GENERATION);
+  }
+
+  /**
+   * Throws if the wait for a synchronous standby was cancelled. The server then reports success
+   * with a warning, whose text depends on its locale.
+   */
+  static void checkReplicated(@Nullable SQLWarning firstWarning) throws SQLException {
+    for (SQLWarning warning = firstWarning; warning != null; warning = warning.getNextWarning()) {
+      if (warning instanceof PSQLWarning serverWarning
+          && "SyncRepWaitForLSN".equals(serverWarning.getServerErrorMessage().getRoutine())) {
+        throw new SQLException(
+            "no synchronous standby has confirmed the commit, so a failover can undo it",
+            UNREPLICATED_COMMIT);
+      }
+    }
+  }
+
+  /** Returns whether a newer epoch, or the coordinator's next step, can end {@code error}. */
+  static boolean isFenceRefusal(SQLException error) {
+    return List.of(FENCE_RAISED, SUSPENDED, UNCHECKED_SERVER, OLDER_GENERATION)
+        .contains(getState(error));
+  }
+
+  static boolean isLockTimeout(SQLException error) {
+    return getState(error).equals(LOCK_NOT_AVAILABLE);
+  }
+
+  /** Returns whether a statement built from an outdated {@link Catalog} can cause {@code error}. */
+  static boolean suggestsOutdatedCatalog(SQLException error) {
+    return List.of(FENCE_RAISED, OLDER_GENERATION, UNDEFINED_COLUMN, UNDEFINED_TABLE)
+        .contains(getState(error));
+  }
+
+  /** Returns whether the connection ended, in which case its transaction may have committed. */
+  static boolean isConnectionLoss(SQLException error) {
+    String state = getState(error);
+    return state.isEmpty() || state.startsWith("08") || state.startsWith("57P");
+  }
+
+  /** Translates the failure of a transaction. */
+  static PhasegateException translateError(SQLException error) {
+    PhasegateException failure = createRefusal(error);
+    // A suppressed exception is a failed ROLLBACK, so the abort is not confirmed.
+    return isConnectionLoss(error)
+            || getState(error).equals(UNREPLICATED_COMMIT)
+            || error.getSuppressed().length > 0
+        ? failure.withUnknownOutcome()
+        : failure;
+  }
+
+  /** Translates a failure that is known to have had no effect. */
+  static PhasegateException createRefusal(SQLException error) {
+    return new PhasegateException(
+        Failure.newBuilder()
+            .setCode(getCode(error))
+            .setMessage("PostgreSQL: " + getMessage(error) + " (sqlState=" + getState(error) + ")")
+            .build(),
+        error);
+  }
+
+  private static ErrorCode getCode(SQLException error) {
+    if (isConnectionLoss(error)) {
+      return ErrorCode.UNAVAILABLE;
+    }
+    String state = getState(error);
+    return switch (state) {
+      case LOCK_NOT_AVAILABLE -> ErrorCode.TIMEOUT;
+      case FENCE_RAISED,
+          CONDITION_FAILED,
+          UNREPLICATED_COMMIT,
+          WRONG_SERVER,
+          UNCHECKED_SERVER,
+          OLDER_GENERATION ->
+          ErrorCode.UNAVAILABLE;
+      // The caller must release its epoch, because the next generation waits for that.
+      case SUSPENDED -> ErrorCode.STALE_EPOCH;
+      case OTHER_CLUSTER -> ErrorCode.CLUSTER_MISMATCH;
+      case INSUFFICIENT_PRIVILEGE -> ErrorCode.PERMISSION_DENIED;
+      default -> getCodeOfClass(state.substring(0, 2));
+    };
+  }
+
+  private static ErrorCode getCodeOfClass(String errorClass) {
+    return switch (errorClass) {
+      // Data exception, integrity constraint violation
+      case "22", "23" -> ErrorCode.INVALID_ARGUMENT;
+      // Invalid authorization
+      case "28" -> ErrorCode.PERMISSION_DENIED;
+      // Deadlock, insufficient resources, cancellation
+      case "40", "53", "57" -> ErrorCode.UNAVAILABLE;
+      // Program limit exceeded
+      case "54" -> ErrorCode.LIMIT_EXCEEDED;
+      // System error, internal error
+      case "58", "XX" -> ErrorCode.INTERNAL;
+      default -> ErrorCode.FAILED_PRECONDITION;
+    };
+  }
+
+  private static String getState(SQLException error) {
+    return requireNonNullElse(error.getSQLState(), "");
+  }
+
+  /** Omits the server's detail, which can contain a whole row. */
+  static String getMessage(SQLException error) {
+    ServerErrorMessage serverMessage =
+        error instanceof PSQLException driverError ? driverError.getServerErrorMessage() : null;
+    return String.valueOf(serverMessage == null ? error.getMessage() : serverMessage.getMessage());
+  }
+}

@@ -1,0 +1,92 @@
+package io.phasegate.internal.postgres;
+
+import io.phasegate.core.store.SqlSession.Property;
+import io.phasegate.core.store.SqlSession.TaggedSql;
+import io.phasegate.internal.postgres.SqlLexer.Token;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** Puts the version comment into an application's SQL, and classifies its statements. */
+final class StatementTagger {
+  private static final String INVALID_TRANSACTION_TERMINATION = "2D000";
+
+  /** An asterisk before one of these is not a multiplication. */
+  private static final Set<String> COLUMN_LIST_ENDS = Set.of("", ",", "FROM", ")");
+
+  private StatementTagger() {}
+
+  /**
+   * The driver sends each statement of a string by itself, so each gets {@code comment}, before any
+   * comment of its own.
+   */
+  static TaggedSql tagStatements(String sql, String comment, boolean standardConformingStrings)
+      throws SQLException {
+    StringBuilder text = new StringBuilder();
+    Set<Property> properties = EnumSet.noneOf(Property.class);
+    int copiedLength = 0;
+    for (SqlLexer.LexedStatement statement :
+        SqlLexer.splitStatements(sql, standardConformingStrings)) {
+      addProperties(statement.tokens(), properties);
+      if (!text.isEmpty() && properties.contains(Property.MAY_WRITE)) {
+        // With preferQueryMode=simple, each statement is its own transaction.
+        properties.add(Property.MAY_COMMIT_PARTLY);
+      }
+      int offset = findCommentOffset(statement);
+      text.append(sql, copiedLength, offset).append(comment);
+      copiedLength = offset;
+    }
+    return new TaggedSql(text.append(sql, copiedLength, sql.length()).toString(), properties);
+  }
+
+  /** The driver replaces all of <code>{? = call f()}</code> that precedes the function's name. */
+  private static int findCommentOffset(SqlLexer.LexedStatement statement) {
+    List<Token> tokens = statement.tokens();
+    if (getText(tokens, 0).equals("{")) {
+      for (int index = 1; index < tokens.size(); index++) {
+        if (getText(tokens, index - 1).equals("CALL")) {
+          return tokens.get(index).offset();
+        }
+      }
+    }
+    return statement.offset();
+  }
+
+  private static void addProperties(List<Token> tokens, Set<Property> properties)
+      throws SQLException {
+    String command = getText(tokens, 0);
+    switch (command) {
+      case "SELECT", "SHOW", "SET", "TABLE" -> {}
+      case "BEGIN", "START", "COMMIT", "END" -> throw createRefusal(command);
+      case "ROLLBACK", "ABORT" -> properties.add(Property.ROLLS_BACK);
+      case "CALL", "DO", "{" ->
+          Collections.addAll(properties, Property.MAY_COMMIT_PARTLY, Property.MAY_WRITE);
+      default -> properties.add(Property.MAY_WRITE);
+    }
+    if (command.equals("PREPARE") && getText(tokens, 1).equals("TRANSACTION")) {
+      throw createRefusal("PREPARE TRANSACTION");
+    }
+    for (int index = 0; index < tokens.size(); index++) {
+      if (getText(tokens, index).equals("TABLE")
+          || (getText(tokens, index).equals("*")
+              && !getText(tokens, index - 1).equals("(")
+              && COLUMN_LIST_ENDS.contains(getText(tokens, index + 1)))) {
+        properties.add(Property.SELECTS_ALL_COLUMNS);
+      }
+    }
+  }
+
+  private static String getText(List<Token> tokens, int index) {
+    return index >= 0 && index < tokens.size() ? tokens.get(index).text() : "";
+  }
+
+  private static SQLException createRefusal(String command) {
+    return new SQLException(
+        "statement="
+            + command
+            + " would bypass the fence; use Connection.setAutoCommit and Connection.commit",
+        INVALID_TRANSACTION_TERMINATION);
+  }
+}

@@ -1,5 +1,0 @@
-/** The table and the queue on PostgreSQL. docs/postgresql.md describes their use. */
-@NullMarked
-package io.phasegate.postgres;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,259 @@
+package io.phasegate.internal.postgres;
+
+import static io.phasegate.store.conformance.StoreFixtures.createState;
+import static io.phasegate.store.conformance.TableFixtures.createCommit;
+import static io.phasegate.store.conformance.TableFixtures.createGet;
+import static io.phasegate.store.conformance.TableFixtures.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.phasegate.core.store.FencedStore;
+import io.phasegate.harness.servers.PostgresServer;
+import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.CountVersionsRequest;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RecoveryState;
+import io.phasegate.protocol.ResumeShardRequest;
+import io.phasegate.protocol.StoreKind;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Databases that are restarted, promoted, empty or another cluster's. */
+class DatabaseRecoveryTest extends TableFixture {
+  private static final long NEXT_EPOCH = Generations.getFirstEpoch(1);
+
+  @Test
+  void servesAfterRestartOnlyOnceHeartbeatIsFound() throws Exception {
+    raiseFence(1, 1, 1);
+    pollStore(getStore());
+
+    POSTGRES.database.server.restart();
+
+    assertThatThrownBy(() -> executeSql("SET phasegate.epoch = 1; DELETE FROM phasegate.rows_cart"))
+        .hasMessageContaining("waits for the coordinator to check");
+    pollStore(getStore());
+    assertThat(executeSql("SELECT run_id = phasegate.get_run_id() FROM phasegate.heartbeats"))
+        .contains("t");
+  }
+
+  @Test
+  void suspendsBackupThatHasLastHeartbeatButLacksLaterFence() throws Exception {
+    raiseFence(1, 1, 1);
+    pollStore(getStore());
+    Path backup = POSTGRES.database.server.createBackup(directory);
+    raiseFence(2, 1, 1);
+
+    POSTGRES.database.server.restoreBackup(backup);
+    raiseFence(3, 1, 1);
+
+    // A poll of this store could also suspend it for the time without one.
+    assertThat(executeSql("SELECT suspension FROM phasegate.heartbeats WHERE store = 'TABLE'"))
+        .containsExactly("DATA_LOSS");
+    assertThat(pollStore(getStore()).getSuspended()).isTrue();
+  }
+
+  @Test
+  void repeatsNoRevisionAfterRestoreOfBackupThatHasLastHeartbeat() throws Exception {
+    raiseFence(1, 1, 1);
+    pollStore(getStore());
+    Path backup = POSTGRES.database.server.createBackup(directory);
+    long lostRevision = commitRow(1);
+
+    POSTGRES.database.server.restoreBackup(backup);
+    RecoveryState state = pollStore(getStore());
+
+    assertThat(state.getSuspended()).isTrue();
+    resumeStore(getStore(), state);
+    assertThat(commitRow(NEXT_EPOCH))
+        .isGreaterThan(Math.max(lostRevision, Generations.getSequenceFloor(NEXT_EPOCH)));
+  }
+
+  @Test
+  void expectsNoIntactFailoverWhileOneStandbyIsAsynchronous() throws Exception {
+    raiseFence(1, 1, 1);
+    PostgresServer first =
+        POSTGRES.database.server.startStandby(directory, List.of("cluster_name=near"));
+    PostgresServer second = POSTGRES.database.server.startStandby(directory, List.of());
+    try (first;
+        second) {
+      executeSql("ALTER SYSTEM SET synchronous_standby_names = 'near'");
+      executeSql("SELECT pg_reload_conf()");
+      TestDatabase.waitUntil(
+          () -> executeSql("SELECT sync_state FROM pg_stat_replication").contains("sync"));
+      assertThat(pollSynchronous()).isFalse();
+
+      second.close();
+      TestDatabase.waitUntil(this::pollSynchronous);
+    } finally {
+      executeSql("ALTER SYSTEM RESET synchronous_standby_names");
+      executeSql("SELECT pg_reload_conf()");
+    }
+  }
+
+  @Test
+  void shutsOutOldPrimaryAfterPromotion() throws Exception {
+    raiseFence(1, 1, 1);
+    pollStore(getStore());
+    try (PostgresServer standby = POSTGRES.database.server.startStandby(directory, List.of());
+        Connection connection = DriverManager.getConnection(standby.getUri());
+        PostgresTable promoted = openTable(standby.getUri())) {
+      TestDatabase.executeSql(connection, "SELECT pg_promote()");
+
+      RecoveryState state = pollStore(promoted);
+      assertThat(state.getSuspended()).isTrue();
+      assertFailure(
+          promoted.commit(createCommit(promoted, 1, createPut("a", OLD_RECORD)).build()),
+          ErrorCode.STALE_EPOCH);
+      resumeStore(promoted, state);
+      long revision =
+          awaitResult(
+                  promoted.commit(
+                      createCommit(promoted, NEXT_EPOCH, createPut("a", OLD_RECORD)).build()))
+              .getRevision();
+
+      assertThat(revision).isGreaterThan(Generations.getSequenceFloor(NEXT_EPOCH));
+      assertThatThrownBy(() -> getRow(NEXT_EPOCH, "a")).hasMessageContaining("an old primary");
+      assertThatThrownBy(() -> awaitResult(getStore().getRow(createGet(0, "a").build())))
+          .hasMessageContaining("STALE_EPOCH");
+      getStore().raiseFence(createFenceRequest(createState(NEXT_EPOCH, 1, 1), NEXT_EPOCH));
+      assertThatThrownBy(() -> awaitResult(getStore().getRecoveryState(0)))
+          .hasMessageContaining("an old primary");
+    }
+  }
+
+  @Test
+  void newLeaderRefusesOldPrimaryWhileGenerationIsIncomplete() throws Exception {
+    raiseFence(1, 1, 1);
+    pollStore(getStore());
+    String oldPrimaryUrl = POSTGRES.database.server.getUri();
+    try (PostgresServer standby = POSTGRES.database.server.startStandby(directory, List.of());
+        Connection connection = DriverManager.getConnection(standby.getUri());
+        PostgresTable promoted = openTable(standby.getUri());
+        PostgresTable newLeader = openTable(oldPrimaryUrl)) {
+      TestDatabase.executeSql(connection, "SELECT pg_promote()");
+      RaiseFenceRequest request =
+          createFenceRequest(
+              createState(NEXT_EPOCH, 1, 1).toBuilder()
+                  .putRecoveryIds("TABLE", pollStore(promoted).getRecoveryId())
+                  .build(),
+              /* completedEpoch= */ 1);
+      awaitResult(promoted.raiseFence(request));
+
+      assertThatThrownBy(() -> awaitResult(newLeader.raiseFence(request)))
+          .hasMessageContaining("an old primary");
+      assertThat(pollStore(getStore()).getFence().getEpoch()).isOne();
+
+      executeSql("SELECT phasegate.accept_data_loss()");
+      awaitResult(newLeader.raiseFence(request));
+      assertThat(pollStore(newLeader).getSuspended()).isTrue();
+    }
+  }
+
+  @Test
+  void refusesEmptyDatabaseUntilOperatorAcceptsIt() throws Exception {
+    getStore().raiseFence(createFenceRequest(createState(5, 1, 1), 5));
+    TestDatabase.waitUntil(() -> describeHealth(getStore()).contains("accept_data_loss"));
+    assertThat(executeSql("SELECT format FROM phasegate.formats")).isEmpty();
+
+    executeSql("SELECT phasegate.accept_data_loss()");
+    resumeStore(getStore(), pollStore(getStore()));
+
+    assertThat(getRow(NEXT_EPOCH, "a").hasEnvelope()).isFalse();
+    assertThat(describeHealth(getStore())).isEmpty();
+  }
+
+  @Test
+  void refusesBaselinedTableThatWasCopiedWithoutSchema() throws Exception {
+    executeSql("CREATE TABLE carts (id text PRIMARY KEY, phasegate_version integer)");
+
+    assertThat(describeHealth(getStore())).contains("table=carts was baselined");
+  }
+
+  @Test
+  void changesNothingForCoordinatorOfAnotherCluster() throws Exception {
+    awaitResult(getStore().raiseFence(createFenceRequest(createClusterState(1, 7), 0)));
+    try (PostgresTable other = openTable(POSTGRES.database.server.getUri())) {
+      assertFailure(
+          other.raiseFence(createFenceRequest(createClusterState(9, 8), 0)),
+          ErrorCode.CLUSTER_MISMATCH);
+
+      assertFailure(other.getRecoveryState(0), ErrorCode.CLUSTER_MISMATCH);
+      assertFailure(other.drainAnnouncedSessions(0), ErrorCode.CLUSTER_MISMATCH);
+      assertFailure(
+          other.countVersions(CountVersionsRequest.getDefaultInstance()),
+          ErrorCode.CLUSTER_MISMATCH);
+    }
+  }
+
+  @Test
+  void drainsFenceWhoseEpochExceedsLockKey() throws Exception {
+    long epoch = (1L << 31) - 1;
+    raiseFence(epoch, 1, 1);
+    try (Connection paused =
+        beginTransaction(
+            "READ COMMITTED",
+            "SELECT phasegate.lock_epoch('phasegate.table_fence', %d, %d)"
+                .formatted(epoch, epoch))) {
+      raiseFence(epoch + 2, 1, 1);
+
+      assertThat(paused.isValid(10)).isFalse();
+    }
+    assertThat(getRow(epoch + 2, "a").hasEnvelope()).isFalse();
+  }
+
+  private long commitRow(long epoch) {
+    return awaitResult(
+            getStore().commit(createCommit(getStore(), epoch, createPut("a", OLD_RECORD)).build()))
+        .getRevision();
+  }
+
+  private boolean pollSynchronous() throws Exception {
+    pollStore(getStore());
+    return executeSql("SELECT synchronous FROM phasegate.heartbeats").contains("t");
+  }
+
+  private static RecoveryState pollStore(FencedStore store) throws Exception {
+    // The first attempt after a restart can use a broken connection.
+    TestDatabase.waitUntil(
+        () -> store.getRecoveryState(0).handle((state, error) -> error == null).join());
+    return TestDatabase.awaitResult(store.getRecoveryState(0));
+  }
+
+  private void resumeStore(FencedStore store, RecoveryState state) {
+    awaitResult(
+        store.resumeShard(
+            ResumeShardRequest.newBuilder()
+                .setRecoveryId(state.getRecoveryId())
+                .setFence(createState(NEXT_EPOCH, 1, 1))
+                .build()));
+  }
+
+  private static String describeHealth(FencedStore store) {
+    return store
+        .checkHealth(0)
+        .handle((unused, error) -> error == null ? "" : error.toString())
+        .join();
+  }
+
+  private static PostgresTable openTable(String url) {
+    return (PostgresTable)
+        POSTGRES.database.openStore(
+            StoreKind.TABLE, JsonNodeFactory.instance.objectNode().put("url", url));
+  }
+
+  private static RaiseFenceRequest createFenceRequest(FleetState state, long completedEpoch) {
+    return RaiseFenceRequest.newBuilder().setState(state).setCompletedEpoch(completedEpoch).build();
+  }
+
+  private static FleetState createClusterState(long epoch, long clusterId) {
+    FleetState.Builder state = createState(epoch, 1, 1).toBuilder();
+    state.getClusterBuilder().setId(clusterId);
+    return state.build();
+  }
+}

@@ -1,0 +1,54 @@
+package io.phasegate.internal.postgres;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.phasegate.core.store.FencedStore;
+import io.phasegate.core.store.QueueStore;
+import io.phasegate.harness.servers.PostgresInstallation;
+import io.phasegate.protocol.StoreKind;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** Gives a test class one server, and each test an empty database with an open table and queue. */
+final class PostgresExtension implements BeforeEachCallback, AfterEachCallback, AfterAllCallback {
+  private final Supplier<Path> directory;
+  TestDatabase database;
+  PostgresTable table;
+  QueueStore queue;
+
+  PostgresExtension(Supplier<Path> directory) {
+    this.directory = directory;
+  }
+
+  @Override
+  public void beforeEach(ExtensionContext context) throws Exception {
+    assumeTrue(
+        PostgresInstallation.findInstallation().isPresent() || "true".equals(System.getenv("CI")),
+        PostgresInstallation.INSTALL_HINT);
+    if (database == null) {
+      database = new TestDatabase(directory.get());
+    }
+    database.dropAllTables();
+    table = (PostgresTable) database.openStore(StoreKind.TABLE);
+    queue = (QueueStore) database.openStore(StoreKind.QUEUE);
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) {
+    Stream.of(table, queue).filter(Objects::nonNull).forEach(FencedStore::close);
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) {
+    if (database != null) {
+      database.close();
+      database = null;
+    }
+  }
+}

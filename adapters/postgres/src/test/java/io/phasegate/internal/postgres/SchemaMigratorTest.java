@@ -1,0 +1,139 @@
+package io.phasegate.internal.postgres;
+
+import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
+import static io.phasegate.store.conformance.TableFixtures.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.phasegate.internal.runtime.Futures;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.OpenProducerRequest;
+import io.phasegate.protocol.ProducerId;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Upgrades from the schema of release 0.1.0. */
+class SchemaMigratorTest extends TableFixture {
+  private static final String INITIAL_SCRIPT = SchemaMigrator.CURRENT.scripts().get(0);
+  private static final String VERSION_QUERY = "SELECT version FROM phasegate.schema_version";
+
+  private static void migrateSchema(String... scripts) throws SQLException {
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      new SchemaMigrator(List.of(scripts)).migrateSchema(Pipeline.createUnchecked(connection));
+    }
+  }
+
+  @Test
+  void upgradesOnceForConcurrentFirstCallsAndKeepsData() throws SQLException {
+    migrateSchema(INITIAL_SCRIPT);
+    executeSql("INSERT INTO phasegate.producers DEFAULT VALUES");
+
+    List<CompletableFuture<ProducerId>> producers =
+        Stream.generate(() -> POSTGRES.queue.openProducer(OpenProducerRequest.getDefaultInstance()))
+            .limit(8)
+            .toList();
+
+    assertThat(awaitResult(Futures.collectResults(producers))).doesNotHaveDuplicates();
+    assertThat(executeSql("SELECT count(*) FROM phasegate.producers")).containsExactly("9");
+    assertThat(executeSql(VERSION_QUERY))
+        .containsExactly(Integer.toString(SchemaMigrator.CURRENT.scripts().size()));
+  }
+
+  @Test
+  void recordsManualEditsOfTableThatWasEnforcedBeforeUpgrade() throws SQLException {
+    migrateSchema(INITIAL_SCRIPT);
+    executeSql(
+        """
+        CREATE TABLE public.carts (shop text, id integer, body jsonb, PRIMARY KEY (shop, id),
+          phasegate_version integer DEFAULT 1, phasegate_revision bigint DEFAULT 1,
+          phasegate_residuals bytea, phasegate_residual_versions integer[]);
+        INSERT INTO carts VALUES ('a:b', 7, '1');
+        CREATE TRIGGER phasegate_fence BEFORE UPDATE ON carts EXECUTE FUNCTION phasegate.check_writer();
+        INSERT INTO phasegate.formats VALUES ('cart', '{"mapping": {"format": "cart",
+          "schema": "public", "table": "carts", "keyColumns": ["shop", "id"], "baselineVersion": 1,
+          "payloadColumn": "body", "versions": {}}, "keyTypes": ["TEXT", "BIGINT"],
+          "payloadType": "JSONB", "enforced": true}')
+        """);
+    raiseFence(1, 1, 1);
+    assertThat(getRow(1, "a%3Ab:7").getEnvelope()).isEqualTo(OLD_RECORD);
+
+    executeSql("SET phasegate.epoch = 1; DELETE FROM carts");
+
+    assertThat(executeSql("SELECT key FROM phasegate.changed_rows")).containsExactly("a%3Ab:7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      # type     | stored         | JSON in 0.1.0    | JSON of a column that is mapped now
+      interval   | 1 day 02:00:00 | "1 day 02:00:00" | "P1DT2H"
+      interval[] | {90 minutes}   | ["01:30:00"]     | ["PT1H30M"]
+      bytea      | abc            | "\\\\x616263"    | "YWJj"
+      """)
+  void keepsNotationOfColumnThatWasMappedBeforeUpgrade(
+      String type, String stored, String oldJson, String newJson) throws SQLException {
+    migrateSchema(INITIAL_SCRIPT);
+    executeSql(
+        """
+        CREATE TABLE public.carts (id text PRIMARY KEY, value %1$s,
+          phasegate_version integer DEFAULT 1, phasegate_revision bigint DEFAULT 1,
+          phasegate_residuals bytea, phasegate_residual_versions integer[]);
+        INSERT INTO carts VALUES ('a', '%2$s');
+        CREATE TRIGGER phasegate_fence BEFORE UPDATE ON carts EXECUTE FUNCTION phasegate.check_writer();
+        INSERT INTO phasegate.formats VALUES ('cart', '{"mapping": {"format": "cart",
+          "schema": "public", "table": "carts", "keyColumns": ["id"], "baselineVersion": 1,
+          "versions": {"1": {"v": {"column": "value", "type": "%1$s"}}}}, "keyTypes": ["TEXT"],
+          "payloadType": "JSONB", "enforced": true}')
+        """
+            .formatted(type, stored));
+    raiseFence(1, 1, 1);
+    baselineAndEnforceTable("cart", "carts", Map.of("v", new TableMapping.Column("value", type)));
+    Envelope expected = createEnvelope(1, "{\"v\":" + oldJson + "}");
+
+    awaitResult(sendWrite(1, createPut("b", expected)));
+    assertFailure(
+        sendWrite(1, createPut("c", createEnvelope(1, "{\"v\":" + newJson + "}"))),
+        ErrorCode.INVALID_ARGUMENT);
+
+    assertThat(getRow(1, "a").getEnvelope()).isEqualTo(expected);
+    assertThat(getRow(1, "b").getEnvelope()).isEqualTo(expected);
+    assertThat(executeSql("SELECT count(DISTINCT value) FROM carts")).containsExactly("1");
+  }
+
+  @Test
+  void convertsWatermarksToSettledRanges() throws SQLException {
+    migrateSchema(INITIAL_SCRIPT);
+    executeSql(
+        "INSERT INTO phasegate.watermarks VALUES ('a', 9, '{3,4,8}'), ('b', 2, '{}'), ('c', 0, '{}')");
+
+    raiseFence(1, 1, 1);
+
+    assertThat(
+            executeSql(
+                "SELECT source || int8range(start_sequence, end_sequence) FROM phasegate.settled_ranges ORDER BY 1"))
+        .containsExactly("a[0,3)", "a[5,8)", "b[0,2)");
+  }
+
+  @Test
+  void changesNothingIfOneScriptFails() throws SQLException {
+    migrateSchema(INITIAL_SCRIPT);
+    String creation = "CREATE TABLE phasegate.added ()";
+
+    assertThatThrownBy(() -> migrateSchema(INITIAL_SCRIPT, creation, "SELECT 1 / 0"))
+        .hasMessageContaining("division by zero");
+    assertThat(executeSql(VERSION_QUERY)).containsExactly("1");
+
+    migrateSchema(INITIAL_SCRIPT, creation);
+    assertThat(executeSql(VERSION_QUERY)).containsExactly("2");
+  }
+}

@@ -1,0 +1,210 @@
+package io.phasegate.internal.redis;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.internal.config.ClusterIdentities;
+import io.phasegate.internal.runtime.Futures;
+import io.phasegate.internal.spi.EntryBatches;
+import io.phasegate.protocol.CopiedEntry;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.RequestHeader;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Copies the cache-only entries of its peers to a started server. Every peer must report a key,
+ * because any one of them may have acknowledged its last write together with the server's earlier
+ * incarnation. Thread-safe.
+ */
+final class EntryCopier {
+  private static final Duration PASS_INTERVAL = Duration.ofSeconds(2);
+
+  private final Environment environment;
+  private final FencedReplica target;
+  private final List<FencedReplica> peers;
+
+  private boolean running;
+  private long incarnation;
+  private int peerIndex;
+  private long cursor;
+  private boolean hasUnconvertedEntry;
+  private String delayReason = "";
+
+  EntryCopier(Environment environment, FencedReplica target, List<FencedReplica> replicas) {
+    this.environment = environment;
+    this.target = target;
+    this.peers = replicas.stream().filter(replica -> !replica.equals(target)).toList();
+  }
+
+  synchronized String describeProgress() {
+    return "cache server=%s is copying the entries of its peers%s"
+        .formatted(target.getAddress(), delayReason);
+  }
+
+  /** Continues at the page that failed, if the target with {@code state} needs entries. */
+  synchronized void resumeCopying(ReplicaState state) {
+    if (running || !state.copying()) {
+      return;
+    }
+    if (incarnation != state.incarnation()) {
+      incarnation = state.incarnation();
+      delayReason = "";
+      startPass();
+    }
+    running = true;
+    copyNextPage(state);
+  }
+
+  private void startPass() {
+    peerIndex = 0;
+    cursor = 0;
+    hasUnconvertedEntry = false;
+  }
+
+  private void copyNextPage(ReplicaState state) {
+    if (peerIndex < peers.size()) {
+      callPeer(
+              peers.get(peerIndex),
+              state,
+              new FunctionCall("list_copy_keys")
+                  .addText(FunctionCall.ENTRY_KEY_PREFIX + "*")
+                  .addNumber(cursor)
+                  .addNumber(EntryScans.PAGE_SIZE))
+          .thenApply(reply -> EntryScans.parsePage(FunctionCall.ENTRY_KEY_PREFIX, reply))
+          .thenCompose(page -> copyEntries(state, page).thenApply(unused -> page.nextCursor()))
+          .whenComplete(
+              (nextCursor, error) -> {
+                if (error == null) {
+                  advanceCursor(state, nextCursor);
+                } else {
+                  stopCopying(", which failed: " + PhasegateException.from(error).getMessage());
+                }
+              });
+    } else if (hasUnconvertedEntry) {
+      String reason = ", and waits for the backfill to convert some of them";
+      delayReason = reason;
+      startPass();
+      environment.schedule(PASS_INTERVAL, () -> stopCopying(reason));
+    } else {
+      target
+          .runOperation(new FunctionCall("finish_copy").addIdentifier(incarnation), fence -> {})
+          .whenComplete((reply, error) -> stopCopying(""));
+    }
+  }
+
+  private synchronized void advanceCursor(ReplicaState state, long nextCursor) {
+    cursor = nextCursor;
+    peerIndex += nextCursor == 0 ? 1 : 0;
+    copyNextPage(state);
+  }
+
+  private synchronized void stopCopying(String reason) {
+    running = false;
+    delayReason = reason;
+  }
+
+  private synchronized void recordUnconvertedEntry() {
+    hasUnconvertedEntry = true;
+  }
+
+  private CompletableFuture<?> copyEntries(ReplicaState state, EntryScans.Page page) {
+    return Futures.collectResults(
+        page.entries().stream()
+            .filter(entry -> !entry.tableBacked())
+            .map(entry -> entry.locator().toStringUtf8().split(":", 2))
+            .map(formatAndKey -> copyEntry(state, formatAndKey[0], formatAndKey[1]))
+            .toList());
+  }
+
+  /** Completes with whether it sent an entry to the target. */
+  private CompletableFuture<Boolean> copyEntry(ReplicaState state, String format, String key) {
+    return target
+        .runOperation(new FunctionCall("needs_copy").addKey(format, key), fence -> {})
+        .thenCompose(
+            reply -> {
+              if (!reply.readFlag()) {
+                return CompletableFuture.completedFuture(false);
+              }
+              long requestNanos = environment.getMonotonicNanos();
+              return Futures.collectResults(
+                      peers.stream().map(peer -> fetchEntry(peer, state, format, key)).toList())
+                  .thenCompose(replies -> storeEntry(state, format, key, replies, requestNanos));
+            });
+  }
+
+  private CompletableFuture<Boolean> storeEntry(
+      ReplicaState state, String format, String key, List<CopiedEntry> replies, long requestNanos) {
+    FleetState fence = target.getKnownFence();
+    FormatState formatState = fence.getFormatsOrDefault(format, FormatState.getDefaultInstance());
+    Optional<CopiedEntry> current = CopyRules.findCurrentEntry(replies, formatState);
+    if (current.isEmpty()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    CopiedEntry entry = current.get();
+    // Like any write, a copy has the write version. Otherwise it could follow a count of zero.
+    if (entry.hasEnvelope() && entry.getEnvelope().getVersion() != formatState.getWriteVersion()) {
+      recordUnconvertedEntry();
+      return CompletableFuture.completedFuture(false);
+    }
+    // A TTL counts from before the request, so that a delayed response does not extend it.
+    long elapsedNanos = environment.getMonotonicNanos() - requestNanos;
+    long ttlMillis =
+        entry.getRemainingNanos() == 0
+            ? 0
+            : Math.max(1, TimeUnit.NANOSECONDS.toMillis(entry.getRemainingNanos() - elapsedNanos));
+    FunctionCall call =
+        new FunctionCall("store_copy")
+            .addAddress(format, key)
+            .addIdentifier(state.incarnation())
+            .addIdentifier(entry.getRevision())
+            .addOrder(entry.getOrder())
+            .addNumber(Integer.toUnsignedLong(entry.getWriterVersion()))
+            .addBytes(entry.getMergedWrites())
+            .addNumber(ttlMillis);
+    RequestHeader header =
+        RequestHeader.newBuilder()
+            .setEpoch(fence.getEpoch())
+            .setClusterId(state.fence().getCluster().getId())
+            .build();
+    return (entry.hasEnvelope()
+            ? target.storeEnvelope(call, header, format, entry.getEnvelope())
+            : target.runOperation(call.addEnvelope(Envelope.getDefaultInstance()), unused -> {}))
+        .thenApply(reply -> true);
+  }
+
+  private static CompletableFuture<CopiedEntry> fetchEntry(
+      FencedReplica peer, ReplicaState state, String format, String key) {
+    return callPeer(peer, state, new FunctionCall("fetch_entry").addAddress(format, key))
+        .thenApply(
+            reply -> {
+              CopiedEntry.Builder entry = CopiedEntry.newBuilder().setOrder(reply.readOrder());
+              if (reply.hasRemaining()) {
+                entry
+                    .setRevision(reply.readIdentifier())
+                    .setWriterVersion((int) reply.readNumber())
+                    .setRemainingNanos(TimeUnit.MILLISECONDS.toNanos(reply.readNumber()));
+                Envelope envelope = reply.readMessage(Envelope.parser());
+                if (envelope.getVersion() != EntryBatches.TOMBSTONE_VERSION) {
+                  entry.setEnvelope(envelope);
+                }
+                entry.setMergedWrites(reply.readBytes());
+              }
+              return entry.build();
+            });
+  }
+
+  private static CompletableFuture<FunctionReply> callPeer(
+      FencedReplica peer, ReplicaState state, FunctionCall call) {
+    return peer.runOperation(
+        call.addIdentifier(state.startNumber()),
+        fence -> {
+          ClusterIdentities.checkStore(fence, state.fence().getCluster().getId());
+          peer.checkGeneration(fence, state.fence().getCacheReplicaMap().getGeneration());
+        });
+  }
+}

@@ -1,0 +1,238 @@
+package io.phasegate.internal.redis;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.store.FenceRules;
+import io.phasegate.internal.runtime.Futures;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.ScanRequest;
+import io.phasegate.protocol.ScanResponse;
+import io.phasegate.protocol.ScannedRecord;
+import io.phasegate.protocol.VersionCounts;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Counts and finds entries with SCAN, because eviction and expiry would invalidate any counter. */
+final class EntryScans {
+  /** Keys per SCAN page. The server serves no other client during a page. */
+  static final int PAGE_SIZE = 128;
+
+  /** Bounds the time of a scan that finds few entries. */
+  private static final int MAX_PAGE_COUNT = 64;
+
+  /** Foreground commands wait behind the conversions of one response. */
+  private static final int MAX_RECORD_COUNT = 128;
+
+  private EntryScans() {}
+
+  record ListedEntry(
+      ByteString locator, int version, List<Integer> residualVersions, boolean tableBacked) {}
+
+  record Page(long nextCursor, List<ListedEntry> entries) {}
+
+  static CompletableFuture<VersionCounts> countVersions(FencedReplica replica, String format) {
+    CompletableFuture<VersionCounts> result = new CompletableFuture<>();
+    return replica
+        .readFence()
+        .thenCompose(
+            fence -> {
+              countPages(
+                  replica,
+                  format,
+                  0,
+                  VersionCounts.newBuilder().setFenceEpoch(fence.getEpoch()),
+                  result);
+              return result;
+            });
+  }
+
+  private static void countPages(
+      FencedReplica replica,
+      String format,
+      long cursor,
+      VersionCounts.Builder counts,
+      CompletableFuture<VersionCounts> result) {
+    replica
+        .runOperation(createPageCall("count_entries", format, cursor), fence -> {})
+        .thenApply(reply -> addCounts(reply, counts))
+        .whenComplete(
+            (nextCursor, error) -> {
+              if (error != null) {
+                result.completeExceptionally(error);
+                return;
+              }
+              if (nextCursor == 0) {
+                result.complete(counts.build());
+              } else {
+                countPages(replica, format, nextCursor, counts, result);
+              }
+            });
+  }
+
+  /** Adds the reply of count_entries to {@code counts}, and returns the next cursor. */
+  private static long addCounts(FunctionReply reply, VersionCounts.Builder counts) {
+    long nextCursor = reply.readNumber();
+    while (reply.hasRemaining()) {
+      FunctionReply fields = reply.readArray();
+      long entryCount = fields.readNumber();
+      int version = (int) fields.readNumber();
+      fields
+          .readText()
+          .lines()
+          .map(Integer::valueOf)
+          .forEach(
+              residualVersion ->
+                  counts.putResidualCounts(
+                      residualVersion,
+                      counts.getResidualCountsOrDefault(residualVersion, 0) + entryCount));
+      if (fields.readFlag()) {
+        counts.putRecomputableCounts(
+            version, counts.getRecomputableCountsOrDefault(version, 0) + entryCount);
+      } else {
+        counts.putRecordCounts(version, counts.getRecordCountsOrDefault(version, 0) + entryCount);
+      }
+    }
+    return nextCursor;
+  }
+
+  /**
+   * Scans from a range start, which is a SCAN cursor followed by the first key to return from its
+   * page. The cursor's bits are reversed, because that is the order in which SCAN advances.
+   */
+  static CompletableFuture<ScanResponse> scanRecords(FencedReplica replica, ScanRequest request) {
+    ByteString start =
+        request.getRange().getStart().isEmpty() ? encodeCursor(0) : request.getRange().getStart();
+    return scanPages(replica, request, ScanResponse.newBuilder().setNextStart(start), 0, 1);
+  }
+
+  private static CompletableFuture<ScanResponse> scanPages(
+      FencedReplica replica,
+      ScanRequest request,
+      ScanResponse.Builder response,
+      int earlierBytes,
+      int pageCount) {
+    long cursor = Long.reverse(response.getNextStart().asReadOnlyByteBuffer().getLong());
+    ByteString firstLocator = response.getNextStart().substring(Long.BYTES);
+    return listEntries(
+            replica,
+            request.getFormat(),
+            cursor,
+            fence -> FenceRules.checkEpoch(fence, request.getHeader()))
+        .thenCompose(
+            page ->
+                readSelectedRecords(replica, request, page, firstLocator)
+                    .thenCompose(
+                        records -> {
+                          int responseBytes = earlierBytes;
+                          for (ScannedRecord scanned : records) {
+                            if (responseBytes >= Math.max(1, request.getMaxBytes())) {
+                              return CompletableFuture.completedFuture(
+                                  response
+                                      .setNextStart(
+                                          encodeCursor(cursor).concat(scanned.getLocator()))
+                                      .build());
+                            }
+                            response.addRecords(scanned);
+                            responseBytes += scanned.getSerializedSize();
+                          }
+                          response.setNextStart(
+                              page.nextCursor() == 0
+                                  ? ByteString.EMPTY
+                                  : encodeCursor(page.nextCursor()));
+                          return page.nextCursor() == 0
+                                  || pageCount == MAX_PAGE_COUNT
+                                  || response.getRecordsCount() >= MAX_RECORD_COUNT
+                              ? CompletableFuture.completedFuture(response.build())
+                              : scanPages(replica, request, response, responseBytes, pageCount + 1);
+                        }));
+  }
+
+  private static CompletableFuture<List<ScannedRecord>> readSelectedRecords(
+      FencedReplica replica, ScanRequest request, Page page, ByteString firstLocator) {
+    Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
+    List<CompletableFuture<Optional<ScannedRecord>>> reads =
+        page.entries().stream()
+            .filter(entry -> isSelected(request, entry))
+            .map(ListedEntry::locator)
+            .filter(locator -> order.compare(locator, firstLocator) >= 0)
+            .distinct()
+            .sorted(order)
+            .map(locator -> readRecord(replica, request.getFormat(), locator))
+            .toList();
+    return Futures.collectResults(reads)
+        .thenApply(
+            records ->
+                records.stream()
+                    .flatMap(Optional::stream)
+                    .filter(
+                        scanned ->
+                            request
+                                .getReadableVersionsList()
+                                .contains(scanned.getEnvelope().getVersion()))
+                    .toList());
+  }
+
+  private static ByteString encodeCursor(long cursor) {
+    return ByteString.copyFrom(
+        ByteBuffer.allocate(Long.BYTES).putLong(Long.reverse(cursor)).array());
+  }
+
+  private static boolean isSelected(ScanRequest request, ListedEntry entry) {
+    return entry.version() != request.getTargetVersion()
+        || entry.residualVersions().stream()
+            .anyMatch(version -> version < request.getMinResidualVersion());
+  }
+
+  static CompletableFuture<Optional<ScannedRecord>> readRecord(
+      FencedReplica replica, String format, ByteString locator) {
+    return replica
+        .runOperation(
+            new FunctionCall("inspect_entry").addKey(format, locator.toStringUtf8()), fence -> {})
+        .thenApply(
+            reply ->
+                !reply.hasRemaining()
+                    ? Optional.empty()
+                    : Optional.of(
+                        ScannedRecord.newBuilder()
+                            .setLocator(locator)
+                            .setRevision(reply.readIdentifier())
+                            .setEnvelope(reply.readMessage(Envelope.parser()))
+                            .build()));
+  }
+
+  private static CompletableFuture<Page> listEntries(
+      FencedReplica replica, String format, long cursor, Consumer<FleetState> fenceCheck) {
+    return replica
+        .runOperation(createPageCall("list_entries", format, cursor), fenceCheck)
+        .thenApply(reply -> parsePage(FunctionCall.getKeyPrefix(format), reply));
+  }
+
+  private static FunctionCall createPageCall(String functionName, String format, long cursor) {
+    // A format name has no glob character.
+    return new FunctionCall(functionName)
+        .addText(FunctionCall.getKeyPrefix(format) + "*")
+        .addNumber(cursor)
+        .addNumber(PAGE_SIZE);
+  }
+
+  /** Parses the reply of list_entries. The locators lack {@code prefix}. */
+  static Page parsePage(String prefix, FunctionReply reply) {
+    Page page = new Page(reply.readNumber(), new ArrayList<>());
+    while (reply.hasRemaining()) {
+      FunctionReply fields = reply.readArray();
+      page.entries()
+          .add(
+              new ListedEntry(
+                  ByteString.copyFromUtf8(fields.readText().substring(prefix.length())),
+                  (int) fields.readNumber(),
+                  fields.readText().lines().map(Integer::valueOf).toList(),
+                  fields.readFlag()));
+    }
+    return page;
+  }
+}

@@ -1,5 +1,0 @@
-/** The cache on independent Redis or Valkey servers. */
-@NullMarked
-package io.phasegate.redis;
-
-import org.jspecify.annotations.NullMarked;

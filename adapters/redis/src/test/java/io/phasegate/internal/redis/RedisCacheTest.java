@@ -1,0 +1,652 @@
+package io.phasegate.internal.redis;
+
+import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
+import static io.phasegate.store.conformance.StoreFixtures.createState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lettuce.core.RedisClient;
+import io.lettuce.core.RedisURI;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.store.CacheStore;
+import io.phasegate.core.store.ReplicaStart;
+import io.phasegate.harness.servers.RedisServer;
+import io.phasegate.internal.spi.EntryBatches;
+import io.phasegate.internal.spi.WriteOrders;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.EntryReply;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.protocol.WriteOrder;
+import io.phasegate.rpc.SystemEnvironment;
+import io.phasegate.store.conformance.CacheConformance;
+import io.phasegate.store.conformance.StoreFixtures;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RedisCacheTest extends CacheConformance {
+  @TempDir Path directory;
+  private final SystemEnvironment environment = new SystemEnvironment();
+  private final List<AutoCloseable> resources = new ArrayList<>(List.of(environment));
+  private RedisServer server;
+  private RedisServer peer;
+  private CacheStore store;
+  private long startNumber;
+
+  @BeforeEach
+  void startCache() throws Exception {
+    assumeTrue(
+        RedisServer.findExecutable().isPresent() || "true".equals(System.getenv("CI")),
+        RedisServer.INSTALL_HINT);
+    server = startServer();
+    peer = startServer();
+    store = openCache(server.getUri(), peer.getUri(), startServer().getUri());
+    IntStream.range(0, 3).forEach(shard -> restoreFence(shard, FleetState.getDefaultInstance()));
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    Collections.reverse(resources);
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+  }
+
+  @Override
+  protected CacheStore getStore() {
+    return store;
+  }
+
+  @Override
+  protected <T> T awaitResult(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw PhasegateException.from(e);
+    }
+  }
+
+  @Override
+  protected void restartReplica() {
+    restartFromSnapshot();
+    restoreFence(0, createState(2, 1, 1));
+  }
+
+  @Override
+  protected void advanceTime(Duration duration) {
+    CompletableFuture.runAsync(
+            () -> {}, CompletableFuture.delayedExecutor(duration.toMillis(), TimeUnit.MILLISECONDS))
+        .join();
+  }
+
+  @Test
+  void ignoresEntriesAndFenceOfOldSnapshot() throws Exception {
+    raiseFence(1, 1, 1);
+    awaitResult(writeRecord(1, "key", createEnvelope(1, "1")));
+    assertThat(server.sendCommand("SAVE")).isEqualTo("+OK");
+    awaitResult(sendCommand(createCommand(EntryCommand.Kind.INVALIDATE)));
+    raiseFence(2, 1, 1);
+    server.restart();
+    advanceTime(Duration.ofMillis(200));
+    assertFailure(
+        store.raiseFence(RaiseFenceRequest.newBuilder().setState(createState(1, 1, 1)).build()),
+        ErrorCode.UNAVAILABLE);
+    assertFailure(sendRead(1, 1), ErrorCode.UNAVAILABLE);
+    restoreFence(0, createState(2, 1, 1));
+    assertFailure(sendRead(1, 1), ErrorCode.STALE_EPOCH);
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isZero();
+  }
+
+  @Test
+  void doesNotRestoreFenceThatWasReadBeforeAnotherRestart() throws Exception {
+    server.sendCommand("FLUSHALL");
+    CompletableFuture<Boolean> readStarted = new CompletableFuture<>();
+    CompletableFuture<ReplicaStart> delayedFence = new CompletableFuture<>();
+    CompletableFuture<Empty> restoration =
+        store.restoreFence(
+            0,
+            () -> {
+              readStarted.complete(true);
+              return delayedFence;
+            });
+    readStarted.join();
+    server.restart();
+    advanceTime(Duration.ofMillis(200));
+    delayedFence.complete(new ReplicaStart(createState(1, 1, 1), ++startNumber));
+    assertFailure(restoration, ErrorCode.UNAVAILABLE);
+    assertFailure(sendRead(1, 1), ErrorCode.UNAVAILABLE);
+  }
+
+  /** The session has the run ID that a connection through a reconnecting proxy would keep. */
+  @Test
+  void refusesCallOfSessionThatOutlivedServerProcess() throws Exception {
+    raiseFence(1, 1, 1);
+    RedisURI uri = RedisURI.create(server.getUri());
+    try (RedisClient client = RedisClient.create()) {
+      String oldRunId =
+          new ServerConnection(client, uri, environment, new ServerRegistry()).getRunId().join();
+      restartFromSnapshot();
+      ServerConnection connection =
+          new ServerConnection(client, uri, environment, new ServerRegistry());
+      FunctionCall call = new FunctionCall("inspect_entry").addKey(StoreFixtures.FORMAT, "key");
+      FleetState fence = createState(1, 1, 1);
+      assertThat(awaitResult(connection.callFunction(call, fence)).readText())
+          .isEqualTo("UNFENCED");
+
+      assertFailure(
+          connection.callFunction(
+              connection
+                  .getSession()
+                  .thenApply(
+                      session -> new ServerConnection.Session(session.connection(), oldRunId)),
+              call,
+              fence),
+          ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void missesAfterControlHashIsEvicted() throws Exception {
+    raiseFence(1, 1, 1);
+    awaitResult(writeRecord(1, "key", createEnvelope(1, "1")));
+    assertThat(server.sendCommand("DEL phasegate:v1:control")).isEqualTo(":1");
+    assertFailure(sendRead(1, 1), ErrorCode.UNAVAILABLE);
+    restoreFence(0, createState(1, 1, 1));
+    assertThat(awaitResult(sendRead(1, 1)).getRevision()).isZero();
+  }
+
+  @Test
+  void readsAndReplacesEntryOfFirstRelease() throws Exception {
+    raiseFence(1, 1, 1);
+    Envelope envelope = createEnvelope(1, "1");
+    awaitResult(writeRecord(1, "key", envelope));
+    String entry = FunctionCall.getKeyPrefix(StoreFixtures.FORMAT) + "key";
+    String entryFields =
+        "incarnation 0000000000000001 revision 0000000000000005 order 7 write_counter 7";
+    assertThat(server.sendCommand("HSET " + entry + " " + entryFields)).isEqualTo(":2");
+    assertThat(server.sendCommand("HDEL " + entry + " write_order")).isEqualTo(":1");
+    server.sendCommand("HSET phasegate:v1:control incarnation 0000000000000001");
+    assertThat(server.sendCommand("HDEL phasegate:v1:control start_number highest_start_number"))
+        .isEqualTo(":2");
+
+    assertThat(awaitResult(sendRead(1, 1)).getEnvelope()).isEqualTo(envelope.toByteString());
+    awaitResult(writeRecord(1, "key", envelope));
+    assertThat(awaitResult(sendRead(1, 1)).getRevision()).isEqualTo(1);
+  }
+
+  @Test
+  void raisesOrderOfUnwrittenKeyInWrittenSlotOnlyAfterFilterIsEvicted() throws Exception {
+    raiseFence(1, 1, 1);
+    WriteOrder startOrder = awaitResult(sendRead(1, 1)).getOrder();
+    // "kfZ" and "key" have the same hash code.
+    awaitResult(writeRecord(1, "kfZ", createEnvelope(1, "1")));
+    assertThat(awaitResult(sendRead(1, 1)).getOrder()).isEqualTo(startOrder);
+
+    assertThat(server.sendCommand("DEL phasegate:v1:written")).isEqualTo(":1");
+    awaitResult(writeRecord(1, "other", createEnvelope(1, "1")));
+
+    assertThat(awaitResult(sendRead(1, 1)).getOrder().getSequence()).isPositive();
+  }
+
+  @Test
+  void reportsDeleteUntilAnotherKeyOfItsSlotIsWritten() {
+    raiseFence(2, 1, 1);
+    awaitResult(
+        sendCommand(
+            createCommand(EntryCommand.Kind.DELETE)
+                .setWriterVersion(0)
+                .setOrder(WriteOrders.createOrder(0, startNumber, 1))));
+    assertThat(awaitResult(sendRead(2, 1)).getDeleted()).isTrue();
+
+    awaitResult(writeRecord(2, "kfZ", createEnvelope(1, "1")));
+
+    assertThat(awaitResult(sendRead(2, 1)).getDeleted()).isFalse();
+  }
+
+  @Test
+  void storesEntryOfEvictedKeyAfterLaterWriteOfItsSlot() throws Exception {
+    raiseFence(2, 1, 1);
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
+    assertThat(server.sendCommand("DEL phasegate:v1:entry:cart:key")).isEqualTo(":1");
+    WriteOrder order =
+        awaitResult(sendCommand(createCommand(EntryCommand.Kind.RESERVE))).getReservedOrder();
+    awaitResult(writeRecord(2, "kfZ", createEnvelope(1, "1")));
+    EntryCommand.Builder write =
+        createCommand(EntryCommand.Kind.SET)
+            .setRevision(5)
+            .setOrder(order)
+            .setEnvelope(createEnvelope(1, "2"));
+
+    assertThat(awaitResult(sendCommand(write)).getApplied()).isTrue();
+    assertThat(server.sendCommand("PTTL phasegate:v1:entry:cart:key")).isEqualTo(":-1");
+
+    server.sendCommand("DEL phasegate:v1:entry:cart:key");
+    assertThat(awaitResult(sendCommand(write)).getApplied()).isFalse();
+  }
+
+  @Test
+  void invalidatesAndRaisesFenceOnFullServer() throws Exception {
+    raiseFence(1, 1, 1);
+    awaitResult(writeRecord(1, "key", createEnvelope(1, "1")));
+    assertThat(server.sendCommand("CONFIG SET maxmemory 1")).isEqualTo("+OK");
+    assertFailure(writeRecord(1, "other", createEnvelope(1, "1")), ErrorCode.OVERLOADED);
+    awaitResult(sendCommand(createCommand(EntryCommand.Kind.INVALIDATE)));
+    raiseFence(2, 1, 1);
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isZero();
+  }
+
+  @Test
+  void runsReadOfBatchWhoseWriteFullServerRefuses() throws Exception {
+    raiseFence(2, 1, 1);
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
+    assertThat(server.sendCommand("CONFIG SET maxmemory 1")).isEqualTo("+OK");
+
+    List<EntryReply> replies = sendWriteAndRead();
+
+    assertThat(replies.get(0).getFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(replies.get(1).getRevision()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesBatchAfterAnotherProcessRaisesFence() {
+    raiseFence(2, 1, 1);
+    assertThat(sendWriteAndRead().get(1).getRevision()).isEqualTo(5);
+
+    awaitResult(openCache(server.getUri()).raiseFence(createFenceRequest(0, createState(3, 1, 1))));
+
+    assertThat(sendWriteAndRead())
+        .extracting(reply -> reply.getFailure().getCode())
+        .containsExactly(ErrorCode.STALE_EPOCH, ErrorCode.STALE_EPOCH);
+  }
+
+  private List<EntryReply> sendWriteAndRead() {
+    return awaitResult(
+            store.runBatch(
+                EntryBatch.newBuilder()
+                    .addCommands(
+                        createCommand(EntryCommand.Kind.SET)
+                            .setRevision(5)
+                            .setOrder(WriteOrders.createOrder(0, startNumber, 9))
+                            .setEnvelope(createEnvelope(1, "5")))
+                    .addCommands(createCommand(EntryCommand.Kind.READ))
+                    .build()))
+        .getRepliesList();
+  }
+
+  @Test
+  void connectsToFullServerThatLacksScripts() throws Exception {
+    raiseFence(2, 1, 1);
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
+    assertThat(server.sendCommand("CONFIG SET maxmemory 1")).isEqualTo("+OK");
+    store = openCache(server.getUri());
+
+    for (int flushCount = 0; flushCount < 2; flushCount++) {
+      assertThat(server.sendCommand("SCRIPT FLUSH")).isEqualTo("+OK");
+      assertThat(awaitResult(sendRead(2, 1)).getRevision()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void replacesConnectionThatAnswersNothing() throws Exception {
+    raiseFence(2, 1, 1);
+    long lastClientId = Long.parseLong(server.sendCommand("CLIENT ID").substring(1));
+    assertThat(server.sendCommand("CLIENT PAUSE 60000 WRITE")).isEqualTo("+OK");
+    assertFailure(sendRead(2, 1), ErrorCode.TIMEOUT);
+    assertThat(server.sendCommand("CLIENT UNPAUSE")).isEqualTo("+OK");
+
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isZero();
+
+    for (long clientId = 1; clientId <= lastClientId; clientId++) {
+      assertThat(server.sendCommand("CLIENT KILL ID " + clientId)).isEqualTo(":0");
+    }
+  }
+
+  @Test
+  void worksWithDocumentedAclAndNamesMissingPermission() throws Exception {
+    String aclCommand =
+        Files.readAllLines(Path.of("../../docs/redis.md")).stream()
+            .filter(line -> line.startsWith("ACL SETUSER"))
+            .findFirst()
+            .orElseThrow();
+    assertThat(server.sendCommand(aclCommand)).isEqualTo("+OK");
+    server.sendCommand("FLUSHALL");
+    String uri = server.getUri().replace("//", "//phasegate:password@");
+    store = openCache(uri);
+    restoreFence(0, createState(2, 1, 1));
+
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
+    assertThat(countVersions(0).getRecordCountsMap()).containsEntry(1, 1L);
+    awaitResult(sendCommand(createCommand(EntryCommand.Kind.INVALIDATE)));
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isZero();
+
+    server.sendCommand("ACL SETUSER phasegate -pexpire");
+    assertThatThrownBy(() -> openCache(uri)).hasMessageEndingWith("phasegate:*: pexpire");
+  }
+
+  /** In Danish, "aa" sorts after "z". */
+  @Test
+  void ordersWritesWhateverLocaleServerHas() throws Exception {
+    Path localeDirectory = Files.createDirectory(directory.resolve("locale"));
+    Process compiler =
+        new ProcessBuilder(
+                "localedef",
+                "-i",
+                "da_DK",
+                "-f",
+                "UTF-8",
+                localeDirectory.resolve("da_DK.UTF-8").toString())
+            .start();
+    assumeTrue(compiler.waitFor() == 0, "the package locales is not installed");
+    server =
+        new RedisServer(
+            directory.resolve("danish"),
+            builder -> {
+              builder
+                  .environment()
+                  .putAll(Map.of("LOCPATH", localeDirectory.toString(), "LC_ALL", "da_DK.UTF-8"));
+              return builder.start();
+            },
+            List.of());
+    resources.add(server);
+    assertThat(server.sendCommand("EVAL \"return 'aa' > 'ab'\" 0")).isEqualTo(":1");
+    store = openCache(server.getUri());
+    restoreFence(0, createState(2, 1, 1));
+
+    for (int sequence = 0xa0; sequence < 0xb0; sequence++) {
+      awaitResult(
+          sendCommand(
+              createCommand(EntryCommand.Kind.SET)
+                  .setRevision(sequence)
+                  .setOrder(WriteOrders.createOrder(0, startNumber, sequence))
+                  .setEnvelope(createEnvelope(1, "1"))));
+      assertThat(awaitResult(sendRead(2, 1)).getRevision()).isEqualTo(sequence);
+    }
+  }
+
+  @Test
+  void refusesConfigurationThatCouldRestoreInvalidatedEntry() throws Exception {
+    String replicaUri =
+        startServer("--replicaof", "127.0.0.1", server.getUri().replaceAll(".*:", "")).getUri();
+    assertThatThrownBy(() -> openCache(replicaUri)).hasMessageContaining("replication");
+    String uri = startServer().getUri();
+    assertThatThrownBy(() -> openCache(uri, uri + "/1", uri + "/2"))
+        .hasMessageContaining("listed twice");
+    assertThatThrownBy(() -> openCache(uri, replicaUri)).hasMessageContaining("1 or 3");
+    assertThatThrownBy(() -> openCache(uri.replace("redis://", "redis-sentinel://secret@")))
+        .hasMessageContaining("Sentinel")
+        .hasMessageNotContaining("secret");
+    Address address = new Address("localhost", 1);
+    assertThatThrownBy(
+            () ->
+                ServerRequirements.checkServer(
+                    address, "redis_version:7.2.0\nrun_id:a\ncluster_enabled:1"))
+        .hasMessageContaining("cluster_enabled=1");
+    assertThatThrownBy(
+            () -> ServerRequirements.checkServer(address, "redis_version:6.2.0\nrun_id:a"))
+        .hasMessageContaining("version=6.2.0");
+  }
+
+  @Test
+  void refusesReplicaThatWasPromotedWhileItsPrimaryServes() throws Exception {
+    raiseFence(2, 1, 1);
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
+    RedisServer promoted =
+        startServer("--replicaof", "127.0.0.1", server.getUri().replaceAll(".*:", ""));
+    assertThat(promoted.sendCommand("REPLICAOF NO ONE")).isEqualTo("+OK");
+
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isEqualTo(1);
+    assertThatThrownBy(() -> openCache(promoted.getUri())).hasMessageContaining("promoted");
+  }
+
+  @Test
+  void refusesServerThatIsListedTwiceAndWasDownAtStart() throws Exception {
+    peer.kill();
+    store = openCache(server.getUri(), peer.getUri(), peer.getUri() + "/1");
+    peer.restart();
+    advanceTime(Duration.ofMillis(200));
+
+    awaitResult(store.checkLink(1));
+
+    assertFailure(store.checkLink(2), ErrorCode.FAILED_PRECONDITION);
+  }
+
+  @Test
+  void namesInvalidGroup() {
+    String uri = server.getUri();
+    assertThatThrownBy(this::openGroups).hasMessageContaining("exactly one setting");
+    assertThatThrownBy(() -> openGroups(List.of(uri), List.of(uri, uri)))
+        .hasMessageContaining("groups[1] must be a list of 1 or 3");
+    assertThatThrownBy(() -> openGroups(List.of(uri), List.of(uri, uri, uri)))
+        .hasMessageContaining("groups[1] has serverCount=3");
+    assertThatThrownBy(() -> openGroups(List.of(uri), List.of("secret")))
+        .hasMessageContaining("groups[1][0]")
+        .hasMessageNotContaining("secret");
+    assertThatThrownBy(() -> openGroups(List.of(uri), List.of(uri)))
+        .hasMessageContaining("listed twice");
+  }
+
+  @Test
+  void refusesFenceInvalidationAndReadOfAnotherCluster() {
+    awaitResult(store.raiseFence(createFenceRequest(0, createClusterState(2, 7))));
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
+    CacheStore otherCache = openCache(server.getUri());
+
+    assertFailure(
+        otherCache.raiseFence(createFenceRequest(0, createClusterState(9, 8))),
+        ErrorCode.CLUSTER_MISMATCH);
+    assertFailure(otherCache.checkHealth(0), ErrorCode.CLUSTER_MISMATCH);
+    EntryCommand.Builder invalidation = createCommand(EntryCommand.Kind.INVALIDATE);
+    invalidation.getHeaderBuilder().setClusterId(8);
+    assertFailure(sendCommand(invalidation), ErrorCode.CLUSTER_MISMATCH);
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesReadAfterAnotherClusterRestoresFenceOfSameEpoch() throws Exception {
+    awaitResult(store.raiseFence(createFenceRequest(0, createClusterState(2, 7))));
+    server.sendCommand("FLUSHALL");
+    awaitResult(
+        openCache(server.getUri())
+            .restoreFence(
+                0,
+                () ->
+                    CompletableFuture.completedFuture(
+                        new ReplicaStart(createClusterState(2, 8), 1))));
+
+    EntryCommand.Builder read = createCommand(EntryCommand.Kind.READ);
+    read.getHeaderBuilder().setClusterId(7);
+    assertFailure(sendCommand(read), ErrorCode.CLUSTER_MISMATCH);
+  }
+
+  @Test
+  void refusesReadOfNewGenerationUntilEntriesAreDropped() {
+    raiseFence(2, 1, 1);
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
+
+    assertFailure(
+        sendCommand(createCommand(EntryCommand.Kind.READ).setGeneration(1)), ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void copiesEntryWithItsTtlOnlyOnceItHasWriteVersion() throws Exception {
+    IntStream.range(0, 3)
+        .forEach(
+            shard ->
+                awaitResult(store.raiseFence(createFenceRequest(shard, createState(2, 1, 1, 2)))));
+    EntryCommand.Builder write =
+        createCommand(EntryCommand.Kind.SET)
+            .setRevision(5)
+            .setTtlMillis(3_600_000)
+            .setOrder(WriteOrders.createOrder(0, startNumber, 1))
+            .setEnvelope(createEnvelope(1, "1"));
+    FleetState switched = createState(3, 2, 1, 2);
+    for (int shard = 1; shard < 3; shard++) {
+      assertThat(sendToShard(shard, write).getApplied()).isTrue();
+      awaitResult(store.raiseFence(createFenceRequest(shard, switched)));
+    }
+    server.sendCommand("FLUSHALL");
+
+    waitUntilHealthContains(switched, "waits for the backfill");
+    assertThat(countVersions(0).getRecordCountsMap()).isEmpty();
+    Envelope converted = createEnvelope(2, "1");
+    write.setKind(EntryCommand.Kind.CONVERT).setExpectedVersion(1).setEnvelope(converted);
+    write.getHeaderBuilder().setEpoch(3);
+    sendToShard(2, write);
+    waitUntilHealthContains(switched, "healthy");
+
+    assertThat(awaitResult(sendRead(3, 2)).getEnvelope()).isEqualTo(converted.toByteString());
+    assertThat(Long.parseLong(server.sendCommand("PTTL phasegate:v1:entry:cart:key").substring(1)))
+        .isBetween(1L, 3_600_000L);
+  }
+
+  @Test
+  void copiesNoEntryThatStartedServerHasDeleted() throws Exception {
+    FleetState state = createState(2, 1, 1);
+    EntryCommand.Builder write =
+        createCommand(EntryCommand.Kind.SET)
+            .setRevision(5)
+            .setOrder(WriteOrders.createOrder(0, startNumber, 1))
+            .setEnvelope(createEnvelope(1, "1"));
+    for (int shard = 1; shard < 3; shard++) {
+      awaitResult(store.raiseFence(createFenceRequest(shard, state)));
+      assertThat(sendToShard(shard, write).getApplied()).isTrue();
+    }
+    server.sendCommand("FLUSHALL");
+    assertThat(peer.sendCommand("CLIENT PAUSE 60000 WRITE")).isEqualTo("+OK");
+    restoreFence(0, state);
+    EntryCommand.Builder delete =
+        createCommand(EntryCommand.Kind.DELETE)
+            .setWriterVersion(0)
+            .setOrder(WriteOrders.createOrder(0, startNumber, 2));
+    assertThat(sendToShard(0, delete).getApplied()).isTrue();
+    peer.sendCommand("CLIENT UNPAUSE");
+
+    waitUntilHealthContains(state, "healthy");
+
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isZero();
+    assertThat(sendToShard(1, write.setRevision(6)).getApplied()).isFalse();
+  }
+
+  private EntryReply sendToShard(int shard, EntryCommand.Builder command) {
+    return awaitResult(
+        store
+            .runBatch(EntryBatch.newBuilder().setShard(shard).addCommands(command).build())
+            .thenApply(EntryBatches::getOnlyReply));
+  }
+
+  /** Restores the fence of shard 0 periodically, as the coordinator does. */
+  private void waitUntilHealthContains(FleetState state, String expectedText) {
+    String health = "";
+    for (int attemptCount = 0;
+        attemptCount < 600 && !health.contains(expectedText);
+        attemptCount++) {
+      restoreFence(0, state);
+      advanceTime(Duration.ofMillis(100));
+      health =
+          store
+              .checkHealth(0)
+              .handle((unused, error) -> error == null ? "healthy" : error.toString())
+              .join();
+    }
+    assertThat(health).contains(expectedText);
+  }
+
+  private static RaiseFenceRequest createFenceRequest(int shard, FleetState state) {
+    return RaiseFenceRequest.newBuilder().setShard(shard).setState(state).build();
+  }
+
+  private static FleetState createClusterState(long epoch, long clusterId) {
+    FleetState.Builder state = createState(epoch, 1, 1).toBuilder();
+    state.getClusterBuilder().setId(clusterId);
+    return state.build();
+  }
+
+  private void restartFromSnapshot() {
+    assertDoesNotThrow(
+        () -> {
+          server.sendCommand("SAVE");
+          server.restart();
+        });
+  }
+
+  private void restoreFence(int shard, FleetState state) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        awaitResult(
+            store.restoreFence(
+                shard,
+                () -> CompletableFuture.completedFuture(new ReplicaStart(state, ++startNumber))));
+        return;
+      } catch (PhasegateException e) {
+        if (attemptCount == 100) {
+          throw e;
+        }
+        advanceTime(Duration.ofMillis(100));
+      }
+    }
+  }
+
+  private RedisServer startServer(String... arguments) throws Exception {
+    RedisServer started =
+        new RedisServer(directory.resolve("server-" + resources.size()), arguments);
+    resources.add(started);
+    return started;
+  }
+
+  private CacheStore openCache(String... uris) {
+    return openCache(Map.of("servers", uris));
+  }
+
+  private CacheStore openGroups(List<?>... groups) {
+    return openCache(Map.of("groups", groups));
+  }
+
+  private CacheStore openCache(Map<String, ?> options) {
+    CacheStore opened =
+        new RedisProvider()
+            .openStore(
+                StoreKind.CACHE,
+                new StoreConfig("redis", 1, 1, List.of(), new ObjectMapper().valueToTree(options)),
+                environment);
+    resources.add(opened);
+    return opened;
+  }
+
+  @Test
+  void drainsEachAnnouncedSessionOnce() {
+    MemberIdentity first = MemberIdentity.newBuilder().setSessionId(-7).setHost("web-1").build();
+    MemberIdentity second = MemberIdentity.newBuilder().setSessionId(9).setProbePort(9000).build();
+    awaitResult(getStore().checkLink(0));
+    awaitResult(getStore().announceSession(0, first));
+    awaitResult(getStore().announceSession(0, first));
+    awaitResult(getStore().announceSession(0, second));
+
+    assertThat(awaitResult(getStore().drainAnnouncedSessions(0)))
+        .containsExactlyInAnyOrder(first, second);
+    assertThat(awaitResult(getStore().drainAnnouncedSessions(0))).isEmpty();
+  }
+}

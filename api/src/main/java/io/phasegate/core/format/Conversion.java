@@ -1,0 +1,196 @@
+package io.phasegate.core.format;
+
+import com.google.protobuf.Message;
+import io.phasegate.internal.protocol.NullableSource;
+import io.phasegate.internal.protocol.ResidualData;
+import io.phasegate.internal.protocol.ResidualField;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One direction between two adjacent versions. */
+record Conversion(
+    Version source,
+    Version target,
+    Converter<Object, Object> forward,
+    Converter<Object, Object> backward) {
+  /** The {@code fields} in which {@code roundTripped} differs from {@code sourceValue}. */
+  record Loss(
+      Object sourceValue, Object targetValue, Object roundTripped, List<ResidualField> fields) {}
+
+  Conversion reverse() {
+    return new Conversion(target, source, backward, forward);
+  }
+
+  /**
+   * Returns this conversion for many small trial values. The repetitions of a large earlier
+   * conversion would make those take quadratic time.
+   */
+  Conversion withoutReplays() {
+    return new Conversion(source, target, removeReplays(forward), removeReplays(backward));
+  }
+
+  private static Converter<Object, Object> removeReplays(Converter<Object, Object> converter) {
+    return converter.function instanceof CheckedFunction checked
+        ? Converter.of(checked::applyTwice)
+        : converter;
+  }
+
+  boolean isUpward() {
+    return source.number() < target.number();
+  }
+
+  Object convertForward(Object sourceValue) {
+    return convertExpecting(sourceValue, null);
+  }
+
+  /**
+   * Converts {@code targetValue} back, and returns {@code sourceValue} itself if that is the
+   * result.
+   */
+  Object completeRoundTrip(Object sourceValue, Object targetValue) {
+    return reverse().convertExpecting(targetValue, sourceValue);
+  }
+
+  private Object convertExpecting(Object sourceValue, @Nullable Object expected) {
+    Object result = callConverter(sourceValue, expected);
+    return target.isProtobuf() && source.hasUnknownFields(sourceValue)
+        ? UnknownFields.copyFields((Message) sourceValue, (Message) result)
+        : result;
+  }
+
+  private Object callConverter(Object sourceValue, @Nullable Object expected) {
+    Object result =
+        forward.function instanceof CheckedFunction checked
+            ? checked.applyExpecting(sourceValue, expected)
+            : Objects.requireNonNull(
+                forward.function.apply(sourceValue), "a converter returned null");
+    return source.isProtobuf() && target.hasUnknownFields(result)
+        ? UnknownFields.removeIntroducedFields((Message) result, (Message) sourceValue)
+        : result;
+  }
+
+  /**
+   * Throws if {@code sourceValue} has an unknown Protobuf field that the contract would discard.
+   * Those of a message that the converter drops are dropped with it.
+   */
+  void checkUnknownFields(Object sourceValue) throws IOException {
+    if (!source.hasUnknownFields(sourceValue)) {
+      return;
+    }
+    Object converted = convertForward(sourceValue);
+    for (UnknownFields.Location location : UnknownFields.listLocations((Message) sourceValue)) {
+      if (!affectsResult(UnknownFields.removeFields((Message) sourceValue, location), converted)
+          && affectsResult(
+              UnknownFields.removeOwners((Message) sourceValue, location), converted)) {
+        throw new IOException(
+            "version=%d cannot hold the unknown field=%s; handle it in the converter, or rewrite the record without it"
+                .formatted(target.number(), location));
+      }
+    }
+  }
+
+  private boolean affectsResult(@Nullable Message reduced, Object converted) throws IOException {
+    try {
+      return reduced == null
+          || !FieldDiff.findDifferences(target.shape(), converted, convertForward(reduced))
+              .isEmpty();
+    } catch (CheckedFunction.ImpurityException e) {
+      throw e;
+    } catch (RuntimeException fieldIsRequired) {
+      return true;
+    }
+  }
+
+  Object convertBackward(Object targetValue) {
+    return reverse().convertForward(targetValue);
+  }
+
+  /** Returns what the source version would read if {@code targetValue} were stored in it. */
+  Object computeSourceForm(Object targetValue) throws IOException {
+    return source.normalizeValue(convertBackward(targetValue));
+  }
+
+  /** Converts {@code sourceValue} and merges the fields of the target version's residual. */
+  Object convertAndMerge(Object sourceValue, ResidualData residual) throws IOException {
+    Object converted = convertStoredValue(sourceValue);
+    List<ResidualField> fields = residual.getFieldsList();
+    if (fields.isEmpty()) {
+      return converted;
+    }
+    return forward.merge == null
+        ? new ResidualMerge(this, sourceValue, converted).restoreFields(fields)
+        : restoreAllFields(converted, fields);
+  }
+
+  /** Returns what {@code targetValue} lacks of {@code sourceValue}. */
+  ResidualData computeResidual(Object sourceValue, Object targetValue) throws IOException {
+    Object roundTripped = completeRoundTrip(sourceValue, targetValue);
+    List<ResidualField> fields =
+        FieldDiff.findDifferences(source.shape(), sourceValue, roundTripped);
+    if (forward.lossless && !fields.isEmpty()) {
+      throw new IOException(
+          "the converter from version=%d to version=%d is declared lossless but loses field=%s"
+              .formatted(source.number(), target.number(), fields.get(0).getPathList()));
+    }
+    if (!source.isExact() || backward.merge != null) {
+      checkRestored(
+          sourceValue,
+          fields.isEmpty() ? roundTripped : reverse().restoreAllFields(roundTripped, fields));
+    }
+    if (fields.isEmpty()) {
+      return ResidualData.getDefaultInstance();
+    }
+    Loss loss = new Loss(sourceValue, targetValue, roundTripped, fields);
+    ResidualData data =
+        ResidualData.newBuilder()
+            .setEncodingVersion(Residuals.ENCODING_VERSION)
+            .addAllFields(fields)
+            .addAllDependencies(SourceDependencies.findDependencies(this, loss))
+            .build();
+    List<NullableSource> sources = NullableSources.findSources(this, loss, data);
+    return sources.isEmpty() ? data : data.toBuilder().addAllNullableSources(sources).build();
+  }
+
+  /**
+   * A converter can turn unknown Protobuf fields of a stored value into declared ones. These are
+   * merged like a residual, so that they do not replace a member of a oneof that was set later.
+   */
+  private Object convertStoredValue(Object sourceValue) throws IOException {
+    if (!source.hasUnknownFields(sourceValue)) {
+      return callConverter(sourceValue, null);
+    }
+    Object converted = convertForward(sourceValue);
+    Object declaredPart = convertForward(UnknownFields.removeAllFields((Message) sourceValue));
+    List<ResidualField> fields = FieldDiff.findDifferences(target.shape(), converted, declaredPart);
+    return fields.isEmpty()
+        ? converted
+        : new ResidualMerge(this, sourceValue, declaredPart).restoreInvisibleFields(fields);
+  }
+
+  private Object restoreAllFields(Object converted, List<ResidualField> fields) throws IOException {
+    Object previous = FieldPatch.applyFields(target.shape(), converted, fields);
+    return forward.merge == null
+        ? previous
+        : Objects.requireNonNull(
+            forward.merge.merge(converted, previous), "a merge function returned null");
+  }
+
+  /** Compares the encodings, because a codec may store more than its shape shows. */
+  private void checkRestored(Object original, Object restored) throws IOException {
+    try {
+      source.checkPreserved(source.codec().encode(original), restored);
+      List<ResidualField> differences =
+          FieldDiff.findDifferences(source.shape(), original, restored);
+      if (!differences.isEmpty()) {
+        throw new IOException("field=" + differences.get(0).getPathList() + " differs");
+      }
+    } catch (IOException e) {
+      throw new IOException(
+          "the merge does not restore version=%d from version=%d of an unedited record: %s"
+              .formatted(source.number(), target.number(), e.getMessage()),
+          e);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.phasegate.core.format;
+
+import io.phasegate.internal.protocol.ResidualField;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Discards the residual fields that edits contradict in a long list or map. It tests them on copies
+ * of the record that have only a few elements, because testing each on the whole record would take
+ * quadratic time.
+ */
+final class ElementFilter {
+  private static final int MAX_UNFILTERED_ELEMENTS = 8;
+
+  private final Conversion conversion;
+  private final Set<ResidualField> discarded = new HashSet<>();
+
+  /** The residual fields under one element of an outermost collection. */
+  private record Element(List<String> path, List<ResidualField> fields) {}
+
+  private ElementFilter(Conversion conversion) {
+    this.conversion = conversion;
+  }
+
+  /** Returns the fields that may be restorable in {@code converted}. */
+  static List<ResidualField> filterFields(
+      Conversion conversion, Object converted, List<ResidualField> fields) {
+    Map<List<String>, Element> elements = new LinkedHashMap<>();
+    for (ResidualField field : fields) {
+      List<String> elementPath = getElementPath(conversion.target().shape(), field);
+      if (!elementPath.isEmpty()) {
+        elements
+            .computeIfAbsent(elementPath, path -> new Element(path, new ArrayList<>()))
+            .fields()
+            .add(field);
+      }
+    }
+    if (elements.size() <= MAX_UNFILTERED_ELEMENTS) {
+      return fields;
+    }
+    ElementFilter filter = new ElementFilter(conversion.withoutReplays());
+    filter.testHalves(converted, List.copyOf(elements.values()));
+    return fields.stream().filter(field -> !filter.discarded.contains(field)).toList();
+  }
+
+  private void testHalves(Object value, List<Element> elements) {
+    testElements(value, elements.subList(0, elements.size() / 2));
+    testElements(value, elements.subList(elements.size() / 2, elements.size()));
+  }
+
+  private void testElements(Object value, List<Element> elements) {
+    try {
+      Object reduced =
+          Objects.requireNonNull(retainElements(conversion.target().shape(), value, elements, 0));
+      if (elements.size() > 1) {
+        testHalves(reduced, elements);
+      } else {
+        ResidualMerge merge =
+            new ResidualMerge(conversion, conversion.convertBackward(reduced), reduced);
+        discarded.addAll(merge.restoreSeparately(elements.get(0).fields()));
+      }
+    } catch (IOException | RuntimeException reducedRecordRejected) {
+      // The fields stay, and the caller tests them on the whole record.
+    }
+  }
+
+  private static @Nullable Object retainElements(
+      Shape shape, @Nullable Object value, List<Element> elements, int depth) throws IOException {
+    if (value == null) {
+      return null;
+    }
+    Map<String, List<Element>> children =
+        elements.stream().collect(Collectors.groupingBy(element -> element.path().get(depth)));
+    if (shape instanceof CollectionShape collection) {
+      Map<String, Object> entries = collection.toEntries(value);
+      entries.keySet().retainAll(children.keySet());
+      return collection.fromEntries(entries);
+    }
+    StructShape struct = (StructShape) shape;
+    Map<String, @Nullable Object> changes = new LinkedHashMap<>();
+    for (StructShape.Field field : struct.getComparedFields()) {
+      List<Element> nested = children.get(field.name());
+      if (nested != null) {
+        changes.put(
+            field.name(),
+            retainElements(field.shape(), field.getter().apply(value), nested, depth + 1));
+      }
+    }
+    return struct.copyWith(value, changes);
+  }
+
+  /** Returns the path up to the first element key, or an empty list if there is none. */
+  private static List<String> getElementPath(Shape root, ResidualField field) {
+    Shape shape = root;
+    int depth = 0;
+    while (depth < field.getPathCount() && shape instanceof StructShape struct) {
+      StructShape.Field child = struct.findField(field.getPath(depth++));
+      if (child == null) {
+        return List.of();
+      }
+      shape = child.shape();
+    }
+    return !(shape instanceof CollectionShape)
+            || depth == field.getPathCount()
+            || field.getPath(depth).equals(FieldDiff.ORDER_SEGMENT)
+        ? List.of()
+        : List.copyOf(field.getPathList().subList(0, depth + 1));
+  }
+}

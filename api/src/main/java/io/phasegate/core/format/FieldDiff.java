@@ -1,0 +1,274 @@
+package io.phasegate.core.format;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.internal.protocol.ResidualField;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the fields in which a value differs from its round-tripped form. */
+final class FieldDiff {
+  /** The path segment under a keyed list whose value is the comma-separated order of its keys. */
+  static final String ORDER_SEGMENT = "#order";
+
+  private final List<ResidualField> differences = new ArrayList<>();
+  private final List<String> path = new ArrayList<>();
+
+  private FieldDiff() {}
+
+  /**
+   * Returns the fields that {@link FieldPatch} must set in {@code roundTripped} to get {@code
+   * original}.
+   */
+  static List<ResidualField> findDifferences(Shape shape, Object original, Object roundTripped)
+      throws IOException {
+    if (isKnownEqual(shape, original, roundTripped)) {
+      return List.of();
+    }
+    FieldDiff diff = new FieldDiff();
+    diff.compareValues(shape, original, roundTripped);
+    return diff.differences;
+  }
+
+  private static boolean isKnownEqual(
+      Shape shape, @Nullable Object first, @Nullable Object second) {
+    return first == second || (shape.hasExactEquals() && Objects.deepEquals(first, second));
+  }
+
+  private static int computeChecksum(@Nullable ByteString value) {
+    if (value == null) {
+      return 0;
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(value.toByteArray());
+    return (int) checksum.getValue();
+  }
+
+  private static @Nullable ByteString encodeNullable(Shape shape, @Nullable Object value)
+      throws IOException {
+    return value == null ? null : shape.codec().encode(value);
+  }
+
+  private static ByteString encodeOrder(Map<String, Object> entries) {
+    return ByteString.copyFromUtf8(String.join(",", entries.keySet()));
+  }
+
+  private void compareValues(
+      Shape declaredShape, @Nullable Object original, @Nullable Object roundTripped)
+      throws IOException {
+    if (original == null) {
+      compareEncodings(declaredShape, null, roundTripped);
+      return;
+    }
+    Shape shape = declaredShape.resolveShape(original);
+    if (roundTripped == null) {
+      compareWithAbsentValue(declaredShape, original);
+    } else if (declaredShape instanceof Shape.Scalar
+        && !declaredShape.hasExactEquals()
+        && StructuralEquality.isEqual(original, roundTripped)) {
+      return;
+    } else if (!shape.equals(declaredShape.resolveShape(roundTripped))) {
+      compareEncodings(declaredShape, original, roundTripped);
+    } else if (shape instanceof StructShape struct) {
+      compareStructs(struct, original, roundTripped);
+    } else if (shape instanceof CollectionShape collection && collection.isKeyed()) {
+      compareCollections(collection, original, roundTripped);
+    } else if (!(shape instanceof CollectionShape.ListShape list
+        && hasEquivalentElements(list.element(), original, roundTripped))) {
+      compareEncodings(shape, original, roundTripped);
+    }
+  }
+
+  /**
+   * An absent container is compared as an empty one, so that its fields can still be restored one
+   * by one after the other version has created it.
+   */
+  private void compareWithAbsentValue(Shape shape, Object original) throws IOException {
+    int initialCount = differences.size();
+    if (shape instanceof StructShape struct && struct.getEmptyValue() != null) {
+      compareStructs(struct, original, struct.getEmptyValue());
+    } else if (shape instanceof CollectionShape collection && collection.isKeyed()) {
+      compareCollections(collection, original, null);
+    }
+    if (differences.size() == initialCount) {
+      compareEncodings(shape, original, null);
+    }
+  }
+
+  /** Equivalent lists can have different encodings: by a nonce, or the order of a set or map. */
+  private static boolean hasEquivalentElements(
+      Shape element, Object original, Object roundTripped) {
+    Collection<?> elements = CollectionShape.ListShape.getElements(original);
+    Collection<?> others = CollectionShape.ListShape.getElements(roundTripped);
+    if (elements.size() != others.size()) {
+      return false;
+    }
+    if (original instanceof Set) {
+      return Permutations.isPermutation(
+          elements,
+          others,
+          value -> encodeUnchecked(element, value),
+          (first, second) -> isEquivalent(element, first, second));
+    }
+    Iterator<?> iterator = others.iterator();
+    return elements.stream().allMatch(value -> isEquivalent(element, value, iterator.next()));
+  }
+
+  private static boolean isEquivalent(
+      Shape shape, @Nullable Object first, @Nullable Object second) {
+    if (first == null
+        || second == null
+        || (shape instanceof Shape.Scalar && shape.hasExactEquals())) {
+      return Objects.deepEquals(first, second);
+    }
+    try {
+      return findDifferences(shape, first, second).isEmpty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static ByteString encodeUnchecked(Shape shape, @Nullable Object value) {
+    try {
+      return value == null ? ByteString.EMPTY : shape.codec().encode(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void compareStructs(StructShape struct, Object original, Object roundTripped)
+      throws IOException {
+    for (StructShape.Field field : struct.getComparedFields()) {
+      Function<Object, @Nullable Object> origin = field.origin();
+      if (origin != null
+          && StructuralEquality.isEqual(origin.apply(original), origin.apply(roundTripped))) {
+        continue;
+      }
+      Object originalField = field.getter().apply(original);
+      Object roundTrippedField = field.getter().apply(roundTripped);
+      if (!isKnownEqual(field.shape(), originalField, roundTrippedField)) {
+        path.add(field.name());
+        // The parts of an encoding with a nonce are valid only together.
+        boolean hasNonce =
+            origin != null && !Objects.equals(originalField, field.getter().apply(original));
+        if (hasNonce || isCopyOfSibling(struct, field, original, roundTripped)) {
+          compareEncodings(field.shape(), originalField, roundTrippedField);
+        } else {
+          compareValues(field.shape(), originalField, roundTrippedField);
+        }
+        path.remove(path.size() - 1);
+      }
+    }
+  }
+
+  /**
+   * Detects an object that the converter defaults to a sibling, such as a shipping address copied
+   * from the billing address. It is kept whole: otherwise a city that both addresses happen to
+   * share would follow a later edit of the billing address.
+   */
+  @SuppressWarnings(
+      "ReferenceEquality") // Equal siblings that were built separately are not copies.
+  private static boolean isCopyOfSibling(
+      StructShape struct, StructShape.Field field, Object original, Object roundTripped) {
+    if (!(field.shape() instanceof StructShape fieldShape)) {
+      return false;
+    }
+    Object value = field.getter().apply(roundTripped);
+    if (value == null || value.equals(fieldShape.getEmptyValue())) {
+      return false;
+    }
+    for (StructShape.Field sibling : struct.getFields()) {
+      if (sibling.shape() == fieldShape
+          && sibling != field
+          && sibling.getter().apply(roundTripped) == value
+          && value.equals(sibling.getter().apply(original))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void compareCollections(
+      CollectionShape shape, Object original, @Nullable Object roundTripped) throws IOException {
+    Map<String, Object> originalEntries = shape.toEntries(original);
+    Map<String, Object> roundTrippedEntries =
+        roundTripped == null ? new LinkedHashMap<>() : shape.toEntries(roundTripped);
+    List<String> originalOrder = new ArrayList<>(originalEntries.keySet());
+    List<String> segments = new ArrayList<>(roundTrippedEntries.keySet());
+    boolean sameOrder = segments.equals(originalOrder);
+    if (!sameOrder) {
+      originalOrder.stream()
+          .filter(segment -> !roundTrippedEntries.containsKey(segment))
+          .forEach(segments::add);
+    }
+    for (String segment : segments) {
+      Object originalElement = originalEntries.get(segment);
+      Object roundTrippedElement = roundTrippedEntries.get(segment);
+      path.add(segment);
+      if (originalElement == null || roundTrippedElement == null) {
+        addIfDifferent(
+            encodeElement(shape, originalEntries, segment),
+            encodeElement(shape, roundTrippedEntries, segment));
+      } else if (!isKnownEqual(shape.element(), originalElement, roundTrippedElement)) {
+        compareValues(shape.element(), originalElement, roundTrippedElement);
+      }
+      path.remove(path.size() - 1);
+    }
+    if (!sameOrder && shape instanceof CollectionShape.ListShape && !(original instanceof Set)) {
+      path.add(ORDER_SEGMENT);
+      addIfDifferent(encodeOrder(originalEntries), encodeOrder(roundTrippedEntries));
+      path.remove(path.size() - 1);
+    }
+  }
+
+  /** Returns null for an absent element, and no bytes for an element that is present but null. */
+  private static @Nullable ByteString encodeElement(
+      CollectionShape shape, Map<String, Object> entries, String segment) throws IOException {
+    Object element = entries.get(segment);
+    return element == null && entries.containsKey(segment)
+        ? ByteString.EMPTY
+        : encodeNullable(shape.element(), element);
+  }
+
+  /** Compares serialized values, because a type need not implement {@code equals}. */
+  private void compareEncodings(
+      Shape shape, @Nullable Object original, @Nullable Object roundTripped) throws IOException {
+    ByteString originalEncoding = encodeNullable(shape, original);
+    ByteString roundTrippedEncoding = encodeNullable(shape, roundTripped);
+    boolean differsOnlyInNonce =
+        original != null
+            && roundTripped != null
+            && !shape.hasExactEquals()
+            && !Objects.equals(originalEncoding, roundTrippedEncoding)
+            && !Objects.equals(originalEncoding, encodeNullable(shape, original))
+            && ValueDigests.computeDigest(shape, original)
+                == ValueDigests.computeDigest(shape, roundTripped);
+    if (!differsOnlyInNonce) {
+      addIfDifferent(originalEncoding, roundTrippedEncoding);
+    }
+  }
+
+  private void addIfDifferent(@Nullable ByteString original, @Nullable ByteString roundTripped) {
+    if (Objects.equals(original, roundTripped)) {
+      return;
+    }
+    ResidualField.Builder field =
+        ResidualField.newBuilder()
+            .addAllPath(path)
+            .setRoundTripChecksum(computeChecksum(roundTripped));
+    if (original != null) {
+      field.setValue(original);
+    }
+    differences.add(field.build());
+  }
+}

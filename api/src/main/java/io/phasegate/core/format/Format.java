@@ -1,0 +1,424 @@
+package io.phasegate.core.format;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.protocol.Limits;
+import io.phasegate.internal.protocol.NotationDifference;
+import io.phasegate.internal.spi.BuildCompatibility;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
+import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.FormatState;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A named record type with the versions that this build knows. Immutable and thread-safe.
+ *
+ * <pre>{@code
+ * Format<Cart> format =
+ *     Format.define("cart", 1, JsonCodec.of(CartV1.class))
+ *         .addVersion(2, JsonCodec.of(Cart.class), Cart::fromV1, Cart::toV1);
+ * }</pre>
+ *
+ * <p>Methods throw a {@link PhasegateException}: CONVERSION_FAILED if a codec or converter fails,
+ * UNREADABLE_VERSION for an envelope of an unknown version, NOT_ADMITTED for an unknown write
+ * version, and LIMIT_EXCEEDED if the resulting envelope is too large.
+ *
+ * @param <T> the type of the newest version, which is the only one that application code sees
+ */
+public final class Format<T> {
+  private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+
+  private final String name;
+  private final List<Version> versions;
+  private final List<Integer> versionNumbers;
+
+  /** Element i converts from element i to element i + 1 of {@code versions}. */
+  private final List<Conversion> upConversions;
+
+  private final List<ConverterPair> converters;
+  private final FormatCapability capability;
+
+  private Format(String name, List<Version> versions, List<ConverterPair> converters) {
+    this.name = name;
+    this.versions = versions;
+    this.versionNumbers = versions.stream().map(Version::number).toList();
+    this.converters = converters;
+    this.upConversions = converters.stream().map(ConverterPair::upConversion).toList();
+    FormatCapability.Builder builder = FormatCapability.newBuilder().setFormat(name);
+    for (Version version : versions) {
+      builder.addVersions(Layouts.createLayout(version.number(), version.codec()));
+    }
+    for (int index = 0; index < converters.size(); index++) {
+      builder.getVersionsBuilder(index + 1).setConverter(converters.get(index).identity());
+    }
+    this.capability = builder.setIdentityScheme(BuildCompatibility.IDENTITY_SCHEME).build();
+  }
+
+  /** Defines a format by the oldest version that this build supports. */
+  public static <T> Format<T> define(String name, int version, Codec<T> codec) {
+    if (!NAME_PATTERN.matcher(name).matches()) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT, "format=" + name + " does not match " + NAME_PATTERN);
+    }
+    checkVersionAbove(name, version, 0);
+    return new Format<>(name, List.of(Version.create(version, codec)), List.of());
+  }
+
+  /**
+   * Returns this format with a newer version, whose number need not be consecutive. Throws
+   * INVALID_ARGUMENT if a type cannot be decoded, or the change can lose fields that no merge could
+   * restore.
+   */
+  public <N> Format<N> addVersion(
+      int version, Codec<N> codec, Function<T, N> up, Function<N, T> down) {
+    return addVersion(version, codec, Converter.of(up), Converter.of(down));
+  }
+
+  /** Adds a version whose converters have a merge function or are declared lossless. */
+  @SuppressWarnings("unchecked") // The signature ties each converter to the types of its versions.
+  public <N> Format<N> addVersion(
+      int version, Codec<N> codec, Converter<T, N> up, Converter<N, T> down) {
+    checkVersionAbove(name, version, getNewestVersion());
+    Version added = Version.create(version, codec);
+    Conversion conversion =
+        new Conversion(
+            versions.get(getNewestIndex()),
+            added,
+            (Converter<Object, Object>) up,
+            (Converter<Object, Object>) down);
+    MergeValidator.checkDecodable(name, conversion.source());
+    MergeValidator.checkDecodable(name, added);
+    MergeValidator.checkMergeable(name, conversion.reverse());
+    MergeValidator.checkMergeable(name, conversion);
+    return new Format<>(
+        name,
+        appendElement(versions, added),
+        appendElement(converters, ConverterPair.create(conversion)));
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Returns the versions that this build decodes and encodes, in ascending order. */
+  public List<Integer> getVersions() {
+    return versionNumbers;
+  }
+
+  public int getNewestVersion() {
+    return versionNumbers.get(getNewestIndex());
+  }
+
+  public FormatCapability getCapability() {
+    return capability;
+  }
+
+  /**
+   * Returns whether a write must pass the stored record to {@link #encode}, because a live version
+   * may have fields that {@code T} lacks. Otherwise the write may skip the read, on condition that
+   * the stored record carries no residual: a newer build can add one in any state.
+   */
+  public boolean isReadRequired(FormatState state) {
+    return upConversions.stream()
+        .anyMatch(
+            up -> up.source().number() >= getOldestLiveVersion(state) && !up.forward().lossless);
+  }
+
+  /** Returns the record in the newest version, with the residuals of newer versions merged in. */
+  @SuppressWarnings("unchecked") // The last conversion or codec yields T.
+  public T decode(Envelope envelope) {
+    int storedIndex = getIndex(envelope.getVersion(), ErrorCode.UNREADABLE_VERSION);
+    try {
+      Object value = decodePayload(storedIndex, envelope);
+      Residuals residuals = new Residuals(envelope, envelope.getVersion());
+      for (int index = storedIndex; index < getNewestIndex(); index++) {
+        value = residuals.convertAndMerge(upConversions.get(index), value);
+      }
+      return (T) value;
+    } catch (IOException | RuntimeException | StackOverflowError e) {
+      throw createFailure(envelope.getVersion(), getNewestVersion(), e);
+    }
+  }
+
+  /**
+   * Encodes {@code value} in the write version of {@code state}.
+   *
+   * @param previous the record being replaced, of which the result keeps every field that {@code T}
+   *     cannot represent; null if there is none
+   */
+  public Envelope encode(T value, FormatState state, @Nullable Envelope previous) {
+    int writeIndex = getIndex(state.getWriteVersion(), ErrorCode.NOT_ADMITTED);
+    Residuals residuals =
+        previous == null
+            ? Residuals.createEmpty(getOldestLiveVersion(state))
+            : extractHiddenFields(previous, state);
+    Version.Encoded written;
+    try {
+      Objects.requireNonNull(value, "value is null");
+      written = versions.get(getNewestIndex()).encodeChecked(value);
+      residuals.removeErasedFields(versions.get(getNewestIndex()), written.value());
+      if (writeIndex != getNewestIndex()) {
+        written = convertValue(written.value(), getNewestIndex(), writeIndex, residuals);
+      }
+    } catch (IOException | RuntimeException | StackOverflowError e) {
+      throw createFailure(getNewestVersion(), state.getWriteVersion(), e);
+    }
+    if (getOldestLiveVersion(state) < state.getWriteVersion()) {
+      // A value that is too large in itself must not be reported as blocking a rollback.
+      createEnvelope(state.getWriteVersion(), written.payload(), Residuals.createEmpty(0));
+      simulateRollback(written.value(), writeIndex, state, residuals);
+    }
+    return createEnvelope(state.getWriteVersion(), written.payload(), residuals);
+  }
+
+  /**
+   * Like {@link #encode}, for a message. If the converter to a live version fails on {@code value},
+   * the result has the lowest version that can represent it as its {@code min_version}, and is
+   * stored in no lower one.
+   */
+  public Envelope encodeMessage(T value, FormatState state) {
+    try {
+      return encode(value, state, null);
+    } catch (PhasegateException failure) {
+      int index = getIndex(getOldestLiveVersion(state), ErrorCode.NOT_ADMITTED);
+      if (failure.getCode() != ErrorCode.CONVERSION_FAILED || index == getNewestIndex()) {
+        throw failure;
+      }
+      int nextVersion = versionNumbers.get(index + 1);
+      Envelope envelope = encodeMessage(value, removeVersionsBelow(state, nextVersion));
+      return envelope.toBuilder()
+          .setMinVersion(Math.max(nextVersion, envelope.getMinVersion()))
+          .build();
+    }
+  }
+
+  private static FormatState removeVersionsBelow(FormatState state, int minVersion) {
+    return FormatState.newBuilder()
+        .addLiveVersions(minVersion)
+        .addAllLiveVersions(
+            state.getLiveVersionsList().stream().filter(version -> version > minVersion).toList())
+        .setWriteVersion(Math.max(minVersion, state.getWriteVersion()))
+        .build();
+  }
+
+  /**
+   * Converts {@code written} to each older live version, and refuses it if that fails. Removes the
+   * fields that it overrides from the residuals of those versions.
+   */
+  private void simulateRollback(
+      Object written, int writeIndex, FormatState state, Residuals residuals) {
+    Residuals rolledBack = residuals.copyResiduals();
+    Object newer = written;
+    int oldestIndex = getIndex(getOldestLiveVersion(state), ErrorCode.NOT_ADMITTED);
+    for (int index = writeIndex - 1; index >= oldestIndex; index--) {
+      int version = versionNumbers.get(index);
+      try {
+        Version.Encoded older =
+            convertOnce(converters.get(index).downConversion(), newer, rolledBack);
+        if (residuals.hasVersionBelow(versionNumbers.get(index + 1))) {
+          residuals.recordLoss(upConversions.get(index), older.value(), newer);
+        }
+        if (state.getLiveVersionsList().contains(version)) {
+          createEnvelope(version, older.payload(), rolledBack);
+        }
+        newer = older.value();
+      } catch (IOException | RuntimeException | StackOverflowError e) {
+        Failure failure =
+            (e instanceof PhasegateException known
+                        && known.getFailure().getCode() == ErrorCode.LIMIT_EXCEEDED
+                    ? known
+                    : createFailure(state.getWriteVersion(), version, e))
+                .getFailure();
+        String message =
+            "the value would block a rollback to version=%d, which is live until its contract: %s"
+                .formatted(version, failure.getMessage());
+        throw new PhasegateException(failure.toBuilder().setMessage(message).build(), e);
+      }
+    }
+  }
+
+  /**
+   * Returns a digest of the fields of {@code record} that {@code T} cannot represent. Records with
+   * equal digests are interchangeable as the {@code previous} argument of {@link #encode}.
+   */
+  public ByteString computeHiddenFieldsDigest(Envelope record, FormatState state) {
+    return extractHiddenFields(record, state).computeDigest(getNewestVersion());
+  }
+
+  /**
+   * Converts a stored record to the write version of {@code state} without losing a field, and
+   * removes the residuals of contracted versions. Fails if decoding loses data of the payload. A
+   * message is converted no lower than to its {@code min_version}.
+   */
+  public Envelope convert(Envelope envelope, FormatState state) {
+    int minVersion = envelope.getMinVersion();
+    return minVersion <= getOldestLiveVersion(state)
+        ? convertToWriteVersion(envelope, state)
+        : convertToWriteVersion(envelope, removeVersionsBelow(state, minVersion)).toBuilder()
+            .setMinVersion(minVersion)
+            .build();
+  }
+
+  private Envelope convertToWriteVersion(Envelope envelope, FormatState state) {
+    int storedIndex = getIndex(envelope.getVersion(), ErrorCode.UNREADABLE_VERSION);
+    int writeIndex = getIndex(state.getWriteVersion(), ErrorCode.NOT_ADMITTED);
+    Residuals residuals = new Residuals(envelope, getOldestLiveVersion(state));
+    ByteString payload = envelope.getPayload();
+    if (storedIndex != writeIndex) {
+      try {
+        Object stored = decodePayload(storedIndex, envelope);
+        List<NotationDifference> storedNotations =
+            versions.get(storedIndex).checkPreserved(payload, stored);
+        List<NotationDifference> earlierNotations = residuals.getNotations(state.getWriteVersion());
+        Version.Encoded converted = convertValue(stored, storedIndex, writeIndex, residuals);
+        payload = versions.get(writeIndex).restoreNotations(converted, earlierNotations);
+        if (storedIndex < writeIndex) {
+          residuals.recordNotations(upConversions.get(storedIndex), storedNotations);
+        }
+      } catch (IOException | RuntimeException | StackOverflowError e) {
+        throw createFailure(envelope.getVersion(), state.getWriteVersion(), e);
+      }
+    }
+    return createEnvelope(state.getWriteVersion(), payload, residuals);
+  }
+
+  /**
+   * Converts a stored record for use after a contract. It makes the checks of {@link #convert}, and
+   * in place of computing the residual of a version that is not live in {@code contractedState}, it
+   * only checks that the converter back to that version does not throw.
+   */
+  public Envelope convertForStaging(Envelope envelope, FormatState contractedState) {
+    int storedIndex = getIndex(envelope.getVersion(), ErrorCode.UNREADABLE_VERSION);
+    int writeIndex = getIndex(contractedState.getWriteVersion(), ErrorCode.NOT_ADMITTED);
+    if (storedIndex >= writeIndex) {
+      return convert(envelope, contractedState);
+    }
+    Residuals residuals = new Residuals(envelope, getOldestLiveVersion(contractedState));
+    ByteString payload = envelope.getPayload();
+    try {
+      Object value = decodePayload(storedIndex, envelope);
+      versions.get(storedIndex).checkPreserved(payload, value);
+      for (Conversion up : upConversions.subList(storedIndex, writeIndex)) {
+        Version.Encoded converted = convertOnce(up, value, residuals);
+        if (!residuals.isLive(up.source())) {
+          up.completeRoundTrip(value, converted.value());
+        }
+        value = converted.value();
+        payload = converted.payload();
+      }
+    } catch (IOException | RuntimeException | StackOverflowError e) {
+      throw createFailure(envelope.getVersion(), contractedState.getWriteVersion(), e);
+    }
+    return createEnvelope(contractedState.getWriteVersion(), payload, residuals);
+  }
+
+  @Override
+  public String toString() {
+    return name + versionNumbers;
+  }
+
+  /** Returns the residuals that {@code record} would have in the newest version. */
+  private Residuals extractHiddenFields(Envelope record, FormatState state) {
+    int storedIndex = getIndex(record.getVersion(), ErrorCode.UNREADABLE_VERSION);
+    Residuals residuals = new Residuals(record, getOldestLiveVersion(state));
+    if (storedIndex < getNewestIndex()) {
+      try {
+        Object value = decodePayload(storedIndex, record);
+        for (Conversion up : upConversions.subList(storedIndex, getNewestIndex())) {
+          Object converted = up.target().normalizeValue(residuals.convertAndMerge(up, value));
+          residuals.recordLoss(up, value, converted);
+          value = converted;
+        }
+      } catch (IOException | RuntimeException | StackOverflowError e) {
+        throw createFailure(record.getVersion(), getNewestVersion(), e);
+      }
+    }
+    return residuals;
+  }
+
+  /** Requires that {@code sourceIndex} differs from {@code targetIndex}. */
+  private Version.Encoded convertValue(
+      Object value, int sourceIndex, int targetIndex, Residuals residuals) throws IOException {
+    int nextIndex = sourceIndex + Integer.signum(targetIndex - sourceIndex);
+    Conversion conversion =
+        nextIndex > sourceIndex
+            ? upConversions.get(sourceIndex)
+            : converters.get(nextIndex).downConversion();
+    Version.Encoded converted = convertOnce(conversion, value, residuals);
+    return nextIndex == targetIndex
+        ? converted
+        : convertValue(converted.value(), nextIndex, targetIndex, residuals);
+  }
+
+  /** Judges the loss on what readers decode, since a codec may round or omit a field. */
+  private static Version.Encoded convertOnce(
+      Conversion conversion, Object value, Residuals residuals) throws IOException {
+    if (conversion.isUpward()) {
+      conversion.checkUnknownFields(value);
+    }
+    Version.Encoded converted =
+        conversion.target().encodeChecked(residuals.convertAndMerge(conversion, value));
+    residuals.recordLoss(conversion, value, converted.value());
+    return converted;
+  }
+
+  private Object decodePayload(int index, Envelope envelope) throws IOException {
+    return versions.get(index).decodePayload(envelope.getPayload());
+  }
+
+  private static Envelope createEnvelope(int version, ByteString payload, Residuals residuals) {
+    Envelope.Builder builder = Envelope.newBuilder().setVersion(version).setPayload(payload);
+    residuals.toList().forEach(builder::addResiduals);
+    Envelope envelope = builder.build();
+    Limits.checkEnvelope(envelope);
+    return envelope;
+  }
+
+  private int getNewestIndex() {
+    return versions.size() - 1;
+  }
+
+  private int getIndex(int version, ErrorCode codeIfUnknown) {
+    int index = versionNumbers.indexOf(version);
+    if (index < 0) {
+      throw new PhasegateException(
+          codeIfUnknown,
+          "this build has no codec for version=%d of format=%s, only for versions=%s"
+              .formatted(version, name, versionNumbers));
+    }
+    return index;
+  }
+
+  private PhasegateException createFailure(int sourceVersion, int targetVersion, Throwable cause) {
+    String message =
+        "format=%s failed to convert from version=%d to version=%d: %s"
+            .formatted(name, sourceVersion, targetVersion, cause);
+    return new PhasegateException(
+        Failure.newBuilder().setCode(ErrorCode.CONVERSION_FAILED).setMessage(message).build(),
+        cause);
+  }
+
+  private static int getOldestLiveVersion(FormatState state) {
+    return state.getLiveVersionsCount() == 0 ? state.getWriteVersion() : state.getLiveVersions(0);
+  }
+
+  private static void checkVersionAbove(String name, int version, int lowerBound) {
+    if (version <= lowerBound) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "version=%d of format=%s must be above %d".formatted(version, name, lowerBound));
+    }
+  }
+
+  private static <E> List<E> appendElement(List<E> list, E element) {
+    return Stream.concat(list.stream(), Stream.of(element)).toList();
+  }
+}

@@ -1,0 +1,171 @@
+package io.phasegate.core.format;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.internal.protocol.NotationDifference;
+import io.phasegate.internal.protocol.ResidualData;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.Residual;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The residuals of one envelope while it is rewritten, in ascending version order. */
+final class Residuals {
+  static final int ENCODING_VERSION = 1;
+  private static final int DIGEST_BYTES = 16;
+
+  private final List<Residual> residuals = new ArrayList<>();
+  private final int oldestLiveVersion;
+
+  /**
+   * Omits the residuals of versions below {@code oldestLiveVersion}, unless converting {@code
+   * stored} passes through them. A cache entry can outlive the contract of its version.
+   */
+  Residuals(Envelope stored, int oldestLiveVersion) {
+    this.oldestLiveVersion = oldestLiveVersion;
+    for (Residual residual : stored.getResidualsList()) {
+      if (residual.getVersion() >= Math.min(oldestLiveVersion, stored.getVersion())) {
+        residuals.add(residual);
+      }
+    }
+  }
+
+  static Residuals createEmpty(int oldestLiveVersion) {
+    return new Residuals(Envelope.getDefaultInstance(), oldestLiveVersion);
+  }
+
+  Residuals copyResiduals() {
+    Residuals copy = createEmpty(oldestLiveVersion);
+    copy.residuals.addAll(residuals);
+    return copy;
+  }
+
+  boolean hasVersionBelow(int version) {
+    return !residuals.isEmpty() && residuals.get(0).getVersion() < version;
+  }
+
+  private @Nullable Residual findResidual(int version) {
+    for (Residual residual : residuals) {
+      if (residual.getVersion() == version) {
+        return residual;
+      }
+    }
+    return null;
+  }
+
+  /** Converts {@code sourceValue}, and consumes the residual of the target version. */
+  Object convertAndMerge(Conversion conversion, Object sourceValue) throws IOException {
+    Residual residual = findResidual(conversion.target().number());
+    residuals.remove(residual);
+    return conversion.convertAndMerge(sourceValue, parseData(residual));
+  }
+
+  List<NotationDifference> getNotations(int version) throws IOException {
+    return parseData(findResidual(version)).getNotationsList();
+  }
+
+  /** Adds {@code notations} to the residual of the conversion's source version. */
+  void recordNotations(Conversion conversion, List<NotationDifference> notations)
+      throws IOException {
+    int version = conversion.source().number();
+    if (!notations.isEmpty() && isLive(conversion.source())) {
+      replaceResidual(
+          conversion,
+          parseData(findResidual(version)).toBuilder()
+              .setEncodingVersion(ENCODING_VERSION)
+              .addAllNotations(notations)
+              .build());
+    }
+  }
+
+  /**
+   * Replaces the source version's residual by what {@code targetValue} lacks of {@code
+   * sourceValue}.
+   */
+  void recordLoss(Conversion conversion, Object sourceValue, Object targetValue)
+      throws IOException {
+    if (isLive(conversion.source())) {
+      replaceResidual(conversion, conversion.computeResidual(sourceValue, targetValue));
+    }
+  }
+
+  /** Applies the erasures in {@code written} to the residual of a version that this build lacks. */
+  void removeErasedFields(Version newest, Object written) throws IOException {
+    for (int index = residuals.size() - 1; index >= 0; index--) {
+      Residual residual = residuals.get(index);
+      if (residual.getHasDependencies() && residual.getConvertedVersion() == newest.number()) {
+        ResidualData data =
+            SourceDependencies.removeErasedFields(
+                NullableSources.removeErasedFields(
+                    parseData(residual), new ValueNode(newest.shape(), written)),
+                ValueTexts.listTexts(newest.shape(), written));
+        if (data.getFieldsCount() == 0) {
+          residuals.remove(index);
+        } else {
+          residuals.set(
+              index,
+              residual.toBuilder()
+                  .setData(data.toByteString())
+                  .setHasDependencies(hasDependencies(data))
+                  .build());
+        }
+      }
+    }
+  }
+
+  private static boolean hasDependencies(ResidualData data) {
+    return data.getDependenciesCount() > 0 || data.getNullableSourcesCount() > 0;
+  }
+
+  boolean isLive(Version version) {
+    return version.number() >= oldestLiveVersion;
+  }
+
+  private void replaceResidual(Conversion conversion, ResidualData data) {
+    residuals.remove(findResidual(conversion.source().number()));
+    if (data.getFieldsCount() > 0 || data.getNotationsCount() > 0) {
+      residuals.add(
+          Residual.newBuilder()
+              .setVersion(conversion.source().number())
+              .setConvertedVersion(conversion.target().number())
+              .setHasDependencies(hasDependencies(data))
+              .setData(data.toByteString())
+              .build());
+      residuals.sort(Comparator.comparingInt(Residual::getVersion));
+    }
+  }
+
+  private static ResidualData parseData(@Nullable Residual residual) throws IOException {
+    if (residual == null) {
+      return ResidualData.getDefaultInstance();
+    }
+    ResidualData data = ResidualData.parseFrom(residual.getData());
+    if (data.getEncodingVersion() != ENCODING_VERSION) {
+      throw new IOException(
+          "the residual of version=%d has unknown encodingVersion=%d"
+              .formatted(residual.getVersion(), data.getEncodingVersion()));
+    }
+    return data;
+  }
+
+  /**
+   * Returns a truncated SHA-256 hash of these residuals, as those of a record of {@code version}.
+   */
+  ByteString computeDigest(int version) {
+    Envelope content = Envelope.newBuilder().setVersion(version).addAllResiduals(residuals).build();
+    try {
+      byte[] hash = MessageDigest.getInstance("SHA-256").digest(content.toByteArray());
+      return ByteString.copyFrom(hash, 0, DIGEST_BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JVM lacks the mandatory algorithm=SHA-256", e);
+    }
+  }
+
+  List<Residual> toList() {
+    return residuals;
+  }
+}

@@ -1,0 +1,131 @@
+package io.phasegate.core.format;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.phasegate.internal.protocol.NotationDifference;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** One version of a format, with its type erased, and the checks of what is stored in it. */
+record Version(int number, Codec<Object> codec, Shape shape, JsonComparison comparison) {
+  private static final JsonComparison OPAQUE_COMPARISON =
+      new JsonComparison(new JsonTrees(new JsonFactory()), Map.of());
+
+  /** A payload and the value that its readers get. */
+  record Encoded(ByteString payload, Object value) {}
+
+  @SuppressWarnings("unchecked") // Format passes a codec only values of its own version.
+  static Version create(int number, Codec<?> typedCodec) {
+    Codec<Object> codec = (Codec<Object>) typedCodec;
+    return new Version(
+        number,
+        codec,
+        codec instanceof StructuredCodec<?> structured
+            ? structured.getShape()
+            : new Shape.Scalar(codec, "opaque", false),
+        codec instanceof JsonCodec<?> json ? json.createComparison() : OPAQUE_COMPARISON);
+  }
+
+  Object decodePayload(ByteString payload) throws IOException {
+    return Objects.requireNonNull(codec.decode(payload), "the payload decodes to null");
+  }
+
+  /** Encodes {@code value}, and throws unless the payload decodes without a loss. */
+  Encoded encodeChecked(Object value) throws IOException {
+    ByteString payload = codec.encode(value);
+    if (isKnownDecodable(value, payload)) {
+      return new Encoded(payload, value);
+    }
+    try {
+      Object decoded = decodePayload(payload);
+      if (shape.hasExactEquals() && value.equals(decoded)) {
+        return new Encoded(payload, value);
+      }
+      if (value instanceof Message message) {
+        ProtobufLosses.checkStrings(message);
+      }
+      checkPreserved(payload, decoded);
+      return new Encoded(payload, decoded);
+    } catch (IOException | RuntimeException e) {
+      throw new IOException(
+          "version=%d cannot read back the value that it encodes: %s".formatted(number, e), e);
+    }
+  }
+
+  /** Returns true only if decoding {@code payload} would give {@code value}, at a lower cost. */
+  private boolean isKnownDecodable(Object value, ByteString payload) {
+    if (shape.codec() instanceof DirectJsonCodec direct) {
+      return shape.hasExactEquals() && direct.isReconstructible(value);
+    }
+    return (Codec<?>) codec instanceof ProtobufCodec<?> protobuf
+        && !hasUnknownFields(value)
+        && protobuf.isKnownDecodable((Message) value, payload);
+  }
+
+  boolean hasUnknownFields(Object value) {
+    return isProtobuf() && UnknownFields.hasAnyField((StructShape) shape, value);
+  }
+
+  /** Returns what a reader gets for {@code value}, for example null for an omitted empty list. */
+  Object normalizeValue(Object value) throws IOException {
+    return isExact() ? value : decodePayload(codec.encode(value));
+  }
+
+  /** Returns whether the codec stores each field of a value as it is, and nothing else. */
+  boolean isExact() {
+    return isProtobuf() || shape.codec() instanceof DirectJsonCodec;
+  }
+
+  /**
+   * Throws unless {@code decoded} has all the data of {@code stored}. Returns where the notation of
+   * {@code stored} differs from the codec's.
+   */
+  List<NotationDifference> checkPreserved(ByteString stored, Object decoded) throws IOException {
+    ByteString encoded = codec.encode(decoded);
+    if (codec.isEquivalent(stored, encoded)) {
+      return List.of();
+    }
+    if (isProtobuf()) {
+      ProtobufLosses.checkPayload(((Message) decoded).getDescriptorForType(), stored);
+      return List.of();
+    }
+    ByteString encodedAgain = codec.encode(decoded);
+    try {
+      return comparison.comparePayloads(stored, encoded, encodedAgain);
+    } catch (JsonComparison.LossException e) {
+      throw e;
+    } catch (IOException notJson) {
+      if (encoded.equals(encodedAgain)) {
+        throw new IOException(
+            "the decoded value encodes to other bytes than the stored ones; if the codec loses no"
+                + " data, override Codec.isEquivalent",
+            notJson);
+      }
+      return List.of();
+    }
+  }
+
+  /** Applies {@code notations} to the payload, unless that would change the decoded value. */
+  ByteString restoreNotations(Encoded encoded, List<NotationDifference> notations) {
+    if (notations.isEmpty()) {
+      return encoded.payload();
+    }
+    try {
+      ByteString restored = comparison.restoreNotations(encoded.payload(), notations);
+      return FieldDiff.findDifferences(
+                  shape, encoded.value(), normalizeValue(decodePayload(restored)))
+              .isEmpty()
+          ? restored
+          : encoded.payload();
+    } catch (IOException invalidAfterEdit) {
+      return encoded.payload();
+    }
+  }
+
+  boolean isProtobuf() {
+    return (Codec<?>) codec instanceof ProtobufCodec;
+  }
+}

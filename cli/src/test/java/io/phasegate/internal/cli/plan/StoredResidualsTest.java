@@ -1,0 +1,38 @@
+package io.phasegate.internal.cli.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.FormatState;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class StoredResidualsTest {
+  record FullName(String name) {}
+
+  record SplitName(String first, String last, String coupon) {}
+
+  @Test
+  void purgeLeavesNoCopyOfTheFieldsInDependencies() {
+    Envelope stored =
+        Format.define("user", 1, JsonCodec.of(FullName.class))
+            .addVersion(
+                2,
+                JsonCodec.of(SplitName.class),
+                old -> new SplitName(old.name(), "", ""),
+                value -> new FullName((value.first() + " " + value.last()).strip()))
+            .encode(
+                new SplitName("Mary", "Smith", "WELCOME"),
+                FormatState.newBuilder().addLiveVersions(1).setWriteVersion(1).build(),
+                null);
+    assertThat(stored.getResiduals(0).getHasDependencies()).isTrue();
+
+    Envelope purged = StoredResiduals.removeFields(stored, 2, Set.of("first", "last"));
+
+    assertThat(purged.getResiduals(0).getData().toStringUtf8())
+        .contains("WELCOME")
+        .doesNotContain("Mary", "Smith");
+  }
+}

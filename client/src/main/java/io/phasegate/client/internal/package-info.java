@@ -1,5 +1,0 @@
-/** Not for applications. */
-@NullMarked
-package io.phasegate.client.internal;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The wrapper of an application's {@code DataSource}, and the calls that join its transactions. */
-@NullMarked
-package io.phasegate.client.internal.sql;
-
-import org.jspecify.annotations.NullMarked;

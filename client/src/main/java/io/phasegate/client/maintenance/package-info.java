@@ -1,7 +1,0 @@
-/**
- * Background work that completes what crashed processes left in the table. Not for applications.
- */
-@NullMarked
-package io.phasegate.client.maintenance;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Admission, epochs and retries, which every store client shares. Not for applications. */
-@NullMarked
-package io.phasegate.client.operation;
-
-import org.jspecify.annotations.NullMarked;

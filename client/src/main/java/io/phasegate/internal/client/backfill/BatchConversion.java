@@ -1,0 +1,203 @@
+package io.phasegate.internal.client.backfill;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
+import io.phasegate.internal.protocol.QuarantinedRecord;
+import io.phasegate.internal.spi.ExemptMessages;
+import io.phasegate.protocol.ConvertedRecord;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.ScannedRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts a batch of records on one thread, from which another thread can take over if a converter
+ * hangs. Thread-safe.
+ */
+final class BatchConversion {
+  private static final int MAX_REASON_LENGTH = 400;
+
+  private final Function<ScannedRecord, Envelope> function;
+  private final Iterator<ScannedRecord> records;
+  private final BiConsumer<ScannedRecord, Envelope> output;
+  private final Result result;
+  private final CompletableFuture<Result> completion = new CompletableFuture<>();
+  private @Nullable Thread owner;
+  private @Nullable ScannedRecord currentRecord;
+  private @Nullable StallTimer stallTimer;
+
+  /** The converted records are either in {@code records} or in {@code page}. */
+  record Result(
+      List<ConvertedRecord> records, RecordPageWriter page, List<QuarantinedRecord> failures) {}
+
+  BatchConversion(Format<?> format, FormatState state, List<ScannedRecord> records) {
+    this(record -> format.convert(record.getEnvelope(), state), records);
+  }
+
+  BatchConversion(Function<ScannedRecord, Envelope> function, List<ScannedRecord> records) {
+    this.function = function;
+    this.records = records.iterator();
+    this.output = this::addConvertedRecord;
+    this.result =
+        new Result(new ArrayList<>(records.size()), new RecordPageWriter(0), new ArrayList<>());
+  }
+
+  /**
+   * Serializes each converted record to {@code page} at once, so that no object outlives its
+   * record.
+   */
+  BatchConversion(
+      Function<ScannedRecord, Envelope> function,
+      Iterator<ScannedRecord> records,
+      RecordPageWriter page) {
+    this.function = function;
+    this.records = records;
+    this.output = page::writeRecord;
+    this.result = new Result(List.of(), page, new ArrayList<>());
+  }
+
+  CompletableFuture<Result> getCompletion() {
+    return completion;
+  }
+
+  /** Converts the remaining records. Returns false if this thread was abandoned meanwhile. */
+  boolean convertRemaining() {
+    try {
+      ScannedRecord record = takeOwnership();
+      while (record != null) {
+        Runnable outcome = convertRecord(record);
+        synchronized (this) {
+          if (!Thread.currentThread().equals(owner)) {
+            return false;
+          }
+          outcome.run();
+          record = advanceRecord();
+        }
+      }
+    } catch (RuntimeException | Error e) {
+      return failBatch(e);
+    }
+    completion.complete(result);
+    return true;
+  }
+
+  /** Returns the time spent on the current record. The previous call was {@code interval} ago. */
+  synchronized Duration measureStall(Duration interval) {
+    if (owner == null || currentRecord == null) {
+      return Duration.ZERO;
+    }
+    if (stallTimer == null) {
+      stallTimer = new StallTimer(owner);
+      return Duration.ZERO;
+    }
+    return stallTimer.sampleThread(interval);
+  }
+
+  /**
+   * Fails the record that the last check found, if it is still in progress, and interrupts its
+   * thread.
+   */
+  synchronized boolean abandonStalledRecord(String reason) {
+    if (owner == null || currentRecord == null || stallTimer == null) {
+      return false;
+    }
+    owner.interrupt();
+    owner = null;
+    result.failures().add(describeFailure(currentRecord, reason));
+    return true;
+  }
+
+  private synchronized @Nullable ScannedRecord takeOwnership() {
+    owner = Thread.currentThread();
+    return advanceRecord();
+  }
+
+  /** Requires this object's lock. */
+  private @Nullable ScannedRecord advanceRecord() {
+    stallTimer = null;
+    currentRecord = !completion.isDone() && records.hasNext() ? records.next() : null;
+    return currentRecord;
+  }
+
+  /** Returns the action that stores the conversion or the failure of {@code record}. */
+  private Runnable convertRecord(ScannedRecord record) {
+    try {
+      Envelope converted = function.apply(record);
+      return () -> output.accept(record, converted);
+    } catch (RuntimeException | Error e) {
+      if (isResourceFailure(e)) {
+        throw e;
+      }
+      return () ->
+          result
+              .failures()
+              .add(
+                  describeFailure(record, String.valueOf(PhasegateException.from(e).getMessage())));
+    }
+  }
+
+  private void addConvertedRecord(ScannedRecord record, Envelope converted) {
+    Envelope stored = record.getEnvelope();
+    result
+        .records()
+        .add(
+            ConvertedRecord.newBuilder()
+                .setEnvelope(converted)
+                .setLocator(record.getLocator())
+                .setExpectedRevision(record.getRevision())
+                .setExpectedVersion(stored.getVersion())
+                .addAllExpectedResidualVersions(ExemptMessages.listResidualVersions(stored))
+                .build());
+  }
+
+  private static boolean isResourceFailure(Throwable failure) {
+    return failure instanceof OutOfMemoryError
+        || (failure.getCause() != null && isResourceFailure(failure.getCause()));
+  }
+
+  /** Ends the lease, so that the batch is converted again, possibly by another worker. */
+  private boolean failBatch(Throwable cause) {
+    synchronized (this) {
+      if (!Thread.currentThread().equals(owner)) {
+        return false;
+      }
+      owner = null;
+    }
+    completion.completeExceptionally(
+        new PhasegateException(ErrorCode.OVERLOADED, "a converter thread failed with " + cause));
+    return true;
+  }
+
+  /** Describes a record whose converted form the store has refused. */
+  static QuarantinedRecord describeRefusal(ConvertedRecord record, PhasegateException refusal) {
+    return describeFailure(
+        record.getLocator(),
+        record.getExpectedRevision(),
+        record.getExpectedVersion(),
+        String.valueOf(refusal.getMessage()));
+  }
+
+  private static QuarantinedRecord describeFailure(ScannedRecord record, String reason) {
+    return describeFailure(
+        record.getLocator(), record.getRevision(), record.getEnvelope().getVersion(), reason);
+  }
+
+  private static QuarantinedRecord describeFailure(
+      ByteString locator, long revision, int version, String reason) {
+    return QuarantinedRecord.newBuilder()
+        .setLocator(locator)
+        .setRevision(revision)
+        .setVersion(version)
+        .setReason(reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)))
+        .build();
+  }
+}

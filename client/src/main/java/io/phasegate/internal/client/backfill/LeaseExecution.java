@@ -1,0 +1,221 @@
+package io.phasegate.internal.client.backfill;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.membership.backfill.BackfillMethods;
+import io.phasegate.internal.membership.backfill.ControlSchedule;
+import io.phasegate.internal.protocol.LeaseReport;
+import io.phasegate.internal.protocol.LeaseTerms;
+import io.phasegate.internal.protocol.RangeLease;
+import io.phasegate.internal.spi.Locators;
+import io.phasegate.internal.spi.ScannedPages;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.ScanResponse;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Converts one leased range. Scans are sequential; the conversion and the write of a batch overlap
+ * with later scans. Confined to the worker's executor.
+ */
+final class LeaseExecution {
+  private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final double RATE_LIMITED_BATCH_SECONDS = 0.25;
+  private static final int MAX_UNREPORTED_FAILURES = 1000;
+
+  private final WorkerContext context;
+  private final LeaseWork shard;
+  private final CompletableFuture<Empty> completion = new CompletableFuture<>();
+  private final LeaseReport.Builder report;
+
+  /** The start locators of the batches that are not yet written, in scan order. */
+  private final Deque<ByteString> unwrittenStarts = new ArrayDeque<>();
+
+  private LeaseTerms terms;
+  private long termsReceivedNanos;
+  private ByteString cursor;
+  private boolean deferred;
+  private boolean exhausted;
+  private boolean scanning;
+  private boolean reporting;
+  private int busySlotCount;
+  private int meanRecordBytes = 1;
+  private int lastScanRecordCount;
+  private long lastScanNanos;
+
+  LeaseExecution(WorkerContext context, RangeLease lease, LeaseWork shard) {
+    this.context = context;
+    this.shard = shard;
+    this.report = LeaseReport.newBuilder().setLeaseId(lease.getLeaseId());
+    this.terms = lease.getTerms();
+    this.termsReceivedNanos = context.getNowNanos();
+    this.cursor = lease.getStart();
+  }
+
+  /** Returns a future that completes when the lease has ended. */
+  CompletableFuture<Empty> start() {
+    scheduleReport();
+    advancePipeline();
+    return completion;
+  }
+
+  private boolean isRunning() {
+    return report.getStatus() == LeaseReport.Status.RUNNING && !completion.isDone();
+  }
+
+  private void advancePipeline() {
+    if (!isRunning()) {
+      return;
+    }
+    if (exhausted || !Locators.isBeforeEnd(cursor, terms.getEnd())) {
+      if (unwrittenStarts.isEmpty()) {
+        report.setStatus(LeaseReport.Status.FINISHED);
+        sendReport();
+      }
+    } else if (!scanning
+        && !deferred
+        && getRateLimitDelayNanos() <= 0
+        && busySlotCount < terms.getConcurrency()
+        && report.getQuarantinedRecordsCount() < MAX_UNREPORTED_FAILURES) {
+      if (isStoppedForControl()) {
+        // Equal delays keep the leases staggered. They would otherwise all resume at one instant.
+        deferred = true;
+        advanceAfter(ControlSchedule.STOP_DURATION.toNanos(), () -> deferred = false);
+      } else {
+        startBatch();
+      }
+    }
+  }
+
+  private boolean isStoppedForControl() {
+    return terms.hasControlClockNanos()
+        && new ControlSchedule(terms.getControlClockNanos() - termsReceivedNanos)
+            .isStopped(context.getNowNanos());
+  }
+
+  private void startBatch() {
+    ByteString start = cursor;
+    long startNanos = context.getNowNanos();
+    scanning = true;
+    busySlotCount++;
+    unwrittenStarts.add(start);
+    shard
+        .scanRecords(start, terms.getEnd(), getBatchBytes())
+        .thenComposeAsync(this::processBatch, context.executor())
+        .whenCompleteAsync(
+            (result, error) -> {
+              if (error == null) {
+                finishBatch(start, result, context.getNowNanos() - startNanos);
+              } else if (isRunning()) {
+                report
+                    .setStatus(LeaseReport.Status.FAILED)
+                    .setFailureMessage(String.valueOf(PhasegateException.from(error).getMessage()));
+                sendReport();
+              }
+            },
+            context.executor());
+  }
+
+  private int getBatchBytes() {
+    double rate = terms.getMaxRecordsPerSecond();
+    return rate == 0
+        ? terms.getBatchBytes()
+        : (int)
+            Math.min(
+                terms.getBatchBytes(), 1 + rate * RATE_LIMITED_BATCH_SECONDS * meanRecordBytes);
+  }
+
+  private CompletableFuture<BatchResult> processBatch(ScanResponse scan) {
+    exhausted = scan.getNextStart().isEmpty();
+    if (!exhausted) {
+      cursor = scan.getNextStart();
+    }
+    CompletableFuture<BatchResult> result =
+        context
+            .converters()
+            .convertBatch(shard.createConversion(scan))
+            .thenCompose(converted -> shard.writeBatch(scan, converted));
+    lastScanRecordCount = ScannedPages.countRecords(scan);
+    lastScanNanos = context.getNowNanos();
+    if (terms.getMaxRecordsPerSecond() > 0 && lastScanRecordCount > 0) {
+      meanRecordBytes = scan.getSerializedSize() / lastScanRecordCount;
+    }
+    scanning = false;
+    advanceAfter(getRateLimitDelayNanos(), () -> {});
+    return result;
+  }
+
+  /**
+   * Returns the time until the next scan. It follows the current terms, so a new rate applies at
+   * once.
+   */
+  private long getRateLimitDelayNanos() {
+    double rate = terms.getMaxRecordsPerSecond();
+    return rate == 0 || lastScanRecordCount == 0
+        ? 0
+        : lastScanNanos + (long) (lastScanRecordCount * 1e9 / rate) - context.getNowNanos();
+  }
+
+  private void finishBatch(ByteString start, BatchResult result, long elapsedNanos) {
+    unwrittenStarts.remove(start);
+    report
+        .setConvertedCount(report.getConvertedCount() + result.response().getConvertedCount())
+        .setLagMillis(Math.max(report.getLagMillis(), result.response().getLagMillis()))
+        .addAllQuarantinedRecords(result.failures());
+    // Idle time in proportion to the batch's duration slows the backfill as soon as a store slows.
+    double idleRatio = Math.ceil(terms.getConcurrency()) / terms.getConcurrency() - 1;
+    advanceAfter(
+        Math.min(MAX_IDLE_NANOS, (long) (elapsedNanos * idleRatio)), () -> busySlotCount--);
+    advancePipeline();
+  }
+
+  private void advanceAfter(long delayNanos, Runnable stateChange) {
+    if (delayNanos > 0) {
+      context.schedule(Duration.ofNanos(delayNanos), () -> advanceAfter(0, stateChange));
+    } else {
+      stateChange.run();
+      advancePipeline();
+    }
+  }
+
+  private void scheduleReport() {
+    context.schedule(Duration.ofMillis(terms.getReportIntervalMillis()), this::sendReport);
+  }
+
+  private void sendReport() {
+    if (reporting || completion.isDone()) {
+      return;
+    }
+    reporting = true;
+    LeaseReport sent =
+        report.setNextStart(Objects.requireNonNullElse(unwrittenStarts.peek(), cursor)).build();
+    report.clearQuarantinedRecords().clearLagMillis();
+    context
+        .callCoordinator(BackfillMethods.REPORT_LEASE, sent)
+        .whenCompleteAsync(
+            (newTerms, error) -> {
+              reporting = false;
+              if (error != null) {
+                completion.completeExceptionally(error);
+              } else if (sent.getStatus() == LeaseReport.Status.FAILED) {
+                completion.completeExceptionally(
+                    new PhasegateException(ErrorCode.UNAVAILABLE, sent.getFailureMessage()));
+              } else if (newTerms.getRevoked()) {
+                completion.complete(Empty.getDefaultInstance());
+              } else if (isRunning()) {
+                terms = newTerms;
+                termsReceivedNanos = context.getNowNanos();
+                scheduleReport();
+                advancePipeline();
+              } else {
+                sendReport();
+              }
+            },
+            context.executor());
+  }
+}

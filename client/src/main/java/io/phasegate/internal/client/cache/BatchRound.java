@@ -1,0 +1,196 @@
+package io.phasegate.internal.client.cache;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.EntryBatchResponse;
+import io.phasegate.protocol.EntryReply;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the responses of a group's replicas to one batch, and completes its calls. Thread-safe.
+ */
+final class BatchRound {
+  /** The responses so far, by replica index. Never changed after its construction. */
+  static final class Progress {
+    final @Nullable EntryBatchResponse[] responses;
+    final int responseCount;
+
+    private Progress(@Nullable EntryBatchResponse[] responses, int responseCount) {
+      this.responses = responses;
+      this.responseCount = responseCount;
+    }
+  }
+
+  final ReplicaGroup group;
+
+  /** Completes when every replica has responded or failed. */
+  final CompletableFuture<Progress> completion = new CompletableFuture<>();
+
+  private final int callCount;
+
+  /** A bit for each call whose handler has been invoked. */
+  private final AtomicLong completedCalls = new AtomicLong();
+
+  /** Emptied once all are complete, so that a paused replica does not keep them in memory. */
+  private volatile List<QuorumCall<?>> calls;
+
+  private volatile Progress progress;
+  private int overloadedReplicaCount;
+
+  BatchRound(ReplicaGroup group, List<QuorumCall<?>> calls) {
+    this.group = group;
+    this.calls = calls;
+    this.callCount = calls.size();
+    this.progress = new Progress(new EntryBatchResponse[group.replicaCount], 0);
+  }
+
+  void recordResponse(int replicaIndex, EntryBatchResponse response) {
+    if (response.getRepliesCount() != callCount) {
+      recordFailure(
+          replicaIndex,
+          PhasegateException.createUnknownOutcome(
+              ErrorCode.INTERNAL,
+              "a cache replica returned replyCount="
+                  + response.getRepliesCount()
+                  + " for commandCount="
+                  + callCount));
+      return;
+    }
+    Progress current = addResponse(replicaIndex, response);
+    if (current.responseCount <= group.quorumSize && !response.getReplies(0).hasFailure()) {
+      group.getLink(replicaIndex).setOverdue(false);
+    }
+    if (current.responseCount == group.quorumSize) {
+      group.releaseBatch();
+    }
+    if (current.responseCount == group.replicaCount) {
+      completeCalls(current, /* isFinal= */ true);
+      completion.complete(current);
+    } else if (current.responseCount >= group.quorumSize) {
+      // The I/O thread first reads its other sockets, which often hold the remaining response.
+      group.runAfterReads(replicaIndex, this::completeDecidedCalls);
+    }
+  }
+
+  private void completeDecidedCalls() {
+    Progress current = progress;
+    if (completeCalls(current, /* isFinal= */ false)) {
+      return;
+    }
+    if (streamSilentLinks(current).allMatch(ReplicaLink::isOverdue)) {
+      stopWaiting();
+    } else {
+      scheduleEndOfWait();
+    }
+  }
+
+  private void scheduleEndOfWait() {
+    // After a pause of this process, the response may already be in the socket.
+    group.minorityTimer.addTask(() -> group.runAfterReads(0, this::stopWaiting));
+  }
+
+  private void stopWaiting() {
+    Progress current = progress;
+    streamSilentLinks(current).forEach(link -> link.setOverdue(true));
+    if (!completeCalls(current, /* isFinal= */ true)) {
+      scheduleEndOfWait();
+    }
+  }
+
+  private Stream<ReplicaLink> streamSilentLinks(Progress current) {
+    return IntStream.range(0, group.replicaCount)
+        .filter(index -> current.responses[index] == null)
+        .mapToObj(group::getLink);
+  }
+
+  void recordFailure(int replicaIndex, PhasegateException failure) {
+    if (failure.getCode() == ErrorCode.OVERLOADED && addOverloadedReplica() == group.quorumSize) {
+      group.recordOverload();
+    }
+    EntryReply reply = EntryReply.newBuilder().setFailure(failure.getFailure()).build();
+    recordResponse(
+        replicaIndex,
+        EntryBatchResponse.newBuilder()
+            .addAllReplies(Collections.nCopies(callCount, reply))
+            .build());
+  }
+
+  private synchronized int addOverloadedReplica() {
+    return ++overloadedReplicaCount;
+  }
+
+  private synchronized Progress addResponse(int replicaIndex, EntryBatchResponse response) {
+    @Nullable EntryBatchResponse[] responses = progress.responses.clone();
+    responses[replicaIndex] = response;
+    progress = new Progress(responses, progress.responseCount + 1);
+    return progress;
+  }
+
+  /** Returns whether every call is complete. If {@code isFinal}, any majority decides a call. */
+  private boolean completeCalls(Progress current, boolean isFinal) {
+    List<QuorumCall<?>> pendingCalls = calls;
+    boolean allComplete = true;
+    for (int index = 0; index < pendingCalls.size(); index++) {
+      allComplete &=
+          (completedCalls.get() & (1L << index)) != 0
+              || completeCall(pendingCalls.get(index), index, current, isFinal);
+    }
+    if (allComplete) {
+      calls = List.of();
+    }
+    return allComplete;
+  }
+
+  private boolean completeCall(QuorumCall<?> call, int index, Progress current, boolean isFinal) {
+    Replies replies = new Replies(this, current, index);
+    Failure failure = replies.findDecisiveFailure();
+    if (failure == null && !replies.hasMajority(reply -> true)) {
+      return false;
+    }
+    if (failure == null && !call.isDecided.test(replies)) {
+      if (!isFinal) {
+        return false;
+      }
+      OptionalInt requiredIndex = findRequiredReplica(replies);
+      if (requiredIndex.isPresent()) {
+        failure = replies.findFailure(requiredIndex.getAsInt());
+        if (failure == null) {
+          return false;
+        }
+      }
+    }
+    long bit = 1L << index;
+    if ((completedCalls.getAndUpdate(bits -> bits | bit) & bit) == 0) {
+      if (failure == null) {
+        call.handleReplies(replies);
+      } else {
+        call.handleFailure(new PhasegateException(failure));
+      }
+    }
+    return true;
+  }
+
+  /** Returns a replica that is only slow, and without whose reply a value would become a miss. */
+  private OptionalInt findRequiredReplica(Replies replies) {
+    if (!ReadRules.isValueUnproven(replies)) {
+      return OptionalInt.empty();
+    }
+    boolean isHiddenByBound = ReadRules.isEntryHiddenByBound(replies);
+    return IntStream.range(0, group.replicaCount)
+        .filter(replies::isDelayed)
+        .filter(
+            index ->
+                isHiddenByBound
+                    ? !group.getLink(index).isLost()
+                    : group.getLink(index).hasAnsweredRecently())
+        .findFirst();
+  }
+}

@@ -1,0 +1,272 @@
+package io.phasegate.internal.client.cache;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.CacheStore;
+import io.phasegate.internal.client.operation.Attempt;
+import io.phasegate.internal.client.operation.RetryPolicy;
+import io.phasegate.internal.format.ValueSnapshot;
+import io.phasegate.internal.protocol.Limits;
+import io.phasegate.internal.runtime.Futures;
+import io.phasegate.internal.spi.EntryBatches;
+import io.phasegate.internal.spi.Sharding;
+import io.phasegate.protocol.CacheKey;
+import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.EntryReply;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads, writes and invalidates envelopes on a majority of cache replicas. Thread-safe. */
+public final class CacheQuorum {
+  /** Limits the extra load right after a switch, when every entry has the old version. */
+  private static final Duration CONVERSION_INTERVAL = Duration.ofMillis(50);
+
+  private static final Duration REFILL_INTERVAL = Duration.ofMillis(5);
+
+  /** Exceeds the time for which a write that contends with the delete is retried. */
+  private static final Duration TOMBSTONE_TTL = Duration.ofSeconds(30);
+
+  final IntervalLimiter conversionLimiter;
+  final IntervalLimiter refillLimiter;
+  private final Environment environment;
+  private final CacheStore store;
+  private final List<ReplicaGroup> groups;
+  private final AtomicLong lastRevision;
+  private final SharedSettlements settlements = new SharedSettlements();
+
+  public CacheQuorum(Environment environment, CacheStore store) {
+    this.environment = environment;
+    this.store = store;
+    MinorityTimer minorityTimer = new MinorityTimer(environment);
+    this.groups =
+        IntStream.range(0, store.getShardCount() / store.getReplicaCount())
+            .mapToObj(index -> new ReplicaGroup(environment, store, minorityTimer, index))
+            .toList();
+    this.lastRevision = new AtomicLong(environment.nextRandomLong() >>> 2);
+    this.conversionLimiter = new IntervalLimiter(environment, CONVERSION_INTERVAL);
+    this.refillLimiter = new IntervalLimiter(environment, REFILL_INTERVAL);
+  }
+
+  /**
+   * Drops each key and revokes its tokens on a majority of its replicas. Not fenced, and follows a
+   * replica map that is newer than that of {@code state}.
+   */
+  public CompletableFuture<Empty> invalidate(FleetState state, List<CacheKey> keys) {
+    return invalidate(state, keys, CommittedRows.UNKNOWN);
+  }
+
+  /**
+   * Like {@link #invalidate(FleetState, List)}, but a cached copy of one of {@code rows} is
+   * updated.
+   */
+  public CompletableFuture<Empty> invalidate(
+      FleetState state, List<CacheKey> keys, CommittedRows rows) {
+    List<CompletableFuture<Replies>> invalidations = new ArrayList<>(keys.size());
+    for (CacheKey key : keys) {
+      EntryCommand.Builder command = rows.createInvalidation(state, key);
+      invalidations.add(
+          invalidateKey(
+              state.getCacheReplicaMap(), key.getKey(), command, new RetryPolicy(environment)));
+    }
+    return Futures.whenAllComplete(invalidations).thenApply(unused -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<Replies> invalidateKey(
+      CacheReplicaMap replicaMap,
+      String key,
+      EntryCommand.Builder command,
+      RetryPolicy retryPolicy) {
+    return getGroup(replicaMap, key)
+        .startCall(QuorumCall.of(command.setGeneration(replicaMap.getGeneration()).build()))
+        .exceptionallyCompose(
+            error -> {
+              PhasegateException failure = PhasegateException.from(error);
+              if (failure.getCode() == ErrorCode.STALE_REPLICA_MAP) {
+                CacheReplicaMap currentMap = failure.getFailure().getFence().getCacheReplicaMap();
+                if (!currentMap.getSealed()) {
+                  return invalidateKey(currentMap, key, command, retryPolicy);
+                }
+                failure =
+                    new PhasegateException(
+                        ErrorCode.UNAVAILABLE, failure.getFailure().getMessage());
+              }
+              return retryPolicy.retryOrThrow(
+                  failure, () -> invalidateKey(replicaMap, key, command, retryPolicy));
+            });
+  }
+
+  CompletableFuture<WriteResult> deleteEntry(
+      Attempt attempt, WriteProgress progress, Format<?> format, String key) {
+    return runWrite(
+        attempt,
+        progress,
+        format,
+        key,
+        createCommand(EntryCommand.Kind.RESERVE, attempt, format, key),
+        previous -> createDelete(attempt, format, key),
+        /* version= */ 0);
+  }
+
+  /** Makes one attempt to read a key from a majority, with the handlers of a {@link QuorumCall}. */
+  <R> CompletableFuture<R> readEntry(
+      Attempt attempt,
+      Format<?> format,
+      String key,
+      Predicate<Replies> isDecided,
+      Function<Replies, CompletableFuture<R>> replyHandler,
+      Function<PhasegateException, CompletableFuture<R>> failureHandler) {
+    EntryCommand command = createCommand(EntryCommand.Kind.READ, attempt, format, key).build();
+    return getGroup(attempt.state().getCacheReplicaMap(), key)
+        .startCall(new QuorumCall<>(command, isDecided, replyHandler, failureHandler));
+  }
+
+  <T> CompletableFuture<WriteResult> writeEntry(
+      Attempt attempt,
+      WriteProgress progress,
+      Format<T> format,
+      String key,
+      ValueSnapshot<T> value,
+      long ttlMillis) {
+    FormatState state = attempt.getFormatState(format.getName());
+    EntryCommand.Builder reservation =
+        createCommand(EntryCommand.Kind.RESERVE, attempt, format, key)
+            .setWriterVersion(format.getNewestVersion())
+            .setMergeBelowVersion(format.isReadRequired(state) ? format.getNewestVersion() : 1);
+    Envelope unmerged = value.encodeRecord(state, null);
+    return runWrite(
+        attempt,
+        progress,
+        format,
+        key,
+        reservation,
+        previous ->
+            createCommand(EntryCommand.Kind.SET, attempt, format, key)
+                .setWriterVersion(format.getNewestVersion())
+                .setTtlMillis(ttlMillis)
+                .setEnvelope(
+                    previous == null
+                        ? unmerged
+                        : value.encodeRecord(state, Replies.parseEnvelope(previous))),
+        state.getWriteVersion());
+  }
+
+  /**
+   * Completes with a chosen entry that is not older than {@code firstCurrent}, or with none for a
+   * miss.
+   */
+  CompletableFuture<Optional<EntryReply>> readChosenEntry(
+      Attempt attempt, Format<?> format, String key, EntryReply firstCurrent) {
+    return settlements.readChosenEntry(
+        new EntrySettlement(
+            environment,
+            getGroup(attempt.state().getCacheReplicaMap(), key),
+            createCommand(EntryCommand.Kind.READ, attempt, format, key),
+            entry -> createCopy(attempt, format, key, entry),
+            priority -> rewriteEntry(attempt, format, key, priority),
+            firstCurrent));
+  }
+
+  private static EntryCommand.Builder createDelete(Attempt attempt, Format<?> format, String key) {
+    return createCommand(EntryCommand.Kind.DELETE, attempt, format, key)
+        .setTtlMillis(TOMBSTONE_TTL.toMillis());
+  }
+
+  private static EntryCommand.Builder createCopy(
+      Attempt attempt, Format<?> format, String key, EntryReply entry) {
+    if (entry.getDeleted()) {
+      return createDelete(attempt, format, key);
+    }
+    return createCommand(EntryCommand.Kind.SET, attempt, format, key)
+        .setTtlMillis(entry.getTtlMillis())
+        .setEnvelope(
+            format.convert(Replies.parseEnvelope(entry), attempt.getFormatState(format.getName())));
+  }
+
+  private CompletableFuture<WriteResult> rewriteEntry(
+      Attempt attempt, Format<?> format, String key, int priority) {
+    WriteProgress progress = new WriteProgress();
+    progress.priority = priority;
+    int writerVersion = (int) environment.nextRandomLong() | Integer.MIN_VALUE;
+    return runWrite(
+        attempt,
+        progress,
+        format,
+        key,
+        createCommand(EntryCommand.Kind.RESERVE, attempt, format, key)
+            .setWriterVersion(writerVersion)
+            .setMergeBelowVersion(Integer.MAX_VALUE),
+        previous ->
+            createCopy(attempt, format, key, Objects.requireNonNull(previous))
+                .setWriterVersion(writerVersion),
+        /* version= */ 0);
+  }
+
+  static EntryCommand.Builder createCommand(
+      EntryCommand.Kind kind, Attempt attempt, Format<?> format, String key) {
+    Limits.checkKey(key);
+    EntryCommand.Builder command =
+        EntryCommand.newBuilder()
+            .setKind(kind)
+            .setHeader(attempt.header())
+            .setGeneration(attempt.state().getCacheReplicaMap().getGeneration())
+            .setFormat(format.getName())
+            .setKey(ByteString.copyFromUtf8(key))
+            .addReadableVersions(EntryBatches.TOMBSTONE_VERSION);
+    for (int version : format.getVersions()) {
+      command.addReadableVersions(version);
+    }
+    return command;
+  }
+
+  private CompletableFuture<WriteResult> runWrite(
+      Attempt attempt,
+      WriteProgress progress,
+      Format<?> format,
+      String key,
+      EntryCommand.Builder reservation,
+      Function<@Nullable EntryReply, EntryCommand.Builder> writeFactory,
+      int version) {
+    ReplicaGroup group = getGroup(attempt.state().getCacheReplicaMap(), key);
+    return new QuorumWrite(
+            environment,
+            group,
+            progress,
+            reservation,
+            writeFactory,
+            lastRevision::incrementAndGet,
+            current -> readChosenEntry(attempt, format, key, current),
+            attempt.getFormatState(format.getName()).getLiveVersions(0))
+        .start()
+        .thenApply(
+            revision ->
+                new WriteResult.Acknowledged(
+                    version == 0 ? 0 : revision, attempt.header().getEpoch(), version));
+  }
+
+  int getGroupCount() {
+    return groups.size();
+  }
+
+  private ReplicaGroup getGroup(CacheReplicaMap replicaMap, String key) {
+    store.adoptReplicaMap(replicaMap);
+    return groups.get(groups.size() == 1 ? 0 : Sharding.getShard(key, groups.size()));
+  }
+}

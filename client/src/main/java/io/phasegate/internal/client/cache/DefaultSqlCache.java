@@ -1,0 +1,45 @@
+package io.phasegate.internal.client.cache;
+
+import static java.util.Objects.requireNonNull;
+
+import io.phasegate.client.cache.SqlCache;
+import io.phasegate.internal.client.operation.BlockingCalls;
+import io.phasegate.internal.client.sql.JoinedTransactions;
+import io.phasegate.internal.client.sql.SqlTransaction;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+
+/** Runs the protocol of a read-through cache, with the application's load in place of the row. */
+public final class DefaultSqlCache<T> extends SqlCache<T> {
+  private final DefaultReadThroughCache<T> entries;
+  private final JoinedTransactions transactions;
+
+  public DefaultSqlCache(DefaultReadThroughCache<T> entries, JoinedTransactions transactions) {
+    this.entries = entries;
+    this.transactions = transactions;
+  }
+
+  @Override
+  public Optional<T> getIfPresent(String rowKey) {
+    return entries.lookUp(rowKey, /* fillListener= */ null).result().getOrThrow();
+  }
+
+  @Override
+  public SqlCache.Lookup<T> lookUp(String rowKey) {
+    AtomicReference<Consumer<T>> fill = new AtomicReference<>(value -> {});
+    return new SqlCache.Lookup<>(
+        entries.lookUp(rowKey, fill::set).result().getOrThrow(),
+        value -> {
+          // The loader may have read an uncommitted write.
+          if (transactions.findTransaction().filter(SqlTransaction::mayHaveWritten).isEmpty()) {
+            requireNonNull(fill.get()).accept(value);
+          }
+        });
+  }
+
+  @Override
+  public void invalidateEntry(String rowKey) {
+    BlockingCalls.awaitResult(() -> entries.invalidateEntry(rowKey));
+  }
+}

@@ -1,0 +1,51 @@
+package io.phasegate.internal.client.cache;
+
+import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.EntryReply;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Runs one {@link EntrySettlement} at a time for equal READ commands. Otherwise every caller of a
+ * hot key repeats its write, and slow replicas get more load the slower they are. Thread-safe.
+ */
+final class SharedSettlements {
+  private final Map<EntryCommand, CompletableFuture<Optional<EntryReply>>> results =
+      new ConcurrentHashMap<>();
+
+  /** Completes like {@link EntrySettlement#readChosenEntry}. */
+  CompletableFuture<Optional<EntryReply>> readChosenEntry(EntrySettlement settlement) {
+    CompletableFuture<Optional<EntryReply>> earlier = results.get(settlement.read);
+    if (earlier == null) {
+      return joinOrStart(settlement);
+    }
+    // The earlier settlement may have found its miss before the caller's operation began.
+    return earlier.thenCompose(
+        chosen ->
+            chosen.filter(settlement::isRecentEnough).isPresent()
+                ? earlier
+                : joinOrStart(settlement));
+  }
+
+  private CompletableFuture<Optional<EntryReply>> joinOrStart(EntrySettlement settlement) {
+    CompletableFuture<Optional<EntryReply>> result = new CompletableFuture<>();
+    CompletableFuture<Optional<EntryReply>> running = results.putIfAbsent(settlement.read, result);
+    if (running != null) {
+      return running.thenCompose(
+          chosen ->
+              chosen.stream().allMatch(settlement::isRecentEnough)
+                  ? running
+                  : settlement.readChosenEntry());
+    }
+    settlement
+        .readChosenEntry()
+        .handle(
+            (chosen, error) -> {
+              results.remove(settlement.read);
+              return error == null ? result.complete(chosen) : result.completeExceptionally(error);
+            });
+    return result;
+  }
+}

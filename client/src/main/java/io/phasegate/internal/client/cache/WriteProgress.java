@@ -1,0 +1,37 @@
+package io.phasegate.internal.client.cache;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.protocol.EntryReply;
+import io.phasegate.protocol.WriteOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the attempts of one {@code set} or {@code delete} share. A reader may have seen the write on
+ * one replica, so an attempt that started afresh would put it above the writes that followed it.
+ * The attempts never overlap.
+ */
+final class WriteProgress {
+  /**
+   * A write that replicas may have applied.
+   *
+   * @param previous the entry that it merged
+   * @param mergeBelowVersion that of its reservation
+   */
+  record SentWrite(
+      WriteOrder order,
+      long revision,
+      @Nullable EntryReply previous,
+      ByteString mergedWrites,
+      int mergeBelowVersion) {}
+
+  /** Above the order of every write that a replica had stored when this one began. */
+  @Nullable WriteOrder minOrder;
+
+  /** Rises with each refusal, so that it overtakes an abandoned reservation. */
+  int priority = 1;
+
+  @Nullable SentWrite lastWrite;
+
+  /** Whether no majority has answered {@link #lastWrite}. */
+  boolean lastWriteUndecided;
+}

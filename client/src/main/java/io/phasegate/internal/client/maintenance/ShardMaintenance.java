@@ -1,0 +1,110 @@
+package io.phasegate.internal.client.maintenance;
+
+import io.phasegate.core.store.Stores;
+import io.phasegate.core.store.TableStore;
+import io.phasegate.internal.client.cache.CacheQuorum;
+import io.phasegate.internal.client.operation.OperationRunner;
+import io.phasegate.internal.client.queue.OutboxRelay;
+import io.phasegate.protocol.CacheKey;
+import io.phasegate.protocol.CompletePendingWorkRequest;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ListPendingWorkRequest;
+import io.phasegate.protocol.ListPendingWorkResponse;
+import io.phasegate.protocol.PendingInvalidation;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The maintenance of one table shard. Each kind of work is its own job, so an unavailable cache, an
+ * unavailable queue or a blocked format delays no other.
+ */
+final class ShardMaintenance {
+  private static final int MAX_INVALIDATION_COUNT = 1_000;
+
+  private final OperationRunner runner;
+  private final Stores stores;
+  private final TableStore table;
+  private final @Nullable CacheQuorum cache;
+  private final MarkerCleanup markerCleanup;
+  private final int shard;
+  private final Map<String, ExclusiveJob> jobs = new ConcurrentHashMap<>();
+
+  private volatile long invalidationIdLimit;
+
+  ShardMaintenance(
+      OperationRunner runner,
+      Stores stores,
+      @Nullable CacheQuorum cache,
+      MarkerCleanup markerCleanup,
+      int shard) {
+    this.runner = runner;
+    this.stores = stores;
+    this.table = stores.getTable();
+    this.cache = cache;
+    this.markerCleanup = markerCleanup;
+    this.shard = shard;
+  }
+
+  void pollShard() {
+    pollPendingWork(this::startPendingWork);
+  }
+
+  void pollInvalidations() {
+    pollPendingWork(this::startInvalidations);
+  }
+
+  private void pollPendingWork(Consumer<ListPendingWorkResponse> handler) {
+    ListPendingWorkRequest request =
+        ListPendingWorkRequest.newBuilder()
+            .setShard(shard)
+            .setInvalidationIdLimit(invalidationIdLimit)
+            .setMaxInvalidationCount(MAX_INVALIDATION_COUNT)
+            .build();
+    startJob("Polling", () -> table.listPendingWork(request).thenAccept(handler));
+  }
+
+  private void startInvalidations(ListPendingWorkResponse work) {
+    invalidationIdLimit = work.getNextInvalidationId();
+    if (cache != null && work.getInvalidationsCount() > 0) {
+      startJob(
+          "Invalidation replay", () -> replayInvalidations(cache, work.getInvalidationsList()));
+    }
+  }
+
+  private void startPendingWork(ListPendingWorkResponse work) {
+    startInvalidations(work);
+    for (String format : work.getOutboxFormatsList()) {
+      startJob(
+          "Outbox relay for format=" + format,
+          () -> new OutboxRelay(runner, stores, shard).relayStoredEntries(format));
+    }
+    markerCleanup.startRound(work.getInboxSourcesList());
+  }
+
+  private void startJob(String name, Supplier<CompletableFuture<?>> run) {
+    jobs.computeIfAbsent(name, unused -> new ExclusiveJob(name + " of tableShard=" + shard))
+        .startIfIdle(run);
+  }
+
+  private CompletableFuture<Empty> replayInvalidations(
+      CacheQuorum quorum, List<PendingInvalidation> invalidations) {
+    List<CacheKey> keys =
+        invalidations.stream()
+            .flatMap(pending -> pending.getKeysList().stream())
+            .distinct()
+            .toList();
+    CompletePendingWorkRequest completion =
+        CompletePendingWorkRequest.newBuilder()
+            .setShard(shard)
+            .addAllInvalidationIds(invalidations.stream().map(PendingInvalidation::getId).toList())
+            .build();
+    return quorum
+        .invalidate(runner.getState(), keys)
+        .thenCompose(unused -> table.completePendingWork(completion));
+  }
+}

@@ -1,0 +1,124 @@
+package io.phasegate.internal.client.maintenance;
+
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.Stores;
+import io.phasegate.internal.client.cache.CacheQuorum;
+import io.phasegate.internal.client.operation.OperationRunner;
+import io.phasegate.internal.protocol.StoreError;
+import io.phasegate.protocol.StoreKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Replays pending cache invalidations, relays abandoned outbox messages and removes inbox markers.
+ * It needs no codec and no session, and runs beside the coordinator leader. Every action is
+ * idempotent, so instances may overlap.
+ */
+public final class StoreMaintenance implements AutoCloseable {
+  private static final long MIN_POLL_INTERVAL_MILLIS = 1_000;
+
+  /** Limits the polls of a large table to 500 a second. */
+  private static final long MIN_POLL_SPACING_MILLIS = 2;
+
+  /** Every application that reads through the cache polls during an outage. */
+  private static final long APPLICATION_POLL_SPACING_MILLIS = 100;
+
+  private final Environment environment;
+  private final SettlementCollector settlements;
+  private final List<MarkerCleanup> markerCleanups = new ArrayList<>();
+  private volatile boolean closed;
+
+  private StoreMaintenance(Environment environment, Stores stores) {
+    this.settlements = new SettlementCollector(environment, stores);
+    this.environment = environment;
+  }
+
+  /** Starts the work, of which there is none without a table. The caller closes {@code stores}. */
+  public static StoreMaintenance start(Environment environment, Stores stores) {
+    StoreMaintenance maintenance = new StoreMaintenance(environment, stores);
+    if (stores.getAll().containsKey(StoreKind.TABLE)) {
+      maintenance.scheduleShards(
+          OperationRunner.createWithoutSession(environment),
+          stores,
+          MIN_POLL_SPACING_MILLIS,
+          ShardMaintenance::pollShard);
+    }
+    return maintenance;
+  }
+
+  /**
+   * Starts to replay invalidations, and nothing else, in an application whenever {@code
+   * isLeaderAbsent}.
+   */
+  public static StoreMaintenance startInvalidationReplay(
+      OperationRunner runner, Stores stores, BooleanSupplier isLeaderAbsent) {
+    StoreMaintenance maintenance = new StoreMaintenance(runner.getEnvironment(), stores);
+    if (stores.getAll().keySet().containsAll(List.of(StoreKind.TABLE, StoreKind.CACHE))) {
+      maintenance.scheduleShards(
+          runner,
+          stores,
+          APPLICATION_POLL_SPACING_MILLIS,
+          shard -> {
+            if (isLeaderAbsent.getAsBoolean()) {
+              shard.pollInvalidations();
+            }
+          });
+    }
+    return maintenance;
+  }
+
+  /** Returns the failures that currently keep inbox markers from being removed. */
+  public List<StoreError> listErrors() {
+    return markerCleanups.stream().noneMatch(MarkerCleanup::hasMarkers)
+        ? List.of()
+        : Stream.concat(
+                markerCleanups.stream().flatMap(cleanup -> cleanup.findError().stream()),
+                settlements.streamErrors())
+            .toList();
+  }
+
+  /** Stops starting work. Requests that are in progress may still complete. */
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void scheduleShards(
+      OperationRunner runner,
+      Stores stores,
+      long spacingMillis,
+      Consumer<ShardMaintenance> poller) {
+
+    int shardCount = stores.getTable().getShardCount();
+    Duration interval =
+        Duration.ofMillis(Math.max(MIN_POLL_INTERVAL_MILLIS, shardCount * spacingMillis));
+    CacheQuorum cache =
+        stores.getAll().containsKey(StoreKind.CACHE)
+            ? new CacheQuorum(environment, stores.getCache())
+            : null;
+    for (int shard = 0; shard < shardCount; shard++) {
+      MarkerCleanup cleanup = new MarkerCleanup(environment, stores.getTable(), settlements, shard);
+      markerCleanups.add(cleanup);
+      ShardMaintenance maintenance = new ShardMaintenance(runner, stores, cache, cleanup, shard);
+      schedulePoll(
+          () -> poller.accept(maintenance),
+          interval.multipliedBy(shard).dividedBy(shardCount),
+          interval);
+    }
+  }
+
+  private void schedulePoll(Runnable poll, Duration delay, Duration interval) {
+    environment.schedule(
+        delay,
+        () -> {
+          if (!closed) {
+            poll.run();
+            schedulePoll(poll, interval, interval);
+          }
+        });
+  }
+}

@@ -1,0 +1,5 @@
+/** Not for applications. */
+@NullMarked
+package io.phasegate.internal.client;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,219 @@
+package io.phasegate.internal.client.queue;
+
+import io.phasegate.client.queue.ConsumerOptions;
+import io.phasegate.client.queue.MessageSettledException;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.QueueRules;
+import io.phasegate.core.store.TableStore;
+import io.phasegate.internal.protocol.Limits;
+import io.phasegate.internal.runtime.Futures;
+import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FenceDeliveriesRequest;
+import io.phasegate.protocol.FenceDeliveriesResponse;
+import io.phasegate.protocol.InboxMarkerId;
+import io.phasegate.protocol.QueuePartition;
+import io.phasegate.protocol.QueuedMessage;
+import io.phasegate.protocol.ReceivedMessage;
+import io.phasegate.protocol.Settlement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * One delivery of a message, and where its steps are. Thread-safe.
+ *
+ * <p>Before its handler runs, a redelivery fences the earlier deliveries in every table shard in
+ * which they could commit, and so learns the final set of their committed steps. The settlement of
+ * a failed delivery lists those shards. After a delivery without a settlement, they are the shards
+ * that it recorded in advance, or else all shards.
+ */
+final class Delivery {
+  private final QueueClient client;
+  private final QueuePartition partition;
+  private final ReceivedMessage received;
+  private final QueuedMessage message;
+  private final ConsumerOptions options;
+  private final Map<String, String> keysByStep = new HashMap<>();
+  private final Map<String, Integer> shardsByCommittedStep = new TreeMap<>();
+  private final Set<Integer> stepShards = new TreeSet<>();
+  private boolean earlierShardsKnown;
+  private boolean ended;
+
+  /**
+   * A recovered queue shard delivers messages again that the inbox knows as settled, and only an
+   * acknowledgement removes them. If a later delivery superseded this one, the shard ignores it.
+   */
+  private boolean supersededAfterRecovery;
+
+  Delivery(
+      QueueClient client,
+      QueuePartition partition,
+      ReceivedMessage received,
+      ConsumerOptions options) {
+    this.client = client;
+    this.partition = partition;
+    this.received = received;
+    this.message = received.getMessage();
+    this.options = options;
+    this.earlierShardsKnown = message.getRecordedDeliveryCount() >= message.getDeliveryCount() - 1;
+  }
+
+  String getMessageId() {
+    return QueueRules.formatMessageId(
+        partition.getShard(), message.getProducer(), message.getProducerSequence());
+  }
+
+  Envelope getEnvelope() {
+    return received.getEnvelope();
+  }
+
+  int getAttemptCount() {
+    return message.getAttemptCount();
+  }
+
+  int getDeliveryCount() {
+    return message.getDeliveryCount();
+  }
+
+  boolean isSuspect() {
+    return QueueRules.isSuspect(message, options.maxAttempts());
+  }
+
+  /** Completes when {@link #getCommittedSteps} has all the steps of earlier deliveries. */
+  CompletableFuture<Void> fenceEarlierDeliveries() {
+    return Futures.whenAllComplete(
+            listEarlierShards().stream()
+                .map(shard -> client.getFenceLimiter().runTask(() -> fenceShard(shard)))
+                .toList())
+        .thenRun(this::markEarlierShardsKnown);
+  }
+
+  synchronized List<String> getCommittedSteps() {
+    return List.copyOf(shardsByCommittedStep.keySet());
+  }
+
+  /** Returns the table shard in which an earlier delivery has committed {@code step}. */
+  synchronized Optional<Integer> findCommittedShard(String step) {
+    return Optional.ofNullable(shardsByCommittedStep.get(step));
+  }
+
+  /**
+   * Returns the marker ID of {@code step}. Refuses a second use of the name with another key, which
+   * would be skipped as a duplicate or not depending on the shards of the two keys.
+   */
+  synchronized InboxMarkerId startStep(String step, String key) {
+    Limits.checkKey(key);
+    if (!options.steps().contains(step)) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "step=%s is not in steps=%s; declare it with ConsumerOptions.withSteps"
+              .formatted(step, options.steps()));
+    }
+    String previousKey = keysByStep.putIfAbsent(step, key);
+    if (previousKey != null && !previousKey.equals(key)) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "step=%s ran with key=%s and cannot run with key=%s".formatted(step, previousKey, key));
+    }
+    return InboxMarkerId.newBuilder()
+        .setSource(QueueRules.formatInboxSource(partition))
+        .setSequence(message.getSequence())
+        .setStep(step)
+        .build();
+  }
+
+  /** Completes when every later delivery will fence {@code shard}. Must precede a commit in it. */
+  CompletableFuture<Void> recordStepShard(int shard) {
+    if (!client.recordsStepShards(options) || hasStepShard(shard)) {
+      return CompletableFuture.allOf().thenRun(() -> addStepShard(shard));
+    }
+    return client
+        .sendSettlements(partition, List.of(createExtension().addStepShards(shard).build()))
+        .thenAccept(
+            response -> {
+              if (response.getLostSequencesCount() > 0) {
+                throw new MessageSettledException(getMessageId());
+              }
+              addStepShard(shard);
+            });
+  }
+
+  Settlement.Builder createExtension() {
+    return createSettlement(Settlement.Action.EXTEND)
+        .setDelayMillis(options.visibilityTimeout().toMillis());
+  }
+
+  /** Refuses later commits, and returns the settlement. */
+  synchronized Settlement.Builder endDelivery(Settlement.Action action) {
+    ended = true;
+    if (supersededAfterRecovery) {
+      return createSettlement(Settlement.Action.ACKNOWLEDGE);
+    }
+    Settlement.Builder settlement = createSettlement(action);
+    return action == Settlement.Action.ACKNOWLEDGE
+        ? settlement
+        : settlement
+            .addAllStepShards(shardsByCommittedStep.values())
+            .addAllStepShards(stepShards)
+            .setStepShardsComplete(earlierShardsKnown);
+  }
+
+  private Settlement.Builder createSettlement(Settlement.Action action) {
+    return Settlement.newBuilder()
+        .setSequence(message.getSequence())
+        .setLease(received.getLease())
+        .setDeliveryCount(message.getDeliveryCount())
+        .setAction(action);
+  }
+
+  private synchronized boolean hasStepShard(int shard) {
+    return stepShards.contains(shard);
+  }
+
+  private synchronized void addStepShard(int shard) {
+    if (ended) {
+      throw new MessageSettledException(getMessageId());
+    }
+    stepShards.add(shard);
+  }
+
+  private synchronized List<Integer> listEarlierShards() {
+    return earlierShardsKnown
+        ? message.getStepShardsList()
+        : IntStream.range(0, client.getTableShardCount()).boxed().toList();
+  }
+
+  private synchronized void markEarlierShardsKnown() {
+    earlierShardsKnown = true;
+  }
+
+  private CompletableFuture<Void> fenceShard(int shard) {
+    FenceDeliveriesRequest.Builder request =
+        FenceDeliveriesRequest.newBuilder()
+            .setShard(shard)
+            .setSource(QueueRules.formatInboxSource(partition))
+            .setSequence(message.getSequence())
+            .setDeliveryCount(message.getDeliveryCount());
+    TableStore table = client.getStores().getTable();
+    return client
+        .getRunner()
+        .run(attempt -> table.fenceDeliveries(request.setHeader(attempt.header()).build()))
+        .thenAccept(response -> addCommittedSteps(shard, response));
+  }
+
+  private synchronized void addCommittedSteps(int shard, FenceDeliveriesResponse response) {
+    if (response.getSuperseded()) {
+      supersededAfterRecovery = Generations.isAboveLostDeliveries(message.getDeliveryCount());
+      throw new MessageSettledException(getMessageId());
+    }
+    response.getCommittedStepsList().forEach(step -> shardsByCommittedStep.put(step, shard));
+  }
+}

@@ -1,0 +1,143 @@
+package io.phasegate.internal.client.queue;
+
+import io.phasegate.core.store.QueueStore;
+import io.phasegate.core.store.Stores;
+import io.phasegate.core.store.TableStore;
+import io.phasegate.internal.client.operation.Attempt;
+import io.phasegate.internal.client.operation.OperationRunner;
+import io.phasegate.internal.spi.ExemptMessages;
+import io.phasegate.protocol.CompletePendingWorkRequest;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.EnqueueRequest;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.ListOutboxRequest;
+import io.phasegate.protocol.ListOutboxResponse;
+import io.phasegate.protocol.OutboxEntry;
+import io.phasegate.protocol.OutboxMessage;
+import io.phasegate.protocol.ProducerId;
+import io.phasegate.protocol.QueuePartition;
+import io.phasegate.protocol.VersionLayout;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Moves the outbox entries of one table shard to the queue. An entry's message ID derives from its
+ * shard and sequence, so it is enqueued once however many processes relay it. Not for applications.
+ */
+public final class OutboxRelay {
+  private static final int PAGE_ENTRY_COUNT = 256;
+
+  private final OperationRunner runner;
+  private final TableStore table;
+  private final QueueStore queue;
+  private final int shard;
+
+  public OutboxRelay(OperationRunner runner, Stores stores, int shard) {
+    this.runner = runner;
+    this.table = stores.getTable();
+    this.queue = stores.getQueue();
+    this.shard = shard;
+  }
+
+  /**
+   * Relays, without a codec, the entries of {@code format} that have the write version or are
+   * exempt. The others wait for the backfill. Moving one unconverted could take it from a table
+   * shard that has not yet been counted to a queue shard that has counted zero, and the contract
+   * would miss it.
+   */
+  public CompletableFuture<Void> relayStoredEntries(String format) {
+    return relayPages(format, 0);
+  }
+
+  /**
+   * Relays an entry that this process has committed. Never fails, because the store maintenance
+   * relays each entry that remains in the outbox.
+   */
+  CompletableFuture<?> relayFollowUp(long sequence, FollowUp<?> followUp) {
+    return runner
+        .run(attempt -> enqueueEntry(attempt, sequence, followUp.encodeMessage(attempt)))
+        .thenCompose(unused -> removeEntry(followUp.queue().getFormat().getName(), sequence))
+        .exceptionally(error -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<Empty> enqueueEntry(
+      Attempt attempt, long sequence, OutboxMessage message) {
+    return queue.enqueueMessages(
+        EnqueueRequest.newBuilder()
+            .setHeader(attempt.header())
+            .setPartition(
+                QueuePartition.newBuilder()
+                    .setShard(shard % queue.getShardCount())
+                    .setFormat(message.getFormat())
+                    .setQueue(message.getQueue()))
+            .setProducer(ProducerId.newBuilder().setOutboxShard(shard))
+            .setFirstProducerSequence(sequence)
+            .addEnvelopes(message.getEnvelope())
+            .setDelayMillis(message.getDelayMillis())
+            .build());
+  }
+
+  /** Removes an entry that the queue has accepted. */
+  private CompletableFuture<Empty> removeEntry(String format, long sequence) {
+    return table.completePendingWork(
+        CompletePendingWorkRequest.newBuilder()
+            .setShard(shard)
+            .setOutboxFormat(format)
+            .addOutboxSequences(sequence)
+            .build());
+  }
+
+  private CompletableFuture<Void> relayPages(String format, long minSequence) {
+    return runner
+        .run(attempt -> listPage(attempt, format, minSequence))
+        .thenCompose(
+            page -> {
+              if (page.getEntriesCount() == 0) {
+                return CompletableFuture.allOf();
+              }
+              long nextSequence = page.getEntries(page.getEntriesCount() - 1).getSequence() + 1;
+              CompletableFuture<Void> relayed =
+                  CompletableFuture.allOf(
+                      page.getEntriesList().stream()
+                          .map(this::relayStoredEntry)
+                          .toArray(CompletableFuture<?>[]::new));
+              // An entry that the queue refuses must not hide the pages behind it.
+              return relayed
+                  .handle((unused, error) -> relayPages(format, nextSequence))
+                  .thenCompose(remainder -> CompletableFuture.allOf(relayed, remainder));
+            });
+  }
+
+  private CompletableFuture<ListOutboxResponse> listPage(
+      Attempt attempt, String format, long minSequence) {
+    FormatState state =
+        attempt.state().getFormatsOrDefault(format, FormatState.getDefaultInstance());
+    return table.listOutbox(
+        ListOutboxRequest.newBuilder()
+            .setHeader(attempt.header())
+            .setShard(shard)
+            .setFormat(format)
+            .addAllReadableVersions(state.getLiveVersionsList())
+            .addAllReadableVersions(
+                state.getRegisteredVersionsList().stream().map(VersionLayout::getVersion).toList())
+            .setMinSequence(minSequence)
+            .setMaxCount(PAGE_ENTRY_COUNT)
+            .build());
+  }
+
+  private CompletableFuture<Empty> relayStoredEntry(OutboxEntry entry) {
+    OutboxMessage message = entry.getMessage();
+    return runner.run(
+        attempt ->
+            isRelayable(
+                    message.getEnvelope(),
+                    attempt.getFormatState(message.getFormat()).getWriteVersion())
+                ? enqueueEntry(attempt, entry.getSequence(), message)
+                    .thenCompose(unused -> removeEntry(message.getFormat(), entry.getSequence()))
+                : CompletableFuture.completedFuture(Empty.getDefaultInstance()));
+  }
+
+  private static boolean isRelayable(Envelope envelope, int writeVersion) {
+    return envelope.getVersion() == writeVersion || ExemptMessages.isExempt(envelope, writeVersion);
+  }
+}

@@ -1,0 +1,119 @@
+package io.phasegate.internal.client.queue;
+
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.QueueRules;
+import io.phasegate.core.store.QueueStore;
+import io.phasegate.internal.client.operation.OperationRunner;
+import io.phasegate.protocol.AwaitMessagesRequest;
+import io.phasegate.protocol.QueuePartition;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Visits some partitions of a queue in turn: waits on one until it has a ready message, receives,
+ * and moves on, so that no partition starves.
+ *
+ * <p>The wait grows with the number of other consumers on the partition. A partition therefore gets
+ * a few requests a second from idle consumers, however many there are.
+ */
+final class PartitionPoller {
+  private static final int WAIT_MILLIS_PER_CONSUMER = 250;
+  private static final Duration FAILURE_BACKOFF = Duration.ofMillis(500);
+  private static final Duration EMPTY_RECEIVE_BACKOFF = Duration.ofMillis(20);
+
+  private final OperationRunner runner;
+  private final Environment environment;
+  private final QueueStore store;
+  private final List<QueuePartition> partitions;
+  private final Permits permits;
+  private final MessageReceiver<?> receiver;
+  private final BitSet backlogIndexes = new BitSet();
+  private int index;
+  private int waitMillis = WAIT_MILLIS_PER_CONSUMER;
+
+  PartitionPoller(
+      OperationRunner runner,
+      QueueStore store,
+      List<QueuePartition> partitions,
+      Permits permits,
+      MessageReceiver<?> receiver) {
+    this.runner = runner;
+    this.environment = runner.getEnvironment();
+    this.store = store;
+    this.partitions = partitions;
+    this.permits = permits;
+    this.receiver = receiver;
+    this.index = Math.floorMod(environment.nextRandomLong(), partitions.size());
+  }
+
+  /** Starts the loop, which ends when the permits are closed. */
+  void visitNextPartition() {
+    if (permits.isClosed()) {
+      return;
+    }
+    index = (index + 1) % partitions.size();
+    if (!runner.isAdmitted()) {
+      environment.schedule(FAILURE_BACKOFF, this::visitNextPartition);
+    } else if (backlogIndexes.get(index)) {
+      receiveMessages();
+    } else {
+      // Waiting on an empty partition would delay the partitions that have a backlog.
+      awaitMessages(backlogIndexes.isEmpty() ? waitMillis : 0);
+    }
+  }
+
+  private void awaitMessages(int timeoutMillis) {
+    long deadlineNanos =
+        environment.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    store
+        .awaitMessages(
+            AwaitMessagesRequest.newBuilder()
+                .setPartition(partitions.get(index))
+                .setTimeoutMillis(timeoutMillis)
+                .setConsumer(receiver.getProfile())
+                .build())
+        .whenComplete(
+            (response, error) -> {
+              if (permits.isClosed()) {
+                // Closing does not wait for this call, which fails once the store is closed too.
+                return;
+              }
+              if (error != null) {
+                receiver.reportFailure(error);
+                environment.schedule(FAILURE_BACKOFF, this::visitNextPartition);
+                return;
+              }
+              waitMillis =
+                  Math.min(
+                      QueueRules.MAX_AWAIT_MILLIS,
+                      WAIT_MILLIS_PER_CONSUMER * (1 + response.getWaiterCount()));
+              if (response.getReady()) {
+                receiveMessages();
+              } else {
+                // A partition with enough waiters answers early, and the rest of the wait is local.
+                long remainingNanos = Math.max(0, deadlineNanos - environment.getMonotonicNanos());
+                environment.schedule(Duration.ofNanos(remainingNanos), this::visitNextPartition);
+              }
+            });
+  }
+
+  private void receiveMessages() {
+    permits
+        .acquire(partitions.get(index))
+        .thenCompose(permitCount -> receiver.receiveMessages(partitions.get(index), permitCount))
+        .whenComplete(
+            (response, error) -> {
+              backlogIndexes.set(index, error == null && response.getHasMore());
+              if (error != null) {
+                receiver.reportFailure(error);
+                environment.schedule(FAILURE_BACKOFF, this::visitNextPartition);
+              } else if (response.getMessagesCount() == 0) {
+                environment.schedule(EMPTY_RECEIVE_BACKOFF, this::visitNextPartition);
+              } else {
+                visitNextPartition();
+              }
+            });
+  }
+}

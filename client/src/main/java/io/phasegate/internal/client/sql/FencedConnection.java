@@ -1,0 +1,142 @@
+package io.phasegate.internal.client.sql;
+
+import static java.util.Objects.requireNonNull;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.SqlSession;
+import io.phasegate.core.store.SqlSession.TaggedSql;
+import io.phasegate.internal.client.operation.Attempt;
+import io.phasegate.internal.client.operation.OperationRunner;
+import io.phasegate.internal.client.table.RowCommitter;
+import io.phasegate.protocol.RequestHeader;
+import java.lang.reflect.Method;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.sql.Statement;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A connection whose statements name the build's versions, and whose commits pass the fence. */
+public final class FencedConnection extends JdbcProxy<Connection> {
+  final SqlSession session;
+  private final OperationRunner runner;
+  private final RowCommitter committer;
+  private SqlTransaction transaction;
+
+  private FencedConnection(
+      Connection delegate, SqlSession session, OperationRunner runner, RowCommitter committer) {
+    super(Connection.class, delegate);
+    this.session = session;
+    this.runner = runner;
+    this.committer = committer;
+    this.transaction = new SqlTransaction(session, runner, committer);
+  }
+
+  public static Connection wrapConnection(
+      Connection delegate, SqlSession session, OperationRunner runner, RowCommitter committer) {
+    return new FencedConnection(delegate, session, runner, committer).proxy;
+  }
+
+  SqlTransaction getTransaction() {
+    if (!transaction.isOpen()) {
+      transaction = new SqlTransaction(session, runner, committer);
+    }
+    return transaction;
+  }
+
+  /** Returns the header of the current epoch, or throws if the build is not admitted. */
+  RequestHeader getAdmittedHeader() throws SQLException {
+    return getAdmittedAttempt().header();
+  }
+
+  private Attempt getAdmittedAttempt() throws SQLException {
+    try {
+      return runner.runBlocking(attempt -> attempt);
+    } catch (PhasegateException e) {
+      throw SqlTransaction.createRefusal(e);
+    }
+  }
+
+  @Override
+  @Nullable Object handleCall(Method method, Object[] arguments) throws SQLException {
+    switch (method.getName()) {
+      case "createStatement", "prepareStatement", "prepareCall" -> {
+        return createStatement(method, arguments);
+      }
+      case "nativeSQL" -> arguments[0] = session.tagStatements((String) arguments[0], null).text();
+      case "commit" -> commitTransaction();
+      case "setAutoCommit" -> {
+        if ((boolean) arguments[0]) {
+          commitTransaction();
+        }
+      }
+      case "setSavepoint" -> {
+        Savepoint savepoint = (Savepoint) requireNonNull(callDelegate(method, arguments));
+        getTransaction().recordSavepoint(savepoint);
+        return savepoint;
+      }
+      case "rollback" -> {
+        if (arguments.length == 1) {
+          delegate.rollback((Savepoint) arguments[0]);
+          getTransaction().discardMessagesAfter((Savepoint) arguments[0]);
+          return null;
+        }
+        transaction.markEnded();
+      }
+      case "close", "abort" -> transaction.markEnded();
+      default -> {}
+    }
+    return callDelegate(method, arguments);
+  }
+
+  private Statement createStatement(Method method, Object[] arguments) throws SQLException {
+    Attempt admitted = getAdmittedAttempt();
+    RequestHeader header = admitted.header();
+    boolean hasStableTypes = session.adoptColumnTypes(admitted.state());
+    Set<SqlSession.Property> properties = Set.of();
+    RequestHeader commentHeader = delegate.getAutoCommit() ? header : null;
+    if (arguments.length > 0 && arguments[0] instanceof String sql) {
+      TaggedSql tagged = session.tagStatements(sql, commentHeader);
+      arguments[0] = tagged.text();
+      properties = tagged.properties();
+    }
+    Statement statement = (Statement) requireNonNull(callDelegate(method, arguments));
+    // For RETURN_GENERATED_KEYS, the driver appends RETURNING *.
+    if (!hasStableTypes
+        || properties.contains(SqlSession.Property.SELECTS_ALL_COLUMNS)
+        || (arguments.length == 2
+            && Objects.equals(arguments[1], Statement.RETURN_GENERATED_KEYS))) {
+      session.disableServerPreparation(statement);
+    }
+    return new FencedStatement(
+            method.getReturnType().asSubclass(Statement.class),
+            statement,
+            this,
+            properties,
+            commentHeader)
+        .proxy;
+  }
+
+  /** Leaves no transaction open, so the delegate's own commit then sends nothing. */
+  private void commitTransaction() throws SQLException {
+    if (delegate.getAutoCommit()) {
+      return;
+    }
+    try {
+      getTransaction().commit();
+    } catch (SQLException | RuntimeException e) {
+      rollBackAfter(e);
+      throw e;
+    }
+  }
+
+  void rollBackAfter(Exception failure) {
+    try {
+      proxy.rollback();
+    } catch (SQLException rollbackError) {
+      failure.addSuppressed(rollbackError);
+    }
+  }
+}

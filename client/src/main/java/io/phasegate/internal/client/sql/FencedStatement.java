@@ -1,0 +1,168 @@
+package io.phasegate.internal.client.sql;
+
+import io.phasegate.core.store.SqlSession;
+import io.phasegate.core.store.SqlSession.Property;
+import io.phasegate.core.store.SqlSession.TaggedSql;
+import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.RequestHeader;
+import java.io.InputStream;
+import java.io.Reader;
+import java.lang.reflect.Method;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.EnumSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement of a {@link FencedConnection}.
+ *
+ * <p>In autocommit mode, the server checks the epoch in the statement's comment. If it refuses that
+ * epoch, the statement has had no effect, and runs again in an explicit transaction. So does, from
+ * the start, a statement that cannot be repeated.
+ */
+final class FencedStatement extends JdbcProxy<Statement> {
+  private final FencedConnection connection;
+  private final SqlSession session;
+  private final Set<Property> batchProperties = EnumSet.noneOf(Property.class);
+  private Set<Property> properties;
+
+  /** Null if the comment has no epoch with which the statement may run in autocommit mode. */
+  private @Nullable RequestHeader commentHeader;
+
+  FencedStatement(
+      Class<? extends Statement> type,
+      Statement delegate,
+      FencedConnection connection,
+      Set<Property> properties,
+      @Nullable RequestHeader commentHeader) {
+    super(type, delegate);
+    this.connection = connection;
+    this.session = connection.session;
+    this.properties = properties;
+    this.commentHeader = commentHeader;
+  }
+
+  @Override
+  @Nullable Object handleCall(Method method, Object[] arguments) throws SQLException {
+    switch (method.getName()) {
+      case "execute", "executeQuery", "executeUpdate", "executeLargeUpdate" -> {
+        if (arguments.length > 0 && arguments[0] instanceof String sql) {
+          commentHeader =
+              connection.delegate.getAutoCommit() ? connection.getAdmittedHeader() : null;
+          TaggedSql tagged = session.tagStatements(sql, commentHeader);
+          arguments[0] = tagged.text();
+          properties = tagged.properties();
+        }
+        return executeStatement(method, arguments);
+      }
+      case "addBatch" -> {
+        if (arguments.length > 0 && arguments[0] instanceof String sql) {
+          TaggedSql tagged = session.tagStatements(sql, null);
+          arguments[0] = tagged.text();
+          batchProperties.addAll(tagged.properties());
+        }
+      }
+      case "executeBatch", "executeLargeBatch" -> {
+        // The driver clears a batch when it runs, and may commit a long one in several parts.
+        commentHeader = null;
+        connection.getTransaction().recordStatement(batchProperties);
+        batchProperties.clear();
+        return executeStatement(method, arguments);
+      }
+      case "getConnection" -> {
+        return connection.proxy;
+      }
+      case "getWarnings" -> {
+        return getApplicationWarnings();
+      }
+      default -> {
+        // The first execution consumes a stream.
+        if (arguments.length > 1
+            && (arguments[1] instanceof InputStream || arguments[1] instanceof Reader)) {
+          commentHeader = null;
+        }
+      }
+    }
+    return callDelegate(method, arguments);
+  }
+
+  private @Nullable Object executeStatement(Method method, Object[] arguments) throws SQLException {
+    long generation = Generations.getGeneration(connection.getAdmittedHeader().getEpoch());
+    if (!connection.delegate.getAutoCommit()) {
+      return executeDelegate(method, arguments);
+    }
+    // A former primary would accept an epoch of its own generation.
+    if (commentHeader == null
+        || Generations.getGeneration(commentHeader.getEpoch()) != generation
+        || properties.contains(Property.MAY_COMMIT_PARTLY)) {
+      return executeInOwnTransaction(method, arguments);
+    }
+    Object result;
+    try {
+      result = executeDelegate(method, arguments);
+    } catch (SQLException e) {
+      if (!session.isFenceRefusal(e)) {
+        throw e;
+      }
+      commentHeader = null;
+      return executeInOwnTransaction(method, arguments);
+    }
+    connection.getTransaction().finishCommit();
+    return result;
+  }
+
+  private @Nullable Object executeDelegate(Method method, Object[] arguments) throws SQLException {
+    SqlTransaction transaction = connection.getTransaction();
+    transaction.recordStatement(properties);
+    Object result = callDelegate(method, arguments);
+    SQLWarning warnings = delegate.getWarnings();
+    if (warnings != null
+        && (connection.delegate.getAutoCommit() || hasChangedRowNotice(warnings))) {
+      transaction.addWarnings(warnings);
+    }
+    return result;
+  }
+
+  private @Nullable Object executeInOwnTransaction(Method method, Object[] arguments)
+      throws SQLException {
+    int fetchSize = delegate.getFetchSize();
+    // The commit would close a cursor.
+    delegate.setFetchSize(0);
+    connection.delegate.setAutoCommit(false);
+    try {
+      Object result = executeDelegate(method, arguments);
+      connection.proxy.commit();
+      return result;
+    } catch (SQLException | RuntimeException e) {
+      connection.rollBackAfter(e);
+      throw e;
+    } finally {
+      if (!connection.delegate.isClosed()) {
+        connection.delegate.setAutoCommit(true);
+        delegate.setFetchSize(fetchSize);
+      }
+    }
+  }
+
+  private boolean hasChangedRowNotice(@Nullable SQLWarning first) {
+    return SqlTransaction.listWarnings(first).stream().anyMatch(session::isChangedRowNotice);
+  }
+
+  /** A warning cannot be removed from its chain, so the others are copied. */
+  private @Nullable SQLWarning getApplicationWarnings() throws SQLException {
+    SQLWarning first = delegate.getWarnings();
+    if (!hasChangedRowNotice(first)) {
+      return first;
+    }
+    SQLWarning head = new SQLWarning();
+    for (SQLWarning warning : SqlTransaction.listWarnings(first)) {
+      if (!session.isChangedRowNotice(warning)) {
+        head.setNextWarning(
+            new SQLWarning(warning.getMessage(), warning.getSQLState(), warning.getErrorCode()));
+      }
+    }
+    return head.getNextWarning();
+  }
+}

@@ -1,0 +1,69 @@
+package io.phasegate.internal.client.sql;
+
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.client.table.RowMutation;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.client.table.RowCommitter;
+import io.phasegate.protocol.ErrorCode;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Finds the SQL transaction that the calls of the current thread join. Thread-safe. */
+public final class JoinedTransactions {
+  @SuppressWarnings("ThreadLocalUsage") // Each session has its own transactions.
+  private final ThreadLocal<SqlTransaction> explicitTransaction = new ThreadLocal<>();
+
+  private final Supplier<Optional<Connection>> lookup;
+
+  public JoinedTransactions(Supplier<Optional<Connection>> lookup) {
+    this.lookup = lookup;
+  }
+
+  public void joinTransaction(Connection connection) {
+    SqlTransaction transaction = getTransaction(connection);
+    SqlTransaction previous = explicitTransaction.get();
+    if (previous != null && previous.isOpen() && !previous.equals(transaction)) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "the thread has joined another transaction, which has not ended");
+    }
+    explicitTransaction.set(transaction);
+  }
+
+  public Optional<SqlTransaction> findTransaction() {
+    SqlTransaction transaction = explicitTransaction.get();
+    if (transaction != null) {
+      if (transaction.isOpen()) {
+        return Optional.of(transaction);
+      }
+      explicitTransaction.remove();
+    }
+    return lookup.get().map(JoinedTransactions::getTransaction);
+  }
+
+  /** Writes in the joined transaction, or commits if there is none. The future never fails. */
+  public CompletableFuture<WriteResult> writeRows(
+      RowCommitter committer, List<RowMutation> mutations) {
+    return findTransaction()
+        .map(transaction -> CompletableFuture.completedFuture(transaction.writeRows(mutations)))
+        .orElseGet(() -> committer.writeRows(mutations));
+  }
+
+  private static SqlTransaction getTransaction(Connection connection) {
+    try {
+      if (!connection.isWrapperFor(FencedConnection.class) || connection.getAutoCommit()) {
+        throw new PhasegateException(
+            ErrorCode.INVALID_ARGUMENT,
+            "connection must come from Phasegate.getDataSource, and have autoCommit=false");
+      }
+      return connection.unwrap(FencedConnection.class).getTransaction();
+    } catch (SQLException e) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT, "connection is not usable: " + e.getMessage());
+    }
+  }
+}

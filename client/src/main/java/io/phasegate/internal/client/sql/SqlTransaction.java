@@ -1,0 +1,296 @@
+package io.phasegate.internal.client.sql;
+
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.client.table.RowMutation;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.store.QueueRules;
+import io.phasegate.core.store.SqlSession;
+import io.phasegate.core.store.SqlSession.Property;
+import io.phasegate.core.store.SqlSession.TransactionState;
+import io.phasegate.core.store.TableRules;
+import io.phasegate.internal.client.operation.Attempt;
+import io.phasegate.internal.client.operation.BlockingCalls;
+import io.phasegate.internal.client.operation.OperationRunner;
+import io.phasegate.internal.client.operation.OperationType;
+import io.phasegate.internal.client.table.RowCommitter;
+import io.phasegate.internal.protocol.Limits;
+import io.phasegate.protocol.CacheKey;
+import io.phasegate.protocol.ChangedRows;
+import io.phasegate.protocol.CommitResponse;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.GetRowRequest;
+import io.phasegate.protocol.GetRowResponse;
+import io.phasegate.protocol.InboxMarkerId;
+import io.phasegate.protocol.OutboxMessage;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Savepoint;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The library's part of one application transaction. Not thread-safe.
+ *
+ * <p>The transaction can span epochs, and only that of its commit counts. So messages are encoded
+ * at the commit, and a row is written again if its format has changed since the library wrote it.
+ */
+public final class SqlTransaction {
+  private static final String OBJECT_NOT_IN_PREREQUISITE_STATE = "55000";
+
+  /** Frameworks repeat a transaction after an error of class 40, but not after this one. */
+  private static final String TRANSACTION_RESOLUTION_UNKNOWN = "08007";
+
+  private record PendingMessage(Function<Attempt, OutboxMessage> encoder, LongConsumer relay) {}
+
+  private record RowId(Format<?> format, String key) {}
+
+  private final SqlSession session;
+  private final OperationRunner runner;
+  private final RowCommitter committer;
+  private final List<PendingMessage> messages = new ArrayList<>();
+  private final Map<Savepoint, Integer> messageCountsBySavepoint = new HashMap<>();
+  private final Map<RowId, FormatState> writeStates = new LinkedHashMap<>();
+  private final ChangedRows.Builder libraryRows = ChangedRows.newBuilder();
+  private final Set<Long> invalidationIds = new LinkedHashSet<>();
+  private final List<SQLWarning> warnings = new ArrayList<>();
+  private boolean mayHaveWritten;
+  private boolean hasLibraryWrites;
+  private volatile boolean open = true;
+
+  SqlTransaction(SqlSession session, OperationRunner runner, RowCommitter committer) {
+    this.session = session;
+    this.runner = runner;
+    this.committer = committer;
+  }
+
+  /** Returns false if the transaction has run only queries. */
+  public boolean mayHaveWritten() {
+    return mayHaveWritten;
+  }
+
+  public GetRowResponse readRow(Format<?> format, String key) {
+    return readRow(
+        GetRowRequest.newBuilder()
+            .setFormat(format.getName())
+            .setKey(key)
+            .addAllReadableVersions(format.getVersions()));
+  }
+
+  public GetRowResponse readRow(GetRowRequest.Builder request) {
+    return runner.runBlocking(
+        attempt -> session.getRow(request.setHeader(attempt.header()).build()));
+  }
+
+  /** Applies all of {@code mutations} or none. A refusal leaves the transaction usable. */
+  WriteResult writeRows(List<RowMutation> mutations) {
+    try {
+      Deque<Attempt> attempts = new ArrayDeque<>();
+      RowCommitter.Exchange exchange =
+          committer.writeInTransaction(
+              session, mutations, (attempt, request) -> attempts.add(attempt));
+      if (exchange.response().getOutcome() == CommitResponse.Outcome.COMMITTED) {
+        mutations.stream()
+            .filter(mutation -> !mutation.isCheck())
+            .forEach(mutation -> recordWrite(mutation, attempts.getLast()));
+        if (exchange.request().getInvalidationsCount() > 0) {
+          invalidationIds.add(exchange.response().getRevision());
+        }
+      }
+      return exchange.toResult();
+    } catch (PhasegateException e) {
+      return WriteResult.fromError(e);
+    }
+  }
+
+  private void recordWrite(RowMutation mutation, Attempt attempt) {
+    String format = mutation.getFormat().getName();
+    mayHaveWritten = true;
+    hasLibraryWrites = true;
+    writeStates.putIfAbsent(
+        new RowId(mutation.getFormat(), mutation.getKey()), attempt.getFormatState(format));
+    libraryRows.addRowsBuilder().setFormat(format).setKey(mutation.getKey());
+  }
+
+  /** Inserts an inbox marker, unless the outcome is DUPLICATE or SETTLED. */
+  public CommitResponse.Outcome addMarker(InboxMarkerId markerId, int deliveryCount) {
+    CommitResponse response =
+        committer
+            .writeInTransaction(
+                session,
+                List.of(),
+                (attempt, request) ->
+                    request.setDeliveryCount(deliveryCount).getMarkerBuilder().setId(markerId))
+            .response();
+    hasLibraryWrites = true;
+    // The delivery that committed the step may have stopped before its invalidation.
+    invalidateRows(response.getChangedRows());
+    return response.getOutcome();
+  }
+
+  /**
+   * Adds a message that the commit stores in the outbox.
+   *
+   * @param relay receives the message's outbox sequence after the commit, and must not block
+   */
+  public WriteResult addMessage(Function<Attempt, OutboxMessage> encoder, LongConsumer relay) {
+    return runner.runBlocking(
+        attempt -> {
+          Envelope envelope = encoder.apply(attempt).getEnvelope();
+          Limits.checkEnvelope(envelope);
+          Limits.checkSize("messageCount", messages.size() + 1, QueueRules.MAX_ENQUEUE_COUNT);
+          messages.add(new PendingMessage(encoder, relay));
+          return new WriteResult.Acknowledged(0, attempt.state().getEpoch(), envelope.getVersion());
+        });
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
+  void markEnded() {
+    open = false;
+  }
+
+  void recordStatement(Set<Property> properties) throws SQLException {
+    if (properties.contains(Property.ROLLS_BACK) && !messages.isEmpty()) {
+      throw new SQLException(
+          "statement=ROLLBACK would keep the enqueued messages; use Connection.rollback",
+          OBJECT_NOT_IN_PREREQUISITE_STATE);
+    }
+    mayHaveWritten |= properties.contains(Property.MAY_WRITE);
+  }
+
+  void recordSavepoint(Savepoint savepoint) {
+    messageCountsBySavepoint.put(savepoint, messages.size());
+  }
+
+  void discardMessagesAfter(Savepoint savepoint) {
+    messages.subList(messageCountsBySavepoint.getOrDefault(savepoint, 0), messages.size()).clear();
+  }
+
+  void addWarnings(@Nullable SQLWarning first) {
+    warnings.addAll(listWarnings(first));
+  }
+
+  /** Commits and invalidates. After an exception, the caller rolls back. */
+  void commit() throws SQLException {
+    // The driver turns the commit of a failed transaction into a rollback, without an error. That
+    // must not hide the loss of a write that the library has acknowledged.
+    if (session.getTransactionState() == TransactionState.OPEN
+        || hasLibraryWrites
+        || !messages.isEmpty()) {
+      long startNanos = runner.getEnvironment().getMonotonicNanos();
+      SqlSession.Commit commit;
+      try {
+        commit = runner.runBlocking(this::attemptCommit);
+      } catch (PhasegateException e) {
+        throw createRefusal(e);
+      }
+      addWarnings(commit.warnings());
+      finishCommit();
+      if (mayHaveWritten) {
+        runner
+            .getMetrics()
+            .recordLatency(
+                OperationType.SQL_COMMIT, runner.getEnvironment().getMonotonicNanos() - startNanos);
+      }
+      for (int index = 0; index < messages.size(); index++) {
+        messages.get(index).relay().accept(commit.firstOutboxSequence() + index);
+      }
+    }
+    markEnded();
+  }
+
+  /** Ends a transaction that has committed, and invalidates the cache entries of its rows. */
+  void finishCommit() throws SQLException {
+    markEnded();
+    try {
+      invalidateRows(libraryRows.build());
+      session.readChangedRows(
+          warnings,
+          rows -> {
+            invalidateRows(rows);
+            invalidationIds.add(rows.getInvalidationId());
+          });
+    } catch (SQLException | PhasegateException e) {
+      throw new SQLException(
+          "the transaction has committed, but cannot be acknowledged: " + e.getMessage(),
+          TRANSACTION_RESOLUTION_UNKNOWN,
+          e);
+    }
+    invalidationIds.forEach(id -> committer.getInvalidator().addCompletion(/* shard= */ 0, id));
+  }
+
+  private SqlSession.Commit attemptCommit(Attempt attempt) throws SQLException {
+    for (RowId row : List.copyOf(writeStates.keySet())) {
+      if (isOutdated(row, attempt)) {
+        rewriteRow(row.format(), row.key());
+        if (isOutdated(row, attempt)) {
+          throw new PhasegateException(
+              ErrorCode.STALE_EPOCH,
+              "format=" + row.format().getName() + " changed during the commit");
+        }
+      }
+    }
+    return session.commit(
+        attempt.header(),
+        attempt.state(),
+        messages.stream().map(message -> message.encoder().apply(attempt)).toList());
+  }
+
+  private boolean isOutdated(RowId row, Attempt attempt) {
+    FormatState written = writeStates.get(row);
+    FormatState current = attempt.getFormatState(row.format().getName());
+    return written != null
+        && (written.getWriteVersion() != current.getWriteVersion()
+            || !current.getLiveVersionsList().containsAll(written.getLiveVersionsList()));
+  }
+
+  /** The backfill cannot see an uncommitted row, so it would stay in a version that is removed. */
+  private <T> void rewriteRow(Format<T> format, String key) {
+    writeStates.remove(new RowId(format, key));
+    if (readRow(format, key).hasEnvelope()) {
+      writeRows(List.of(RowMutation.update(format, key, Optional::orElseThrow))).getOrThrow();
+    }
+  }
+
+  private void invalidateRows(ChangedRows rows) {
+    if (rows.getRowsCount() > 0) {
+      List<CacheKey> keys = TableRules.listCacheKeys(runner.getState(), rows);
+      // An interrupt does not end a JDBC call.
+      boolean interrupted = Thread.interrupted();
+      try {
+        BlockingCalls.awaitResult(
+            () -> runner.trackOperation(() -> committer.getInvalidator().invalidateKeys(keys)));
+      } finally {
+        if (interrupted) {
+          Thread.currentThread().interrupt();
+        }
+      }
+    }
+  }
+
+  static SQLException createRefusal(PhasegateException cause) {
+    return new SQLException(cause.getMessage(), OBJECT_NOT_IN_PREREQUISITE_STATE, cause);
+  }
+
+  static List<SQLWarning> listWarnings(@Nullable SQLWarning first) {
+    return Stream.iterate(first, Objects::nonNull, SQLWarning::getNextWarning).toList();
+  }
+}

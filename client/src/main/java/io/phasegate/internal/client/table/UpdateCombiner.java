@@ -1,0 +1,171 @@
+package io.phasegate.internal.client.table;
+
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.client.table.RowMutation;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.format.Format;
+import io.phasegate.internal.client.operation.PendingResult;
+import io.phasegate.internal.format.ConversionMonitor;
+import io.phasegate.internal.format.RowAction;
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a session's concurrent updates of one key in order, in one conditional write. A key
+ * admits one such write per read and commit, so without this its update rate would have that limit.
+ */
+final class UpdateCombiner {
+  private static final int MAX_BATCH_SIZE = 256;
+  private static final int MAX_WAITING_UPDATE_COUNT = 10_000;
+
+  private final RowCommitter committer;
+  private final Executor applicationExecutor;
+  private final Format<?> format;
+  private final boolean readsValue;
+
+  /** Has an entry for each key with a batch in progress. */
+  private final Map<String, Queue<Update>> waitingUpdates = new HashMap<>();
+
+  UpdateCombiner(
+      RowCommitter committer, Executor applicationExecutor, Format<?> format, boolean readsValue) {
+    this.applicationExecutor = applicationExecutor;
+    this.readsValue = readsValue;
+    this.committer = committer;
+    this.format = format;
+  }
+
+  CompletableFuture<WriteResult> submitUpdate(String key, RowAction.Encoder encoder) {
+    Update update = new Update(encoder, committer.openWrite(format, key));
+    if (!update.result.getFuture().isDone() && !startOrAppend(key, update)) {
+      update.result.complete(
+          new WriteResult.Refused(
+              ErrorCode.OVERLOADED,
+              "key=" + key + " has waitingUpdateCount=" + MAX_WAITING_UPDATE_COUNT));
+    }
+    return update.result.getFuture();
+  }
+
+  /** Returns false if the queue of {@code key} is full. */
+  private boolean startOrAppend(String key, Update update) {
+    synchronized (this) {
+      Queue<Update> waiting = waitingUpdates.get(key);
+      if (waiting != null) {
+        return waiting.size() < MAX_WAITING_UPDATE_COUNT && waiting.add(update);
+      }
+      waitingUpdates.put(key, new ArrayDeque<>(0));
+    }
+    new Batch(key, update).start();
+    return true;
+  }
+
+  private synchronized @Nullable Update pollUpdate(String key) {
+    return Objects.requireNonNull(waitingUpdates.get(key)).poll();
+  }
+
+  private synchronized @Nullable Update pollUpdateOrRemoveKey(String key) {
+    Update update = pollUpdate(key);
+    if (update == null) {
+      waitingUpdates.remove(key);
+    }
+    return update;
+  }
+
+  private final class Batch implements RowAction.Encoder {
+    private final String key;
+    private final List<Update> updates = new ArrayList<>();
+    private @Nullable Update lastApplied;
+
+    Batch(String key, Update first) {
+      this.key = key;
+      updates.add(first);
+    }
+
+    void start() {
+      addWaitingUpdates();
+      committer
+          .commitRows(
+              List.of(new RowMutation(format, key, new RowAction.Write(this, readsValue))),
+              () -> {})
+          .thenAccept(this::completeUpdates);
+    }
+
+    private void addWaitingUpdates() {
+      Update update;
+      while (updates.size() < MAX_BATCH_SIZE && (update = pollUpdate(key)) != null) {
+        updates.add(update);
+      }
+    }
+
+    /**
+     * Skips an update that fails or is past its deadline, so that it does not affect the others.
+     */
+    @Override
+    public Envelope encodeRow(
+        FormatState state, @Nullable Envelope previous, ConversionMonitor monitor) {
+      addWaitingUpdates();
+      Envelope updated = null;
+      for (Update update : updates) {
+        try {
+          update.refusal = null;
+          update.result.recordSend();
+          updated = update.encoder.encodeRow(state, updated == null ? previous : updated, monitor);
+          lastApplied = update;
+        } catch (PhasegateException refusal) {
+          update.refusal = refusal;
+        }
+      }
+      if (updated == null) {
+        throw Objects.requireNonNull(updates.get(0).refusal);
+      }
+      return updated;
+    }
+
+    private void completeUpdates(WriteResult result) {
+      Update next = pollUpdateOrRemoveKey(key);
+      if (next != null) {
+        applicationExecutor.execute(new Batch(key, next)::start);
+      }
+      for (Update update : updates) {
+        update.result.complete(getOwnResult(update, result));
+      }
+    }
+
+    /**
+     * The row's revision belongs to the last value alone. With it, the writer of a replaced value
+     * could pass a revision check and overwrite a value that it has never seen. The revision before
+     * it keeps the order of the writes, and the row never has it again.
+     */
+    private WriteResult getOwnResult(Update update, WriteResult batchResult) {
+      if (update.refusal != null) {
+        return WriteResult.fromError(update.refusal);
+      }
+      return !update.equals(lastApplied)
+              && batchResult instanceof WriteResult.Acknowledged committed
+          ? new WriteResult.Acknowledged(
+              committed.revision() - 1, committed.epoch(), committed.storedVersion())
+          : batchResult;
+    }
+  }
+
+  private static final class Update {
+    final RowAction.Encoder encoder;
+    final PendingResult<WriteResult> result;
+    @Nullable PhasegateException refusal;
+
+    Update(RowAction.Encoder encoder, PendingResult<WriteResult> result) {
+      this.encoder = encoder;
+      this.result = result;
+    }
+  }
+}

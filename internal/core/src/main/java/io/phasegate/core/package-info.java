@@ -1,5 +1,0 @@
-/** Errors and limits shared by every module. */
-@NullMarked
-package io.phasegate.core;
-
-import org.jspecify.annotations.NullMarked;

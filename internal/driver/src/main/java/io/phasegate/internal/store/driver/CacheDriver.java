@@ -1,0 +1,154 @@
+package io.phasegate.internal.store.driver;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UInt64Value;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.CacheStore;
+import io.phasegate.core.store.ReplicaStart;
+import io.phasegate.internal.rpc.ChannelPool;
+import io.phasegate.internal.rpc.RpcChannel;
+import io.phasegate.internal.rpc.RpcMethod;
+import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.ConvertRequest;
+import io.phasegate.protocol.ConvertResponse;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryBatchResponse;
+import io.phasegate.protocol.RaiseFenceRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/** The client side of the built-in cache. Shard {@code i} is node {@code i} of the cluster file. */
+public final class CacheDriver extends StoreDriver implements CacheStore {
+  private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_PENDING_OFFER_COUNT = 16;
+
+  private final Map<Integer, Semaphore> offerPermits = new ConcurrentHashMap<>();
+  private final List<AdaptiveTimeout> foregroundTimeouts;
+  private final ChannelPool channelPool;
+  private final StoreConfig config;
+  private volatile Routes routes;
+
+  /** Creates a driver that uses, but does not close, {@code channelPool}. */
+  public CacheDriver(Environment environment, ChannelPool channelPool, StoreConfig config) {
+    this.foregroundTimeouts =
+        config.nodes().stream().map(node -> new AdaptiveTimeout(environment)).toList();
+    this.channelPool = channelPool;
+    this.config = config;
+    this.routes = createRoutes(CacheReplicaMap.getDefaultInstance());
+  }
+
+  @Override
+  public void adoptReplicaMap(CacheReplicaMap replicaMap) {
+    if (replicaMap.getGeneration() > routes.generation()) {
+      replaceRoutes(createRoutes(replicaMap));
+    }
+  }
+
+  private synchronized void replaceRoutes(Routes newRoutes) {
+    if (newRoutes.generation() > routes.generation()) {
+      routes = newRoutes;
+    }
+  }
+
+  private Routes createRoutes(CacheReplicaMap replicaMap) {
+    return new Routes(
+        replicaMap.getGeneration(),
+        config.nodes().stream()
+            .map(node -> channelPool.getChannel(getReplicaAddress(replicaMap, node)))
+            .toList());
+  }
+
+  /** Returns the address of {@code node}, or of its replacement if {@code replicaMap} has one. */
+  public static Address getReplicaAddress(CacheReplicaMap replicaMap, NodeConfig node) {
+    return Address.parse(
+        replicaMap.getReplacedAddressesOrDefault(node.id(), node.address().toString()));
+  }
+
+  @Override
+  protected <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      int shard, RpcMethod<Q, R> method, Q request) {
+    if (shard < 0 || shard >= getShardCount()) {
+      return refuseShard(shard);
+    }
+    RpcChannel channel = routes.channels().get(shard);
+    return switch (method.priority()) {
+      case CONTROL -> channel.call(method, request, CONTROL_TIMEOUT);
+      case FOREGROUND ->
+          foregroundTimeouts.get(shard).runCall(timeout -> channel.call(method, request, timeout));
+      case BACKGROUND -> channel.call(method, request, BACKGROUND_TIMEOUT);
+    };
+  }
+
+  @Override
+  public int getShardCount() {
+    return config.nodes().size();
+  }
+
+  @Override
+  public int getReplicaCount() {
+    return config.replicaCount();
+  }
+
+  @Override
+  public List<String> getNodeIds(int shard) {
+    return List.of(config.nodes().get(shard).id());
+  }
+
+  @Override
+  public CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
+    adoptReplicaMap(request.getState().getCacheReplicaMap());
+    return super.raiseFence(request);
+  }
+
+  @Override
+  public CompletableFuture<Empty> restoreFence(
+      int shard, Supplier<CompletableFuture<ReplicaStart>> fenceReader) {
+    // A built-in replica receives its fence when it registers with the coordinator.
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
+
+  @Override
+  public CompletableFuture<Empty> checkFenceRecoverable(int shard, long epoch) {
+    return call(shard, CacheMethods.CHECK_FENCE_RECOVERABLE, UInt64Value.of(epoch));
+  }
+
+  @Override
+  public void scheduleSend(int shard, Runnable task) {
+    routes.channels().get(shard).execute(task);
+  }
+
+  @Override
+  public CompletableFuture<EntryBatchResponse> runBatch(EntryBatch batch) {
+    return call(batch.getShard(), CacheMethods.RUN_BATCH, batch);
+  }
+
+  /**
+   * Also offers the records to the shard's peers, so that each entry is converted once and not once
+   * per replica. The scan of a peer finds whatever it did not get.
+   */
+  @Override
+  public CompletableFuture<ConvertResponse> convertRecords(ConvertRequest request) {
+    int firstShard = request.getShard() - request.getShard() % getReplicaCount();
+    for (int shard = firstShard; shard < firstShard + getReplicaCount(); shard++) {
+      Semaphore permits =
+          offerPermits.computeIfAbsent(shard, unused -> new Semaphore(MAX_PENDING_OFFER_COUNT));
+      if (shard != request.getShard() && permits.tryAcquire()) {
+        super.convertRecords(request.toBuilder().setShard(shard).build())
+            .whenComplete((response, error) -> permits.release());
+      }
+    }
+    return super.convertRecords(request);
+  }
+
+  private record Routes(long generation, List<RpcChannel> channels) {}
+}

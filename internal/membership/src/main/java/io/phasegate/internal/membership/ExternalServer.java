@@ -1,0 +1,36 @@
+package io.phasegate.internal.membership;
+
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.store.FencedStore;
+import io.phasegate.core.store.Stores;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * A shard that is not on built-in nodes, such as a PostgreSQL database or one Redis server.
+ *
+ * @param id stands for the server wherever a node ID is expected, for example "cache-server-1"
+ */
+public record ExternalServer(String id, FencedStore store, int shard) {
+  public static List<ExternalServer> listServers(ClusterConfig cluster, Stores stores) {
+    List<ExternalServer> servers = new ArrayList<>();
+    stores
+        .getAll()
+        .forEach(
+            (kind, store) -> {
+              StoreConfig config = cluster.stores().get(kind);
+              if (config != null && !config.type().equals(StoreConfig.BUILT_IN)) {
+                for (int shard = 0; shard < store.getShardCount(); shard++) {
+                  servers.add(
+                      new ExternalServer(
+                          kind.name().toLowerCase(Locale.ROOT) + "-server-" + (shard + 1),
+                          store,
+                          shard));
+                }
+              }
+            });
+    return servers;
+  }
+}

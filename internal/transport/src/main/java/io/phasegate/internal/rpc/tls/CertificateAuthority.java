@@ -1,0 +1,114 @@
+package io.phasegate.internal.rpc.tls;
+
+import io.phasegate.rpc.Role;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.ContentSigner;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** Creates the certificates of a cluster. Requires Bouncy Castle's bcpkix on the class path. */
+public final class CertificateAuthority {
+  private static final Duration VALIDITY = Duration.ofDays(3650);
+
+  /** Backdates certificates, so that a machine whose clock is behind accepts them. */
+  private static final Duration BACKDATING = Duration.ofDays(365);
+
+  /** The names that an HTTP client can verify. RPC clients verify only the role. */
+  private static final GeneralNames SERVER_NAMES =
+      new GeneralNames(
+          new GeneralName[] {
+            new GeneralName(GeneralName.dNSName, "localhost"),
+            new GeneralName(GeneralName.iPAddress, "127.0.0.1")
+          });
+
+  private CertificateAuthority() {}
+
+  /**
+   * Writes {@code ca.crt}, and a certificate and key per role, unless {@code ca.crt} exists. The
+   * authority's own key is discarded, so nobody can issue a further certificate.
+   */
+  public static void createCertificates(Path tlsDirectory) throws IOException {
+    Path authorityFile = tlsDirectory.resolve(TlsCredentials.AUTHORITY_NAME + ".crt");
+    if (Files.exists(authorityFile)) {
+      return;
+    }
+    Files.createDirectories(tlsDirectory);
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(256);
+      KeyPair authorityKeys = generator.generateKeyPair();
+      ContentSigner signer =
+          new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
+      for (Role role : Role.values()) {
+        String name = TlsCredentials.getName(role);
+        KeyPair keys = generator.generateKeyPair();
+        KeyPurposeId[] purposes =
+            role == Role.NODE || role == Role.COORDINATOR
+                ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth}
+                : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
+        writePem(
+            tlsDirectory.resolve(name + ".key"),
+            "rw-------",
+            new JcaPKCS8Generator(keys.getPrivate(), null));
+        writePem(
+            tlsDirectory.resolve(name + ".crt"),
+            "rw-r--r--",
+            createBuilder(name, keys)
+                .addExtension(Extension.extendedKeyUsage, true, new ExtendedKeyUsage(purposes))
+                .addExtension(Extension.subjectAlternativeName, false, SERVER_NAMES)
+                .build(signer));
+      }
+      // Written last, so that an interrupted run is repeated in full.
+      writePem(
+          authorityFile,
+          "rw-r--r--",
+          createBuilder(TlsCredentials.AUTHORITY_NAME, authorityKeys)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .build(signer));
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IllegalStateException(
+          "cannot create certificates in tlsDirectory=" + tlsDirectory, e);
+    }
+  }
+
+  private static X509v3CertificateBuilder createBuilder(String name, KeyPair keys) {
+    Instant now = Instant.now();
+    return new JcaX509v3CertificateBuilder(
+        TlsCredentials.getSubject(TlsCredentials.AUTHORITY_NAME),
+        new BigInteger(127, new SecureRandom()),
+        Date.from(now.minus(BACKDATING)),
+        Date.from(now.plus(VALIDITY)),
+        TlsCredentials.getSubject(name),
+        keys.getPublic());
+  }
+
+  private static void writePem(Path file, String permissions, Object content) throws IOException {
+    Files.deleteIfExists(file);
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
+    try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
+      writer.writeObject(content);
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package io.phasegate.internal.store.cache;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UInt64Value;
+import com.sun.management.HotSpotDiagnosticMXBean;
+import io.micrometer.core.instrument.Gauge;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.internal.membership.NodeMember;
+import io.phasegate.internal.rpc.ChannelPool;
+import io.phasegate.internal.rpc.NodeContext;
+import io.phasegate.internal.rpc.NodeService;
+import io.phasegate.internal.rpc.RpcMethod;
+import io.phasegate.internal.store.driver.CacheMethods;
+import io.phasegate.internal.store.driver.StoreMethods;
+import io.phasegate.protocol.ConfirmProposalResponse;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.RecoveryState;
+import io.phasegate.protocol.StoreKind;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Serves one cache replica. */
+public final class CacheNode implements NodeService {
+  private static final String SIZE_OPTION = "maxMebibytes";
+
+  private final NodeContext context;
+  private final ReplicaFence fence;
+  private final StartNumbers startNumbers = new StartNumbers();
+  final ReplicaRecovery recovery;
+  private final EntryCopier copier;
+  private final NodeMember member;
+  private final EventLoop controlLoop;
+  private final ChannelPool peerChannels;
+
+  private CacheNode(NodeContext context, ReplicaMemory memory, List<NodeConfig> peers) {
+    this.context = context;
+    this.fence = new ReplicaFence(memory);
+    this.controlLoop = context.environment().createEventLoop("cache-control");
+    this.peerChannels = new ChannelPool(context.transport());
+    this.copier =
+        new EntryCopier(context, controlLoop, peers, peerChannels, memory, fence, startNumbers);
+    this.recovery =
+        new ReplicaRecovery(
+            controlLoop, peers, peerChannels, fence, startNumbers, copier::startCopying);
+    this.member = NodeMember.start(context, recovery::applyStart);
+    member.setReadiness(this::findUnreadyReason);
+  }
+
+  /** Starts an empty replica, which answers once it has recovered its fence. */
+  public static CacheNode start(NodeContext context) {
+    StoreConfig config = context.cluster().getStore(StoreKind.CACHE);
+    long maxBytes = getMaxBytes(config.options());
+    ReplicaMemory memory =
+        new ReplicaMemory(
+            context.environment(),
+            MemoryLayout.create(maxBytes, Runtime.getRuntime().maxMemory(), getMaxDirectBytes()));
+    Gauge.builder("phasegate.cache.used.bytes", memory::getUsedBytes)
+        .register(context.meterRegistry());
+    Gauge.builder("phasegate.cache.max.bytes", () -> maxBytes).register(context.meterRegistry());
+    int shard = config.nodes().indexOf(context.node());
+    List<NodeConfig> peers =
+        config.getReplicas(shard / config.replicaCount()).stream()
+            .filter(peer -> !peer.equals(context.node()))
+            .toList();
+    CacheNode node = new CacheNode(context, memory, peers);
+    BatchHandler batchHandler =
+        new BatchHandler(
+            memory,
+            node.fence,
+            node.startNumbers,
+            node.member.getSessionActivity(),
+            context.meterRegistry().counter("phasegate.store.stale.writes"));
+    context
+        .handlers()
+        .register(
+            CacheMethods.RUN_BATCH,
+            (peer, batch) -> {
+              BatchHandler.checkPermission(peer::hasRole, batch);
+              return CompletableFuture.completedFuture(batchHandler.runBatch(batch));
+            });
+    node.registerStoreMethods(
+        new BackfillOperations(memory, node.fence),
+        new EntryScanner(memory, node.fence, shard % config.replicaCount()));
+    node.registerRecoveryMethods(new CopySource(memory, node.fence, node.startNumbers, peers));
+    node.recovery.recoverFromPeers();
+    node.member.reportLatency(CacheMethods.RUN_BATCH);
+    return node;
+  }
+
+  private static long getMaxDirectBytes() {
+    long limitBytes =
+        Long.parseLong(
+            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("MaxDirectMemorySize")
+                .getValue());
+    return limitBytes == 0 ? Runtime.getRuntime().maxMemory() : limitBytes;
+  }
+
+  private static long getMaxBytes(JsonNode options) {
+    JsonNode size = options.path(SIZE_OPTION);
+    if (options.isEmpty()) {
+      return Runtime.getRuntime().maxMemory() / 2;
+    }
+    if (options.size() > 1 || !size.isInt() || size.intValue() < 1) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "cache.options=" + options + " may only set " + SIZE_OPTION + ", to a positive integer");
+    }
+    return size.longValue() << 20;
+  }
+
+  private void registerRecoveryMethods(CopySource copySource) {
+    registerMethod(CacheMethods.LIST_KEYS, copySource::listKeys);
+    registerMethod(CacheMethods.FETCH_ENTRIES, copySource::fetchEntries);
+    registerMethod(
+        StoreMethods.GET_RECOVERY_STATE,
+        request -> RecoveryState.newBuilder().setFence(fence.getHighestReceivedFence()).build());
+    registerMethod(CacheMethods.GET_FENCE, request -> fence.getFence());
+    registerMethod(
+        CacheMethods.GET_START_NUMBER,
+        request -> {
+          fence.checkRecovered();
+          return UInt64Value.of(startNumbers.getHighestNumber());
+        });
+    registerMethod(
+        CacheMethods.ANNOUNCE_START,
+        startNumber -> {
+          startNumbers.raiseHighestNumber(startNumber.getValue());
+          return Empty.getDefaultInstance();
+        });
+    context
+        .handlers()
+        .register(
+            CacheMethods.CHECK_FENCE_RECOVERABLE,
+            (peer, epoch) -> recovery.checkFenceRecoverable(epoch.getValue()));
+  }
+
+  private void registerStoreMethods(BackfillOperations operations, EntryScanner scanner) {
+    registerMethod(
+        StoreMethods.RAISE_FENCE,
+        request -> {
+          fence.raiseFence(request.getState());
+          return Empty.getDefaultInstance();
+        });
+    registerMethod(
+        StoreMethods.ADMIT_PROCESS,
+        request -> {
+          throw new PhasegateException(
+              ErrorCode.FAILED_PRECONDITION,
+              "a cache replica has no durable state in which to record a process");
+        });
+    // A replica admits no process, so it has none to report.
+    registerMethod(
+        StoreMethods.CONFIRM_PROPOSAL, request -> ConfirmProposalResponse.getDefaultInstance());
+    // A count visits every segment, which would delay the batches of an I/O thread.
+    context
+        .handlers()
+        .register(
+            StoreMethods.COUNT_VERSIONS,
+            (peer, request) ->
+                CompletableFuture.supplyAsync(
+                    () -> operations.countVersions(request), controlLoop));
+    registerMethod(StoreMethods.SPLIT_RANGE, scanner::splitRange);
+    registerMethod(StoreMethods.INSPECT_RECORD, operations::inspectRecord);
+    registerMethod(StoreMethods.REPAIR_RECORD, operations::repairRecord);
+    registerMethod(StoreMethods.SCAN_RECORDS, scanner::scanRecords);
+    registerMethod(StoreMethods.CONVERT_RECORDS, operations::convertRecords);
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> void registerMethod(
+      RpcMethod<Q, R> method, Function<Q, R> operation) {
+    context
+        .handlers()
+        .register(
+            method, (peer, request) -> CompletableFuture.completedFuture(operation.apply(request)));
+  }
+
+  @Override
+  public Optional<String> findUnreadyReason() {
+    return fence.isRecovered()
+        ? copier.findUnreadyReason()
+        : Optional.of(ReplicaFence.UNRECOVERED_REASON);
+  }
+
+  @Override
+  public void close() {
+    controlLoop.close();
+    member.close();
+    peerChannels.close();
+  }
+}

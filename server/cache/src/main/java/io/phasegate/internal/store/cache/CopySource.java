@@ -1,0 +1,133 @@
+package io.phasegate.internal.store.cache;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.internal.protocol.Limits;
+import io.phasegate.internal.store.cache.StoredEntry.Field;
+import io.phasegate.internal.store.cache.StoredEntry.Flag;
+import io.phasegate.internal.store.driver.CacheDriver;
+import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.CopiedEntries;
+import io.phasegate.protocol.CopiedEntry;
+import io.phasegate.protocol.CopiedKey;
+import io.phasegate.protocol.CopiedKeyPage;
+import io.phasegate.protocol.EntryCopyRequest;
+import io.phasegate.protocol.ErrorCode;
+import java.util.List;
+
+/** Serves the cache-only entries of a replica to a peer's {@link EntryCopier}. Thread-safe. */
+final class CopySource {
+  private static final int MAX_PAGE_BYTES = 256 << 10;
+
+  private final ReplicaMemory memory;
+  private final ReplicaFence fence;
+  private final StartNumbers startNumbers;
+  private final List<NodeConfig> peers;
+
+  CopySource(
+      ReplicaMemory memory, ReplicaFence fence, StartNumbers startNumbers, List<NodeConfig> peers) {
+    this.memory = memory;
+    this.fence = fence;
+    this.startNumbers = startNumbers;
+    this.peers = peers;
+  }
+
+  CopiedKeyPage listKeys(EntryCopyRequest request) {
+    admitRequest(request);
+    CopiedKeyPage.Builder page = CopiedKeyPage.newBuilder();
+    ScanPosition position = ScanPosition.parseStart(request.getPosition());
+    for (int scannedBytes = 0; position.segmentIndex() < memory.getSegments().size(); ) {
+      if (scannedBytes >= MAX_PAGE_BYTES) {
+        return page.setNextPosition(position.toBytes()).build();
+      }
+      Segment segment = memory.getSegments().get(position.segmentIndex());
+      EntryLog.Chunk chunk;
+      List<String> formats;
+      synchronized (segment) {
+        chunk = segment.copyChunk(position.address());
+        formats = segment.listFormats();
+      }
+      if (chunk == null) {
+        position = new ScanPosition(position.segmentIndex() + 1, 0);
+        continue;
+      }
+      for (StoredEntry entry = chunk.findLiveEntry(0);
+          entry != null;
+          entry = entry.findNextLiveEntry()) {
+        if (!entry.hasFlag(Flag.TABLE_BACKED)) {
+          page.addKeys(
+              CopiedKey.newBuilder()
+                  .setFormat(formats.get(entry.getFormatId()))
+                  .setKey(entry.copyKey()));
+        }
+      }
+      scannedBytes += chunk.buffer.position();
+      position = new ScanPosition(position.segmentIndex(), chunk.getNextChunkAddress());
+    }
+    return page.build();
+  }
+
+  CopiedEntries fetchEntries(EntryCopyRequest request) {
+    admitRequest(request);
+    CopiedEntries.Builder entries = CopiedEntries.newBuilder();
+    int responseBytes = 0;
+    for (int index = 0;
+        index < request.getKeysCount() && responseBytes < Limits.MAX_BATCH_BYTES;
+        index++) {
+      CopiedEntry entry = fetchEntry(EntryKey.of(request.getKeys(index)));
+      entries.addEntries(entry);
+      responseBytes += entry.getSerializedSize();
+    }
+    return entries.build();
+  }
+
+  /**
+   * After this, no write that the requester's earlier incarnation applied can still be applied
+   * here. A replacement is refused until it is in the map, because its predecessor may still be
+   * running.
+   */
+  private void admitRequest(EntryCopyRequest request) {
+    CacheReplicaMap replicaMap = fence.getFence().getCacheReplicaMap();
+    if (peers.stream()
+        .noneMatch(
+            peer ->
+                peer.id().equals(request.getNodeId())
+                    && CacheDriver.getReplicaAddress(replicaMap, peer)
+                        .toString()
+                        .equals(request.getAddress()))) {
+      throw new PhasegateException(
+          ErrorCode.NOT_FOUND,
+          "the cache replica map has no nodeId="
+              + request.getNodeId()
+              + " with address="
+              + request.getAddress());
+    }
+    startNumbers.raiseHighestNumber(request.getStartNumber());
+  }
+
+  private CopiedEntry fetchEntry(EntryKey key) {
+    Segment segment = memory.getSegment(key);
+    synchronized (segment) {
+      long nowNanos = memory.getElapsedNanos();
+      StoredEntry entry = segment.findEntry(key, nowNanos);
+      if (entry == null || entry.hasFlag(Flag.TABLE_BACKED)) {
+        return CopiedEntry.newBuilder()
+            .setOrder(
+                segment.getAbsentKeyOrder(
+                    key,
+                    fence.getFence().getCacheReplicaMap().getGeneration(),
+                    startNumbers.getOwnNumber()))
+            .build();
+      }
+      long expiryNanos = entry.getField(Field.EXPIRY_NANOS);
+      CopiedEntry.Builder copy =
+          CopiedEntry.newBuilder()
+              .setOrder(entry.getOrder())
+              .setRevision(entry.getField(Field.REVISION))
+              .setWriterVersion((int) entry.getField(Field.WRITER_VERSION))
+              .setMergedWrites(entry.copyMergedWrites())
+              .setRemainingNanos(expiryNanos == Long.MAX_VALUE ? 0 : expiryNanos - nowNanos);
+      return (entry.isTombstone() ? copy : copy.setEnvelope(entry.getEnvelope())).build();
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.phasegate.internal.store.cache;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
+import io.phasegate.protocol.FleetState;
+
+/** The fence of a replica, which is unknown from a start until it is recovered. Thread-safe. */
+final class ReplicaFence {
+  static final String UNRECOVERED_REASON =
+      "the cache replica has not yet received its fence from the coordinator or from all its peers";
+
+  private final ReplicaMemory memory;
+  private volatile FleetState fence = FleetState.getDefaultInstance();
+  private volatile boolean recovered;
+
+  ReplicaFence(ReplicaMemory memory) {
+    this.memory = memory;
+  }
+
+  boolean isRecovered() {
+    return recovered;
+  }
+
+  void checkRecovered() {
+    if (!recovered) {
+      throw new PhasegateException(ErrorCode.UNAVAILABLE, UNRECOVERED_REASON);
+    }
+  }
+
+  /** Returns the fence, or throws UNAVAILABLE. An operation calls it under its segment's lock. */
+  FleetState getFence() {
+    checkRecovered();
+    return fence;
+  }
+
+  /** Also answers before recovery, when the result may be below the fence before the restart. */
+  FleetState getHighestReceivedFence() {
+    return fence;
+  }
+
+  /** Like {@link #getFence()}, and throws unless the caller's replica map is current. */
+  FleetState getFence(long generation) {
+    FleetState state = getFence();
+    CacheReplicaMap replicaMap = state.getCacheReplicaMap();
+    if (generation < replicaMap.getGeneration() + (replicaMap.getSealed() ? 1 : 0)) {
+      throw new PhasegateException(
+          Failure.newBuilder()
+              .setCode(ErrorCode.STALE_REPLICA_MAP)
+              .setFence(state)
+              .setMessage("generation=" + generation + " of the cache replica map is sealed")
+              .build());
+    }
+    return state;
+  }
+
+  /** Raises the fence. This does not end recovery, because the request may be old. */
+  synchronized void raiseFence(FleetState state) {
+    if (state.getEpoch() > fence.getEpoch()) {
+      fence = state;
+      // Taking each lock waits for the operations that passed the previous fence.
+      memory.visitSegments(segment -> {});
+    }
+  }
+
+  /** Ends recovery with a state that is at least as high as the fence before the restart. */
+  void recoverFence(FleetState state) {
+    raiseFence(state);
+    recovered = true;
+  }
+}

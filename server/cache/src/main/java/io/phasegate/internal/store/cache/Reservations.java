@@ -1,0 +1,90 @@
+package io.phasegate.internal.store.cache;
+
+/** The reserved write sequences of a segment's keys, by hash slot. Not thread-safe. */
+final class Reservations {
+  /** The highest sequence that was reserved or written. */
+  private static final int SEQUENCE_OFFSET = 0;
+
+  /**
+   * The value of that sequence when the current writer version took the slot over, or a higher
+   * revoked one.
+   */
+  private static final int TAKEOVER_OFFSET = 1;
+
+  private static final int WRITER_VERSION_OFFSET = 2;
+
+  /** The highest priority of a reservation since the last write. It affects only liveness. */
+  private static final int PRIORITY_OFFSET = 3;
+
+  private static final int SLOT_LENGTH = 4;
+  static final int SLOT_BYTES = SLOT_LENGTH * Long.BYTES;
+
+  private final int slotCount;
+  private long[] slots = {};
+
+  Reservations(int slotCount) {
+    this.slotCount = slotCount;
+  }
+
+  long getHighestSequence(long keyHash) {
+    int index = allocateSlot(keyHash);
+    return slots[index + SEQUENCE_OFFSET];
+  }
+
+  /** Returns the highest sequence that another than the current writer version has reserved. */
+  long getTakeoverSequence(long keyHash) {
+    int index = allocateSlot(keyHash);
+    return slots[index + TAKEOVER_OFFSET];
+  }
+
+  /**
+   * Reserves {@code sequence}, unless another writer version with that priority is about to write.
+   */
+  boolean tryReserve(long keyHash, long sequence, int writerVersion, int priority) {
+    int index = allocateSlot(keyHash);
+    if (slots[index + WRITER_VERSION_OFFSET] != writerVersion
+        && slots[index + PRIORITY_OFFSET] >= priority) {
+      return false;
+    }
+    raiseSequence(index, sequence, writerVersion);
+    slots[index + PRIORITY_OFFSET] = Math.max(slots[index + PRIORITY_OFFSET], priority);
+    return true;
+  }
+
+  /** Refuses every later write up to {@code sequence}, which is below a granted reservation. */
+  void revokeWrites(long keyHash, long sequence) {
+    int index = allocateSlot(keyHash);
+    slots[index + TAKEOVER_OFFSET] = Math.max(slots[index + TAKEOVER_OFFSET], sequence);
+  }
+
+  /** Records a write, unless another writer version has reserved at least {@code sequence}. */
+  boolean tryRecordWrite(long keyHash, long sequence, int writerVersion) {
+    int index = allocateSlot(keyHash);
+    boolean isCurrentWriter = slots[index + WRITER_VERSION_OFFSET] == writerVersion;
+    if (sequence <= slots[index + (isCurrentWriter ? TAKEOVER_OFFSET : SEQUENCE_OFFSET)]) {
+      return false;
+    }
+    raiseSequence(index, sequence, writerVersion);
+    // One applied set completes all that overlap it, but each delete needs its own turn.
+    if (writerVersion != 0 || sequence == slots[index + SEQUENCE_OFFSET]) {
+      slots[index + PRIORITY_OFFSET] = 0;
+    }
+    return true;
+  }
+
+  private void raiseSequence(int index, long sequence, int writerVersion) {
+    if (slots[index + WRITER_VERSION_OFFSET] != writerVersion) {
+      slots[index + WRITER_VERSION_OFFSET] = writerVersion;
+      slots[index + TAKEOVER_OFFSET] = slots[index + SEQUENCE_OFFSET];
+    }
+    slots[index + SEQUENCE_OFFSET] = Math.max(slots[index + SEQUENCE_OFFSET], sequence);
+  }
+
+  private int allocateSlot(long keyHash) {
+    if (slots.length == 0) {
+      slots = new long[slotCount * SLOT_LENGTH];
+    }
+    // With the same slots, a reservation exceeds the bound of the key's removed entries.
+    return RemovedOrders.getSlot(keyHash, slotCount) * SLOT_LENGTH;
+  }
+}

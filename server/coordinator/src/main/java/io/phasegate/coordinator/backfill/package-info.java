@@ -1,5 +1,0 @@
-/** Schedules the conversion of stored records: leases, checkpoints, the budget and quarantine. */
-@NullMarked
-package io.phasegate.coordinator.backfill;
-
-import org.jspecify.annotations.NullMarked;

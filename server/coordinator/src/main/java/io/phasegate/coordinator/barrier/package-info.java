@@ -1,5 +1,0 @@
-/** The leader's side of a step: confirmation, adoption, fences and record counts. */
-@NullMarked
-package io.phasegate.coordinator.barrier;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Asks the orchestrator whether an instance is terminated. */
-@NullMarked
-package io.phasegate.coordinator.hook;
-
-import org.jspecify.annotations.NullMarked;

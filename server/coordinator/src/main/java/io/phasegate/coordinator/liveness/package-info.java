@@ -1,5 +1,0 @@
-/** The leader's view of its members: heartbeats, probes, verdicts and evictions. */
-@NullMarked
-package io.phasegate.coordinator.liveness;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The coordinator node: its Raft group, its RPC endpoints and the services of its leader. */
-@NullMarked
-package io.phasegate.coordinator;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Finds and repairs the effects of a recovery from older state. */
-@NullMarked
-package io.phasegate.coordinator.recovery;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The replicated state and its deterministic transitions. No I/O, threads or clocks. */
-@NullMarked
-package io.phasegate.coordinator.state;
-
-import org.jspecify.annotations.NullMarked;

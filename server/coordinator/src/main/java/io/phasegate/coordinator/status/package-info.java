@@ -1,5 +1,0 @@
-/** Status reports, deployment checks and the health figures that members report. */
-@NullMarked
-package io.phasegate.coordinator.status;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** What the services of one leader share. */
-@NullMarked
-package io.phasegate.coordinator.term;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,182 @@
+package io.phasegate.internal.coordinator;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.coordinator.backfill.BackfillEndpoint;
+import io.phasegate.internal.coordinator.liveness.ConfiguredNodes;
+import io.phasegate.internal.coordinator.log.LogCommand;
+import io.phasegate.internal.coordinator.state.CoordinatorState;
+import io.phasegate.internal.coordinator.state.RequestChecks;
+import io.phasegate.internal.membership.AdminMethods;
+import io.phasegate.internal.membership.ExternalServer;
+import io.phasegate.internal.membership.SessionMethods;
+import io.phasegate.internal.membership.SessionSecrets;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.AdminResult;
+import io.phasegate.internal.protocol.DeregisterRequest;
+import io.phasegate.internal.protocol.Directive;
+import io.phasegate.internal.protocol.MemberKind;
+import io.phasegate.internal.protocol.RegisterRequest;
+import io.phasegate.internal.rpc.Peer;
+import io.phasegate.internal.rpc.RpcHandlers;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.QueueName;
+import io.phasegate.rpc.Role;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Serves the session and operator methods by passing each request to the replica's loop. */
+final class CoordinatorEndpoint {
+  private final Replica replica;
+  private final ConfiguredNodes roster;
+  private final List<ExternalServer> servers;
+
+  CoordinatorEndpoint(Replica replica, ConfiguredNodes roster, List<ExternalServer> servers) {
+    this.servers = servers;
+    this.replica = replica;
+    this.roster = roster;
+  }
+
+  void registerMethods(RpcHandlers handlers) {
+    HeartbeatQueue heartbeats = new HeartbeatQueue(replica.getLoop());
+    handlers.register(SessionMethods.REGISTER, this::registerMember);
+    handlers.register(
+        SessionMethods.HEARTBEAT,
+        (peer, heartbeat) -> {
+          SessionSecrets.checkSecret(heartbeat.getSessionId(), heartbeat.getSessionSecret());
+          return CompletableFuture.supplyAsync(
+              () -> replica.getLeader().handleHeartbeat(peer, heartbeat), heartbeats::executeLater);
+        });
+    handlers.registerOneWay(
+        SessionMethods.REPORT,
+        (peer, heartbeat) -> {
+          SessionSecrets.checkSecret(heartbeat.getSessionId(), heartbeat.getSessionSecret());
+          CompletableFuture.runAsync(
+              () -> replica.getLeader().recordHeartbeat(peer, heartbeat), heartbeats::executeNow);
+        });
+    handlers.registerOneWay(
+        SessionMethods.REPORT_PROBE,
+        (peer, report) ->
+            replica.callLeader(
+                leader -> {
+                  leader.handleProbeReport(peer, report);
+                  return Empty.getDefaultInstance();
+                }));
+    handlers.register(SessionMethods.DEREGISTER, (peer, request) -> deregisterMember(request));
+
+    handlers.register(AdminMethods.EXECUTE, (peer, command) -> executeCommand(command));
+    handlers.register(
+        AdminMethods.GET_STATUS,
+        (peer, request) -> replica.queryLeader(leader -> leader.getStatus(request)));
+    handlers.register(
+        AdminMethods.LIST_MEMBERS, (peer, request) -> replica.queryLeader(Leader::listMembers));
+    handlers.register(
+        AdminMethods.GET_HISTORY,
+        (peer, request) -> queryState(state -> state.getAuditLog().getHistory(request)));
+    handlers.register(
+        AdminMethods.CAN_DEPLOY,
+        (peer, build) -> {
+          RequestChecks.checkBuild(build);
+          return replica.queryLeader(leader -> leader.checkDeployment(build));
+        });
+
+    BackfillEndpoint.register(handlers, replica.getLoop(), () -> replica.getLeader().getBackfill());
+  }
+
+  private CompletableFuture<Directive> registerMember(Peer peer, RegisterRequest request) {
+    RequestChecks.checkRegistration(request);
+    SessionSecrets.checkSecret(request.getIdentity().getSessionId(), request.getSessionSecret());
+    if (request.getKind() == MemberKind.NODE
+        && !peer.hasRole(Role.NODE)
+        && !peer.hasRole(Role.COORDINATOR)) {
+      throw new PhasegateException(
+          ErrorCode.PERMISSION_DENIED,
+          "kind=NODE requires a certificate with role NODE or COORDINATOR");
+    }
+    return replica
+        .appendCommand(
+            LogCommand.newBuilder().setRegister(request.toBuilder().clearSessionSecret()))
+        .whenComplete(
+            (result, error) -> {
+              if (error != null && !PhasegateException.from(error).isRetryable()) {
+                replica.callLeader(
+                    leader -> {
+                      leader.recordRefusal(request);
+                      return Empty.getDefaultInstance();
+                    });
+              }
+            })
+        .thenCompose(
+            result -> replica.callLeader(leader -> leader.handleRegistration(peer, request)));
+  }
+
+  private CompletableFuture<Empty> deregisterMember(DeregisterRequest request) {
+    SessionSecrets.checkSecret(request.getSessionId(), request.getSessionSecret());
+    return replica
+        .appendCommand(LogCommand.newBuilder().setDeregisterSessionId(request.getSessionId()))
+        .thenApply(result -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<AdminResult> executeCommand(AdminCommand command) {
+    RequestChecks.checkCommand(command);
+    LogCommand.Builder logCommand = LogCommand.newBuilder().setAdmin(command);
+    logCommand.setKeepsRecordedBuild(command.hasRecordBuild());
+    if (command.hasEvict()) {
+      logCommand.addAllEvictedNodeIds(roster.selectNodeIds(command.getEvict()));
+      servers.stream()
+          .map(ExternalServer::id)
+          .filter(command.getEvict().getInstance()::equals)
+          .forEach(logCommand::addEvictedNodeIds);
+    } else if (command.hasRemoveFormat()) {
+      return replica
+          .queryLeader(
+              leader -> leader.getRemovals().prepareFormatRemoval(command.getRemoveFormat()))
+          .thenCompose(prepared -> prepared)
+          .thenCompose(unused -> replica.appendCommand(logCommand));
+    } else if (command.getApply().getBuild().getCapabilitiesList().stream()
+        .anyMatch(FormatCapability::getSqlTable)) {
+      return replica
+          .callLeader(
+              leader -> {
+                leader.getSqlTables().retryFailures();
+                return logCommand;
+              })
+          .thenCompose(replica::appendCommand);
+    } else if (command.hasRemoveQueue()) {
+      return removeQueue(command.getRemoveQueue(), logCommand);
+    } else if (command.hasReplaceCacheReplica()) {
+      roster.checkCacheNode(command.getReplaceCacheReplica().getNodeId());
+      return queryState(
+              state -> {
+                roster.checkAddressUnused(
+                    command.getReplaceCacheReplica(),
+                    state.getSteps().getCommittedState().getCacheReplicaMap());
+                return logCommand;
+              })
+          .thenCompose(replica::appendCommand);
+    }
+    return replica.appendCommand(logCommand);
+  }
+
+  private CompletableFuture<AdminResult> removeQueue(
+      QueueName name, LogCommand.Builder logCommand) {
+    AdminResult unchanged =
+        AdminResult.newBuilder()
+            .setMessage("format=%s has no queue=%s".formatted(name.getFormat(), name.getQueue()))
+            .build();
+    return replica
+        .queryLeader(leader -> leader.getRemovals().removeQueue(name))
+        .thenCompose(removal -> removal)
+        .thenCompose(
+            existed ->
+                existed
+                    ? replica.appendCommand(logCommand)
+                    : CompletableFuture.completedFuture(unchanged));
+  }
+
+  private <R> CompletableFuture<R> queryState(Function<CoordinatorState, R> query) {
+    return replica.queryLeader(leader -> query.apply(leader.getTerm().getState()));
+  }
+}

@@ -1,0 +1,120 @@
+package io.phasegate.internal.coordinator;
+
+import io.phasegate.core.runtime.WorkerPool;
+import io.phasegate.core.store.Stores;
+import io.phasegate.internal.config.ClusterDescriptions;
+import io.phasegate.internal.consensus.RaftHost;
+import io.phasegate.internal.consensus.RaftOptions;
+import io.phasegate.internal.consensus.SystemDisk;
+import io.phasegate.internal.coordinator.hook.OrchestratorHook;
+import io.phasegate.internal.coordinator.liveness.ConfiguredNodes;
+import io.phasegate.internal.coordinator.term.LeaderTerm;
+import io.phasegate.internal.membership.ClusterDiscovery;
+import io.phasegate.internal.membership.ExternalServer;
+import io.phasegate.internal.membership.NodeMember;
+import io.phasegate.internal.rpc.NodeContext;
+import io.phasegate.internal.rpc.NodeService;
+import io.phasegate.internal.runtime.Disk;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A running coordinator replica. */
+public final class CoordinatorNode implements NodeService {
+  private final Stores stores;
+  private final WorkerPool hookPool;
+  private final RaftHost host;
+  private final Replica replica;
+  private final NodeMember member;
+
+  private CoordinatorNode(
+      NodeContext context,
+      Stores stores,
+      Disk disk,
+      RaftOptions raftOptions,
+      Function<Executor, OrchestratorHook> hookFactory,
+      Consumer<LeaderTerm> termListener) {
+    this.stores = stores;
+    hookPool =
+        context
+            .environment()
+            .createWorkerPool("orchestrator-hook", OrchestratorHook.MAX_CONCURRENT_CALLS);
+    OrchestratorHook hook = hookFactory.apply(hookPool);
+    host = RaftHost.open(context, disk, raftOptions);
+    replica =
+        new Replica(
+            context,
+            host,
+            disk,
+            stores,
+            term -> {
+              termListener.accept(term);
+              return new Leader(context, term, stores, hook);
+            });
+    new CoordinatorEndpoint(
+            replica,
+            new ConfiguredNodes(context.cluster()),
+            ExternalServer.listServers(context.cluster(), stores))
+        .registerMethods(context.handlers());
+    context
+        .handlers()
+        .register(
+            ClusterDiscovery.DESCRIBE_CLUSTER,
+            (peer, request) ->
+                replica.queryLeader(
+                    leader ->
+                        ClusterDescriptions.describeCluster(
+                            context.cluster(),
+                            leader
+                                .getTerm()
+                                .getState()
+                                .getSteps()
+                                .getCommittedState()
+                                .getCluster())));
+    member = NodeMember.start(context);
+    host.start();
+    member.setReadiness(this::findUnreadyReason);
+  }
+
+  /** Starts a replica on the system's disk. Closing it closes {@code stores}. */
+  public static NodeService start(NodeContext context, Stores stores) {
+    return start(context, stores, new SystemDisk(), RaftOptions.DEFAULT, term -> {});
+  }
+
+  /** Starts a replica that calls {@code termListener} each time it becomes the leader. */
+  public static NodeService start(
+      NodeContext context,
+      Stores stores,
+      Disk disk,
+      RaftOptions raftOptions,
+      Consumer<LeaderTerm> termListener) {
+    return new CoordinatorNode(
+        context,
+        stores,
+        disk,
+        raftOptions,
+        executor -> OrchestratorHook.create(context.cluster().coordinator(), executor),
+        termListener);
+  }
+
+  /** Starts a replica with its own implementation of the orchestrator hook. */
+  public static NodeService start(
+      NodeContext context, Stores stores, Disk disk, OrchestratorHook hook) {
+    return new CoordinatorNode(
+        context, stores, disk, RaftOptions.DEFAULT, executor -> hook, term -> {});
+  }
+
+  @Override
+  public Optional<String> findUnreadyReason() {
+    return host.findUnreadyReason().or(replica::findRecoveryWaitReason);
+  }
+
+  @Override
+  public void close() {
+    member.close();
+    host.close();
+    hookPool.close();
+    stores.close();
+  }
+}

@@ -1,0 +1,122 @@
+package io.phasegate.internal.coordinator;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.QueueRules;
+import io.phasegate.core.store.Stores;
+import io.phasegate.internal.coordinator.state.FormatRemoval;
+import io.phasegate.internal.coordinator.status.QueueMonitor;
+import io.phasegate.internal.coordinator.term.LeaderTerm;
+import io.phasegate.internal.runtime.Futures;
+import io.phasegate.protocol.CountVersionsRequest;
+import io.phasegate.protocol.DescribeQueuesRequest;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.PartitionStatus;
+import io.phasegate.protocol.QueueName;
+import io.phasegate.protocol.QueuePartition;
+import io.phasegate.protocol.StoreKind;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The part of removing a queue or format that needs the stores. Call it on the coordinator's loop.
+ */
+record Removals(LeaderTerm term, Stores stores, QueueMonitor queues) {
+  /**
+   * Removes the queue from each shard, unless it has a consumer or a message. Completes with
+   * whether it existed.
+   */
+  CompletableFuture<Boolean> removeQueue(QueueName name) {
+    List<String> services = queues.listConsumerServices(name);
+    if (!services.isEmpty()) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "queue=%s of format=%s is consumed by services=%s"
+              .formatted(name.getQueue(), name.getFormat(), services));
+    }
+    return removePartitions(partition -> QueueMonitor.getQueueName(partition).equals(name));
+  }
+
+  /** Fails if the format is in use or has a row or message, and else removes its queues. */
+  CompletableFuture<?> prepareFormatRemoval(String format) {
+    if (!FormatRemoval.checkRemovable(term.getState(), format)) {
+      return CompletableFuture.allOf();
+    }
+    // In the order in which a message moves from the outbox.
+    return checkNoRecords(StoreKind.TABLE, format)
+        .thenCompose(unused -> checkNoRecords(StoreKind.QUEUE, format))
+        .thenCompose(unused -> removePartitions(partition -> partition.getFormat().equals(format)));
+  }
+
+  private CompletableFuture<Void> checkNoRecords(StoreKind kind, String format) {
+    return callShards(
+            kind,
+            shard ->
+                stores
+                    .getStore(kind)
+                    .countVersions(
+                        CountVersionsRequest.newBuilder()
+                            .setShard(shard)
+                            .setFormat(format)
+                            .build()))
+        .thenAccept(
+            shards -> {
+              long recordCount =
+                  shards.stream()
+                      .flatMap(
+                          counts ->
+                              Stream.concat(
+                                  counts.getRecordCountsMap().values().stream(),
+                                  counts.getExemptCountsMap().values().stream()))
+                      .mapToLong(Long::longValue)
+                      .sum();
+              if (recordCount > 0) {
+                throw new PhasegateException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "format=%s has recordCount=%d in store=%s"
+                        .formatted(format, recordCount, kind));
+              }
+            });
+  }
+
+  private CompletableFuture<Boolean> removePartitions(Predicate<QueuePartition> selector) {
+    return callShards(
+            StoreKind.QUEUE,
+            shard ->
+                stores
+                    .getQueue()
+                    .describeQueues(DescribeQueuesRequest.newBuilder().setShard(shard).build()))
+        .thenCompose(
+            shards -> {
+              List<PartitionStatus> partitions =
+                  shards.stream()
+                      .flatMap(shard -> shard.getPartitionsList().stream())
+                      .filter(
+                          status -> !status.getRemoved() && selector.test(status.getPartition()))
+                      .toList();
+              partitions.forEach(
+                  status ->
+                      QueueRules.checkRemovable(
+                          status.getPartition(),
+                          status.getPendingCount() + status.getDeadLetterCount()));
+              return Futures.collectResults(
+                  partitions.stream()
+                      .map(status -> stores.getQueue().removeQueue(status.getPartition()))
+                      .toList());
+            })
+        .thenApply(
+            results -> {
+              term.execute(() -> queues.forgetPartitions(selector));
+              return !results.isEmpty();
+            });
+  }
+
+  private <R> CompletableFuture<List<R>> callShards(
+      StoreKind kind, IntFunction<CompletableFuture<R>> call) {
+    int shardCount = stores.getAll().containsKey(kind) ? stores.getStore(kind).getShardCount() : 0;
+    return Futures.collectResults(IntStream.range(0, shardCount).mapToObj(call).toList());
+  }
+}

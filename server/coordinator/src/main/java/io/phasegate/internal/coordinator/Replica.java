@@ -1,0 +1,197 @@
+package io.phasegate.internal.coordinator;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.core.store.Stores;
+import io.phasegate.internal.config.ClusterIdentities;
+import io.phasegate.internal.consensus.HeapStateMachine;
+import io.phasegate.internal.consensus.RaftGroup;
+import io.phasegate.internal.consensus.RaftHost;
+import io.phasegate.internal.coordinator.log.CoordinatorRecovery;
+import io.phasegate.internal.coordinator.log.LogCommand;
+import io.phasegate.internal.coordinator.recovery.FenceSurvey;
+import io.phasegate.internal.coordinator.state.CoordinatorState;
+import io.phasegate.internal.coordinator.term.CommandLog;
+import io.phasegate.internal.coordinator.term.LeaderTerm;
+import io.phasegate.internal.protocol.AdminResult;
+import io.phasegate.internal.rpc.NodeContext;
+import io.phasegate.internal.rpc.Priority;
+import io.phasegate.internal.runtime.Disk;
+import io.phasegate.protocol.ClusterIdentity;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica of the coordinator's Raft group. It runs a {@link Leader} while it leads. */
+final class Replica implements CommandLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+  private static final int GROUP_ID = 0;
+  private static final Duration BEGIN_TERM_RETRY_DELAY = Duration.ofMillis(100);
+  private static final String RECOVERY_REASON =
+      "the coordinator was recovered from older state, and waits for the fence of every shard";
+
+  private final NodeContext context;
+  private final Stores stores;
+  private final Function<LeaderTerm, Leader> leaderFactory;
+  private final ReplicatedState replicatedState = new ReplicatedState(this::handleAppliedCommand);
+  private final RaftGroup<CompletableFuture<AdminResult>> group;
+  private @Nullable Leader leader;
+  private long leadershipChangeCount;
+  private volatile @Nullable String recoveryWaitReason;
+
+  Replica(
+      NodeContext context,
+      RaftHost host,
+      Disk disk,
+      Stores stores,
+      Function<LeaderTerm, Leader> leaderFactory) {
+    this.context = context;
+    this.stores = stores;
+    this.leaderFactory = leaderFactory;
+    this.group =
+        host.addGroup(
+            GROUP_ID,
+            context.cluster().coordinator().nodes(),
+            new HeapStateMachine<>(
+                disk, context.getDataDirectory().resolve("coordinator"), replicatedState),
+            this::handleLeadershipChange);
+  }
+
+  EventLoop getLoop() {
+    return group.getLoop();
+  }
+
+  /** Returns why this replica leads the Raft group but cannot serve. Thread-safe. */
+  Optional<String> findRecoveryWaitReason() {
+    return Optional.ofNullable(recoveryWaitReason);
+  }
+
+  /** Returns the leader's services, or throws NOT_LEADER or UNAVAILABLE. Call it on the loop. */
+  Leader getLeader() {
+    String waitReason = recoveryWaitReason;
+    if (waitReason != null) {
+      throw new PhasegateException(ErrorCode.UNAVAILABLE, waitReason);
+    }
+    if (leader == null) {
+      throw new PhasegateException(
+          Failure.newBuilder()
+              .setCode(ErrorCode.NOT_LEADER)
+              .setMessage("nodeId=" + context.node().id() + " is not the coordinator's leader")
+              .setLeaderNodeId(group.findLeaderNodeId().orElse(""))
+              .build());
+    }
+    return leader;
+  }
+
+  /** Runs {@code call} on the loop. A deposed leader may still run it. */
+  <R> CompletableFuture<R> callLeader(Function<Leader, R> call) {
+    return CompletableFuture.supplyAsync(() -> call.apply(getLeader()), getLoop());
+  }
+
+  /** Runs {@code query} on a state that includes every acknowledged command. */
+  <R> CompletableFuture<R> queryLeader(Function<Leader, R> query) {
+    return group.readLinearizable(() -> query.apply(getLeader()));
+  }
+
+  @Override
+  public CompletableFuture<AdminResult> appendCommand(LogCommand.Builder command) {
+    command
+        .setEncodingVersion(CoordinatorState.ENCODING_VERSION)
+        .setTimeMillis(context.environment().getWallClockMillis());
+    return group
+        .proposeCommand(command.build().toByteString(), Priority.CONTROL)
+        .thenCompose(Function.identity());
+  }
+
+  private void handleAppliedCommand() {
+    if (leader != null && replicatedState.isSuspended()) {
+      handleLeadershipChange(/* isLeader= */ true);
+    } else if (leader != null) {
+      leader.getTerm().requestEvaluation();
+    }
+  }
+
+  private void handleLeadershipChange(boolean isLeader) {
+    leadershipChangeCount++;
+    recoveryWaitReason = null;
+    if (leader != null) {
+      leader.close();
+      leader = null;
+    }
+    if (isLeader) {
+      beginTerm(leadershipChangeCount);
+    }
+  }
+
+  private void recoverState(long changeCount) {
+    if (recoveryWaitReason == null) {
+      recoveryWaitReason = RECOVERY_REASON;
+    }
+    CoordinatorRecovery.Builder recovery =
+        CoordinatorRecovery.newBuilder().setRecoveryId(replicatedState.getLogRecoveryId());
+    FenceSurvey.readHighestFence(stores, replicatedState.getState().getSteps().getCommittedState())
+        .thenCompose(
+            fence -> appendCommand(LogCommand.newBuilder().setRecovery(recovery.setFence(fence))))
+        .whenCompleteAsync(
+            (result, error) -> {
+              if (error != null && changeCount == leadershipChangeCount) {
+                recoveryWaitReason =
+                    RECOVERY_REASON
+                        + "; "
+                        + PhasegateException.from(error).getFailure().getMessage();
+              }
+              getLoop().schedule(BEGIN_TERM_RETRY_DELAY, () -> beginTerm(changeCount));
+            },
+            getLoop());
+  }
+
+  /** Appends a command first, which numbers this term's rounds above those of earlier leaders. */
+  private void beginTerm(long changeCount) {
+    if (changeCount != leadershipChangeCount) {
+      return;
+    }
+    if (replicatedState.isSuspended()) {
+      recoverState(changeCount);
+      return;
+    }
+    recoveryWaitReason = null;
+    ClusterIdentity identity =
+        ClusterIdentities.createIdentity(
+            context.cluster(), context.environment().nextSecureRandomLong() | 1);
+    appendCommand(
+            LogCommand.newBuilder()
+                .setBeginTerm(Empty.getDefaultInstance())
+                .setMeasuresElapsedTime(true)
+                .setCluster(identity))
+        .whenComplete(
+            (result, error) ->
+                getLoop()
+                    .execute(
+                        () -> {
+                          if (changeCount != leadershipChangeCount) {
+                            return;
+                          }
+                          if (error == null) {
+                            LOGGER.info(
+                                "nodeId={} is the coordinator's leader", context.node().id());
+                            leader =
+                                leaderFactory.apply(
+                                    new LeaderTerm(
+                                        context.environment(),
+                                        getLoop(),
+                                        replicatedState.getState(),
+                                        this));
+                          } else {
+                            getLoop()
+                                .schedule(BEGIN_TERM_RETRY_DELAY, () -> beginTerm(changeCount));
+                          }
+                        }));
+  }
+}

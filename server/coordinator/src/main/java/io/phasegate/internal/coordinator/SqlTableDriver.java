@@ -1,0 +1,261 @@
+package io.phasegate.internal.coordinator;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.core.store.SchemaStore;
+import io.phasegate.core.store.Stores;
+import io.phasegate.internal.coordinator.backfill.BackfillService;
+import io.phasegate.internal.coordinator.log.ColumnsReady;
+import io.phasegate.internal.coordinator.log.LogCommand;
+import io.phasegate.internal.coordinator.term.LeaderTerm;
+import io.phasegate.internal.membership.ChangePhases;
+import io.phasegate.internal.protocol.Blocker;
+import io.phasegate.internal.protocol.Change;
+import io.phasegate.internal.protocol.ChangeStatus;
+import io.phasegate.internal.protocol.FleetStatus;
+import io.phasegate.internal.protocol.Hold;
+import io.phasegate.internal.protocol.Phase;
+import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.AdvanceColumnsRequest;
+import io.phasegate.protocol.AdvanceColumnsResponse;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.StoreKind;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the table store until the columns of each SQL table match the completed state, and records
+ * the changes whose columns are ready. Confined to the coordinator's loop.
+ */
+final class SqlTableDriver {
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final int FAILURE_DELAY_FACTOR = 10;
+
+  /** What the store's work depends on. A database of a new generation may have lost some of it. */
+  private record Target(FormatState state, int maxVersion, long generation) {}
+
+  private record Outcome(Target target, Blocker blocker) {}
+
+  private final LeaderTerm term;
+  private final @Nullable SchemaStore store;
+  private final BackfillService backfill;
+  private final Set<String> activeTables = new HashSet<>();
+  private final Set<String> backfillingTables = new HashSet<>();
+
+  /** The targets that need no call now: reached ones, and failed ones until their retry. */
+  private final Map<String, Target> idleTargets = new HashMap<>();
+
+  private final Map<String, Outcome> outcomes = new TreeMap<>();
+
+  SqlTableDriver(LeaderTerm term, Stores stores, BackfillService backfill) {
+    this.term = term;
+    this.backfill = backfill;
+    store = stores.getAll().get(StoreKind.TABLE) instanceof SchemaStore table ? table : null;
+  }
+
+  /** Starts a call for each table that has work and no call in progress. Idempotent. */
+  void advanceTables() {
+    term.getState()
+        .getSteps()
+        .getCompletedState()
+        .getFormatsMap()
+        .forEach(
+            (table, state) -> {
+              if (state.getSqlTable() && store != null) {
+                Target target = getTarget(term.getState().getSteps().getCompletedState(), table);
+                if (!target.equals(idleTargets.get(table)) && activeTables.add(table)) {
+                  callStore(store, table, target);
+                }
+              }
+            });
+  }
+
+  /** Forgets the failures and retries at once, because an operator may have removed their cause. */
+  void retryFailures() {
+    outcomes.keySet().forEach(idleTargets::remove);
+    outcomes
+        .values()
+        .removeIf(outcome -> outcome.blocker().getKind() == Blocker.Kind.COLUMN_FAILURE);
+  }
+
+  /** Returns what the preparation of the columns of {@code table} is doing, or why it fails. */
+  Blocker describePreparation(String table) {
+    if (store == null) {
+      return createFailure(table, "a SQL table needs a table store of type=postgres");
+    }
+    Outcome outcome = outcomes.get(table);
+    return outcome != null
+            && outcome
+                .target()
+                .equals(getTarget(term.getState().getSteps().getCommittedState(), table))
+        ? outcome.blocker()
+        : createProgress(table, "waiting for a step of the fleet");
+  }
+
+  /** Adds the progress and the failures of the tables to {@code status}. */
+  FleetStatus.Builder addProgress(FleetStatus.Builder status) {
+    Set<String> pendingTables = new HashSet<>();
+    for (ChangeStatus.Builder change : status.getChangesBuilderList()) {
+      String table = change.getChange().getFormat();
+      if (change.getChange().getPhase() == Phase.PENDING
+          && !change.getChange().getColumnsReady()
+          && term.getState().getSteps().isSqlTable(table)) {
+        change.addBlockers(describePreparation(table));
+        pendingTables.add(table);
+      }
+    }
+    outcomes.forEach(
+        (table, outcome) -> {
+          if (outcome.blocker().getKind() == Blocker.Kind.COLUMN_FAILURE
+              && !pendingTables.contains(table)) {
+            status
+                .addStoreErrorsBuilder()
+                .setStore(StoreKind.TABLE)
+                .setMessage(outcome.blocker().getReason());
+          }
+        });
+    return status;
+  }
+
+  private Target getTarget(FleetState fleet, String table) {
+    FormatState state = fleet.getFormatsOrDefault(table, FormatState.getDefaultInstance());
+    // One version at a time, so that the failure of a later one does not hide that it is ready.
+    int maxVersion =
+        term.getState().getChanges().listUnfinishedChanges(table).stream()
+            .filter(change -> change.getPhase() == Phase.PENDING && !change.getColumnsReady())
+            .mapToInt(
+                change ->
+                    !ChangePhases.isFullyPaused(change)
+                            && !change.getHoldsList().contains(Hold.BEFORE_EXPAND)
+                        ? change.getTargetVersion()
+                        : change.getFromVersion())
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    return new Target(state, maxVersion, Generations.getGeneration(fleet.getEpoch()));
+  }
+
+  private AdvanceColumnsRequest createRequest(String table, Target target) {
+    Change change =
+        term.getState().getChanges().listUnfinishedChanges(table).stream()
+            .filter(
+                candidate -> candidate.getPhase() == Phase.PENDING && !candidate.getColumnsReady())
+            .findFirst()
+            .orElse(Change.getDefaultInstance());
+    double concurrency =
+        change.getUnthrottled()
+            ? CoordinatorConfig.MAX_BACKFILL_CONCURRENCY
+            : backfill.getStoreConcurrency() / Math.max(1, backfillingTables.size());
+    return AdvanceColumnsRequest.newBuilder()
+        .setFormat(table)
+        .setMaxVersion(target.maxVersion())
+        .setConcurrency(change.getHoldsList().contains(Hold.BEFORE_BACKFILL) ? 0 : concurrency)
+        .setMaxRowsPerSecond(change.getMaxRecordsPerSecond())
+        .build();
+  }
+
+  private void callStore(SchemaStore tableStore, String table, Target target) {
+    idleTargets.remove(table);
+    long startNanos = term.getNowNanos();
+    tableStore
+        .advanceColumns(createRequest(table, target))
+        .thenComposeAsync(response -> recordResponse(table, target, response), term)
+        .whenCompleteAsync(
+            (unused, error) -> {
+              activeTables.remove(table);
+              term.requestEvaluation();
+              if (error != null) {
+                PhasegateException failure = PhasegateException.from(error);
+                String message = failure.getFailure().getMessage();
+                idleTargets.put(table, target);
+                backfillingTables.remove(table);
+                outcomes.put(
+                    table,
+                    new Outcome(
+                        target,
+                        failure.isRetryable()
+                            ? createProgress(table, "retrying after: " + message)
+                            : createFailure(table, message)));
+                // A failed index build or validation has read the whole table.
+                Duration delay =
+                    failure.isRetryable()
+                        ? RETRY_DELAY
+                        : RETRY_DELAY.plusNanos(
+                            FAILURE_DELAY_FACTOR * (term.getNowNanos() - startNanos));
+                term.schedule(
+                    delay,
+                    () -> {
+                      idleTargets.remove(table, target);
+                      term.requestEvaluation();
+                    });
+              }
+            },
+            term);
+  }
+
+  private CompletableFuture<Void> recordResponse(
+      String table, Target target, AdvanceColumnsResponse response) {
+    if (response.getBackfilling()) {
+      backfillingTables.add(table);
+      backfill.recordStoreBackfill(response.getLagMillis());
+    } else {
+      backfillingTables.remove(table);
+    }
+    if (response.getActivity().isEmpty()) {
+      idleTargets.put(table, target);
+      outcomes.remove(table);
+    } else {
+      outcomes.put(
+          table,
+          new Outcome(
+              target,
+              createProgress(
+                  table, "version=" + response.getVersion() + ": " + response.getActivity())));
+    }
+    List<Integer> unreadyVersions =
+        term.getState().getChanges().listUnfinishedChanges(table).stream()
+            .filter(change -> !change.getColumnsReady())
+            .map(Change::getTargetVersion)
+            .toList();
+    return CompletableFuture.allOf(
+        response.getReadyChangesList().stream()
+            .filter(ready -> unreadyVersions.contains(ready.getVersion()))
+            .map(
+                ready ->
+                    term.appendCommand(
+                        LogCommand.newBuilder()
+                            .setColumnsReady(
+                                ColumnsReady.newBuilder()
+                                    .setFormat(table)
+                                    .setVersion(ready.getVersion())
+                                    .setStartEpoch(ready.getStartEpoch())
+                                    .setFenceEpoch(response.getFenceEpoch()))))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static Blocker createProgress(String table, String activity) {
+    return Blocker.newBuilder()
+        .setKind(Blocker.Kind.COLUMNS)
+        .setReason("table=" + table + ": " + activity)
+        .setNextAction("wait")
+        .build();
+  }
+
+  private static Blocker createFailure(String table, String reason) {
+    return Blocker.newBuilder()
+        .setKind(Blocker.Kind.COLUMN_FAILURE)
+        .setReason("table=" + table + ": " + reason)
+        .setNextAction(
+            "remove the cause, apply a build with a corrected change, or run `phasegate rollback "
+                + table
+                + "`")
+        .build();
+  }
+}

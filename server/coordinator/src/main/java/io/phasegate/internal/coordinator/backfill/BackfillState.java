@@ -1,0 +1,200 @@
+package io.phasegate.internal.coordinator.backfill;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.internal.protocol.BackfillCheckpoint;
+import io.phasegate.internal.protocol.BackfillCommand;
+import io.phasegate.internal.protocol.BackfillSnapshot;
+import io.phasegate.internal.protocol.FormatBackfill;
+import io.phasegate.internal.protocol.Limits;
+import io.phasegate.internal.protocol.QuarantinedRecord;
+import io.phasegate.internal.protocol.ShardCheckpoint;
+import io.phasegate.internal.spi.RecordPasses;
+import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.RecordPass;
+import io.phasegate.protocol.StoreKind;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The replicated part of the backfill: checkpoints and quarantine lists. */
+public final class BackfillState {
+  /** The limit for each format. A backfill that reaches it stops. */
+  static final int MAX_QUARANTINED_RECORDS = 10_000;
+
+  private static final int MAX_JOB_COUNT = 4096;
+
+  private final Map<String, FormatBackfill> formats = new TreeMap<>();
+
+  /** Applies a committed command and returns its audit description, which may be empty. */
+  public String apply(BackfillCommand command) {
+    switch (command.getCommandCase()) {
+      case CHECKPOINT -> applyCheckpoint(command.getFormat(), command.getCheckpoint());
+      case RELEASE ->
+          releaseRecords(command.getFormat(), new HashSet<>(command.getRelease().getIdsList()));
+      case BASELINES -> {}
+      case REMOVE_PASS -> formats.remove(command.getFormat());
+      case HAS_UNCHECKED_FAILURE ->
+          formats.put(
+              command.getFormat(),
+              getStoredBackfill(command.getFormat()).toBuilder()
+                  .setHasUncheckedFailure(command.getHasUncheckedFailure())
+                  .build());
+      case COMMAND_NOT_SET -> {}
+    }
+    return command.getAuditDescription();
+  }
+
+  /** Starts a named job or replaces its settings, and returns whether that changed anything. */
+  public boolean configureJob(RecordPass job) {
+    String key = RecordPasses.formatKey(job);
+    FormatBackfill stored = getStoredBackfill(key);
+    if (!stored.hasJob()) {
+      Limits.checkSize("jobCount", listJobs().size() + 1L, MAX_JOB_COUNT);
+    }
+    formats.put(key, stored.toBuilder().setJob(job).build());
+    return !stored.getJob().equals(job);
+  }
+
+  public List<RecordPass> listJobs() {
+    return formats.values().stream()
+        .filter(FormatBackfill::hasJob)
+        .map(FormatBackfill::getJob)
+        .toList();
+  }
+
+  /**
+   * Returns the number of stored records on which the converters of {@code capability} are known to
+   * fail.
+   */
+  public int countCheckFailures(FormatCapability capability) {
+    return getStoredCheck(capability).getQuarantinedRecordsCount();
+  }
+
+  /** Returns whether a client's conversion failed, and the check has not looked for it since. */
+  public boolean hasUncheckedFailure(FormatCapability capability) {
+    return getStoredCheck(capability).getHasUncheckedFailure();
+  }
+
+  private FormatBackfill getStoredCheck(FormatCapability capability) {
+    return getStoredBackfill(RecordPasses.formatKey(RecordPasses.createCheck(capability)));
+  }
+
+  List<String> listCheckKeys() {
+    return formats.keySet().stream()
+        .filter(key -> key.contains("/") && !getStoredBackfill(key).hasJob())
+        .toList();
+  }
+
+  public BackfillSnapshot toSnapshot() {
+    return BackfillSnapshot.newBuilder().putAllFormats(formats).build();
+  }
+
+  public void restore(BackfillSnapshot snapshot) {
+    formats.clear();
+    formats.putAll(snapshot.getFormatsMap());
+  }
+
+  FormatBackfill getStoredBackfill(String format) {
+    return formats.getOrDefault(format, FormatBackfill.getDefaultInstance());
+  }
+
+  /** Returns the part of the format's state that is valid for a backfill towards {@code target}. */
+  FormatBackfill getBackfill(String format, FormatState target) {
+    FormatBackfill stored = getStoredBackfill(format);
+    if (stored.getTarget().equals(target)) {
+      return stored;
+    }
+    FormatBackfill.Builder valid =
+        FormatBackfill.newBuilder()
+            .setTarget(target)
+            .setLastQuarantineId(stored.getLastQuarantineId());
+    if (stored.getTarget().getWriteVersion() == target.getWriteVersion()) {
+      valid
+          .addAllQuarantinedRecords(stored.getQuarantinedRecordsList())
+          .setConvertedRecordCount(stored.getConvertedRecordCount());
+    }
+    return valid.build();
+  }
+
+  private void applyCheckpoint(String format, BackfillCheckpoint checkpoint) {
+    FormatBackfill.Builder next =
+        getBackfill(format, checkpoint.getTarget()).toBuilder()
+            .setConvertedRecordCount(checkpoint.getConvertedRecordCount());
+    checkpoint
+        .getCheckpointsMap()
+        .forEach(
+            (shardName, shard) -> {
+              if (shard.equals(ShardCheckpoint.getDefaultInstance())) {
+                next.removeCheckpoints(shardName);
+              } else {
+                next.putCheckpoints(shardName, shard);
+              }
+            });
+    if (checkpoint.getQuarantinedRecordsCount() > 0) {
+      // A format's name addresses the lists of its conversion and its checks, so they share IDs.
+      String formatName = format.split("/", -1)[0];
+      next.setLastQuarantineId(getStoredBackfill(formatName).getLastQuarantineId());
+      addQuarantinedRecords(next, checkpoint.getQuarantinedRecordsList());
+      formats.put(
+          formatName,
+          getStoredBackfill(formatName).toBuilder()
+              .setLastQuarantineId(next.getLastQuarantineId())
+              .build());
+    }
+    formats.put(format, next.build());
+  }
+
+  /** A record that is reported again keeps its ID only while it has the same revision. */
+  private static void addQuarantinedRecords(
+      FormatBackfill.Builder backfill, List<QuarantinedRecord> reported) {
+    Map<RecordAddress, QuarantinedRecord> records = new LinkedHashMap<>();
+    backfill
+        .getQuarantinedRecordsList()
+        .forEach(record -> records.put(RecordAddress.of(record), record));
+    for (QuarantinedRecord record : reported) {
+      QuarantinedRecord existing = records.get(RecordAddress.of(record));
+      if (existing == null
+          ? records.size() < MAX_QUARANTINED_RECORDS
+          : existing.getRevision() != record.getRevision()) {
+        backfill.setLastQuarantineId(backfill.getLastQuarantineId() + 1);
+        records.put(
+            RecordAddress.of(record),
+            record.toBuilder().setId(backfill.getLastQuarantineId()).build());
+      }
+    }
+    backfill.clearQuarantinedRecords().addAllQuarantinedRecords(records.values());
+  }
+
+  private void releaseRecords(String format, Set<Long> ids) {
+    FormatBackfill stored = getStoredBackfill(format);
+    List<QuarantinedRecord> kept =
+        stored.getQuarantinedRecordsList().stream()
+            .filter(record -> !ids.contains(record.getId()))
+            .toList();
+    FormatBackfill.Builder next =
+        stored.toBuilder().clearQuarantinedRecords().addAllQuarantinedRecords(kept);
+    if (stored.hasJob()) {
+      // In the same entry, so that no leader finishes the job without visiting the released rows
+      // again.
+      stored
+          .getCheckpointsMap()
+          .forEach(
+              (shardName, shard) -> {
+                if (!shard.getSettled()) {
+                  next.removeCheckpoints(shardName);
+                }
+              });
+    }
+    formats.put(format, next.build());
+  }
+
+  private record RecordAddress(StoreKind store, int shard, ByteString locator) {
+    static RecordAddress of(QuarantinedRecord record) {
+      return new RecordAddress(record.getStore(), record.getShard(), record.getLocator());
+    }
+  }
+}

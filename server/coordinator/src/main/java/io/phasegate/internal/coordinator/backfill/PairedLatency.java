@@ -1,0 +1,72 @@
+package io.phasegate.internal.coordinator.backfill;
+
+import io.phasegate.internal.protocol.LatencyReport;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares one operation's p99 just before the short stops with its p99 in them. The two slots have
+ * equal lengths, so latency with any other cause has a mean excess of 0, however it is distributed.
+ */
+final class PairedLatency {
+  private static final int SUFFICIENT_SAMPLE_COUNT = 200;
+  private static final int MIN_SAMPLE_COUNT = 50;
+  private static final int MAX_WINDOW_COUNT = 5;
+
+  /** A collector pause or a slow fsync spoils either slot at any budget. */
+  private static final double MAX_EXCESS = 2.5;
+
+  /** The target is multiplied by the length of a series of results below this excess. */
+  private static final double HARMLESS_EXCESS = 0.3;
+
+  private static final int MAX_HARMLESS_COUNT = 3;
+
+  private final String name;
+  private final double targetExcess;
+  private final LatencyWindow running = new LatencyWindow();
+  private final LatencyWindow stopped = new LatencyWindow();
+  private int windowCount;
+  private int harmlessCount = MAX_HARMLESS_COUNT;
+  private Budget.@Nullable Signal signal;
+
+  PairedLatency(String name, double targetExcess) {
+    this.name = name;
+    this.targetExcess = targetExcess;
+  }
+
+  void addReport(LatencyReport report) {
+    if (report.getSlot() == LatencyReport.Slot.RUNNING) {
+      running.addReport(report);
+    } else if (report.getSlot() == LatencyReport.Slot.STOPPED) {
+      stopped.addReport(report);
+    }
+  }
+
+  /** Ends a window, and returns the latest comparison unless the operation is too rare for one. */
+  Optional<Budget.Signal> closeWindow() {
+    long sampleCount = Math.min(running.getSampleCount(), stopped.getSampleCount());
+    if (++windowCount == MAX_WINDOW_COUNT || sampleCount >= SUFFICIENT_SAMPLE_COUNT) {
+      Budget.Signal comparison = compareSlots(running.drainP99Micros(), stopped.drainP99Micros());
+      signal = sampleCount >= MIN_SAMPLE_COUNT ? comparison : null;
+      windowCount = 0;
+    }
+    return Optional.ofNullable(signal);
+  }
+
+  private Budget.Signal compareSlots(long runningMicros, long stoppedMicros) {
+    double excess = LatencyWindow.computeExcess(runningMicros, stoppedMicros);
+    harmlessCount = excess < HARMLESS_EXCESS ? Math.min(harmlessCount + 1, MAX_HARMLESS_COUNT) : 0;
+    // A result applies until the next one, so a rare one has less weight in each window.
+    return new Budget.Signal(
+        name,
+        (targetExcess * Math.max(1, harmlessCount)
+                - Math.max(-MAX_EXCESS, Math.min(MAX_EXCESS, excess)))
+            / Math.sqrt(windowCount),
+        name
+            + " has p99Micros="
+            + runningMicros
+            + " with the backfill and "
+            + stoppedMicros
+            + " without it");
+  }
+}

@@ -1,0 +1,105 @@
+package io.phasegate.internal.coordinator.barrier;
+
+import io.phasegate.core.store.CacheStore;
+import io.phasegate.core.store.FencedStore;
+import io.phasegate.core.store.ReplicaStart;
+import io.phasegate.internal.config.ClusterLayouts;
+import io.phasegate.internal.coordinator.log.LogCommand;
+import io.phasegate.internal.coordinator.term.LeaderTerm;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.StoreKind;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the log's fence to every shard, and keeps sending it to those that lag. */
+final class FenceSender {
+  private static final Duration CACHE_REFRESH_INTERVAL = Duration.ofMillis(250);
+
+  private final LeaderTerm term;
+  private final Map<StoreKind, FencedStore> stores;
+  private FleetState fence = FleetState.getDefaultInstance();
+  private @Nullable ShardBroadcast broadcast;
+
+  FenceSender(LeaderTerm term, Map<StoreKind, FencedStore> stores) {
+    this.term = term;
+    this.stores = stores;
+    if (stores.get(StoreKind.CACHE) instanceof CacheStore cache) {
+      refreshCacheFence(cache);
+    }
+  }
+
+  /** Starts to send the log's fence, unless it is being sent already. */
+  void sendLatestFence() {
+    FleetState latestFence = term.getState().getSteps().getFence();
+    if (latestFence.getEpoch() == fence.getEpoch()) {
+      return;
+    }
+    fence = latestFence;
+    if (broadcast != null) {
+      broadcast.cancel();
+    }
+    broadcast = new ShardBroadcast(term, stores, this::raiseFence);
+    broadcast.start(term::requestEvaluation);
+  }
+
+  boolean isFenceStored() {
+    return broadcast != null && broadcast.hasQuorum();
+  }
+
+  Optional<String> describeMissingShards() {
+    return Optional.ofNullable(broadcast).flatMap(ShardBroadcast::describeMissingShards);
+  }
+
+  /** A cache replica loses its fence in a restart, and an external one cannot ask for it. */
+  private void refreshCacheFence(CacheStore cache) {
+    IntStream.range(0, cache.getShardCount())
+        .forEach(shard -> cache.restoreFence(shard, this::readFence));
+    term.schedule(CACHE_REFRESH_INTERVAL, () -> refreshCacheFence(cache));
+  }
+
+  /** Commits a command first, so that a deposed leader cannot return an old fence. */
+  private CompletableFuture<ReplicaStart> readFence() {
+    return CompletableFuture.completedFuture(
+            LogCommand.newBuilder().setPropose(Empty.getDefaultInstance()))
+        .thenComposeAsync(term::appendCommand, term)
+        .thenApplyAsync(
+            result ->
+                new ReplicaStart(
+                    term.getState().getSteps().getFence(), term.getState().getStartNumber()),
+            term);
+  }
+
+  /** Returns 0 for a store that {@code cluster reconfigure} has added since the last step. */
+  private long getCompletedEpoch(FencedStore store) {
+    FleetState completed = term.getState().getSteps().getCompletedState();
+    return Stream.of(StoreKind.TABLE, StoreKind.QUEUE)
+            .anyMatch(
+                kind ->
+                    store.equals(stores.get(kind))
+                        && ClusterLayouts.containsStore(
+                            completed.getCluster().getLayoutMap(), kind))
+        ? completed.getEpoch()
+        : 0;
+  }
+
+  private CompletableFuture<?> raiseFence(FencedStore store, int shard) {
+    long epoch = fence.getEpoch();
+    CompletableFuture<Empty> raised =
+        store.raiseFence(
+            RaiseFenceRequest.newBuilder()
+                .setShard(shard)
+                .setState(fence)
+                .setCompletedEpoch(getCompletedEpoch(store))
+                .build());
+    return store instanceof CacheStore cache
+        ? raised.thenCompose(unused -> cache.checkFenceRecoverable(shard, epoch))
+        : raised;
+  }
+}

@@ -1,0 +1,74 @@
+package io.phasegate.internal.coordinator.barrier;
+
+import io.phasegate.internal.coordinator.liveness.Prober;
+import io.phasegate.internal.coordinator.term.LeaderTerm;
+import io.phasegate.internal.protocol.LinkCheck;
+import io.phasegate.internal.rpc.ProbeResult;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Probes the members whose report of a link check is overdue. In a large fleet some process is
+ * always paused, so a step that needed a fresh report from all would never end.
+ */
+final class PauseProber {
+  /** More overdue members than this suggest a network fault or overload, not pauses. */
+  private static final int MAX_PROBE_COUNT = 128;
+
+  /** The time for a check to reach a member and its report to return; also a probe's timeout. */
+  private static final Duration ROUND_TRIP_TIMEOUT = Duration.ofMillis(90);
+
+  private final LeaderTerm term;
+  private final Prober prober;
+  private final boolean enabled;
+  private final Deque<LinkCheck> pendingChecks = new ArrayDeque<>();
+  private long lastCheckId;
+  private long overdueCheckId;
+
+  /** {@code enabled} is false behind TCP proxies, which accept a probe for the member. */
+  PauseProber(LeaderTerm term, Prober prober, boolean enabled) {
+    this.term = term;
+    this.prober = prober;
+    this.enabled = enabled;
+  }
+
+  void probeOverdueMembers(Collection<MemberLinks> members, LinkCheck latestCheck, long nowId) {
+    if (latestCheck.getId() > lastCheckId) {
+      lastCheckId = latestCheck.getId();
+      pendingChecks.add(latestCheck);
+    }
+    while (!pendingChecks.isEmpty() && isOverdue(pendingChecks.element(), nowId)) {
+      overdueCheckId = pendingChecks.remove().getId();
+    }
+    List<MemberLinks> overdueMembers =
+        members.stream().filter(links -> links.getReportedCheckId() < overdueCheckId).toList();
+    if (enabled && overdueMembers.size() <= MAX_PROBE_COUNT) {
+      overdueMembers.stream()
+          .filter(links -> !links.probing)
+          .forEach(links -> probeMember(links, nowId));
+    }
+  }
+
+  private static boolean isOverdue(LinkCheck check, long nowId) {
+    return nowId - check.getId() >= check.getTimeoutMillis() + ROUND_TRIP_TIMEOUT.toMillis();
+  }
+
+  private void probeMember(MemberLinks links, long nowId) {
+    long reportedCheckId = links.getReportedCheckId();
+    links.probing = true;
+    prober
+        .probeDirectly(links.member.identity(), ROUND_TRIP_TIMEOUT)
+        .thenAccept(
+            result -> {
+              term.schedule(ROUND_TRIP_TIMEOUT, () -> links.probing = false);
+              if (result instanceof ProbeResult.Silent
+                  && links.getReportedCheckId() == reportedCheckId) {
+                links.recordPause(nowId);
+                term.requestEvaluation();
+              }
+            });
+  }
+}

@@ -1,0 +1,196 @@
+package io.phasegate.internal.coordinator.barrier;
+
+import io.phasegate.core.store.FencedStore;
+import io.phasegate.internal.coordinator.log.LogCommand;
+import io.phasegate.internal.coordinator.log.ZeroCount;
+import io.phasegate.internal.coordinator.state.VersionRegistry;
+import io.phasegate.internal.coordinator.term.LeaderTerm;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.StagingCounts;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.protocol.VersionCounts;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Combines the shards' counts of zero into the proof that no record of a version remains, or none
+ * without a staged copy.
+ *
+ * <p>A majority of cache replicas is not enough: one of them may count zero because it lacks an
+ * entry, which then survives the contract on one replica and is a miss. So the proof also waits for
+ * every other replica that is neither evicted nor silent.
+ */
+public final class ZeroCountCollector {
+  /** Longer than two counts that time out, with the interval before them. */
+  private static final Duration SILENT_SHARD_TIMEOUT = Duration.ofSeconds(13);
+
+  private static final Duration LINK_CHECK_INTERVAL = Duration.ofSeconds(2);
+
+  private record Shard(StoreKind store, int index) {}
+
+  private record Key(String format, int version, boolean excludesStaged) {}
+
+  private static final class Tally {
+    final ShardSet zeroShards;
+    final Set<Shard> awaitedShards = new HashSet<>();
+    final ZeroCount.Builder count;
+    long startNanos;
+    boolean submitting;
+
+    /** False while the tally only repeats that of all records, which proves more. */
+    boolean needed;
+
+    Tally(ShardSet zeroShards, ZeroCount count) {
+      this.zeroShards = zeroShards;
+      this.count = count.toBuilder();
+    }
+  }
+
+  private final LeaderTerm term;
+  private final VersionRegistry versions;
+  private final Map<StoreKind, FencedStore> stores;
+  private final Map<Key, Tally> tallies = new LinkedHashMap<>();
+  private final Map<Shard, Long> lastAnswerNanos = new HashMap<>();
+
+  public ZeroCountCollector(LeaderTerm term, Map<StoreKind, FencedStore> stores) {
+    this.term = term;
+    this.versions = term.getState().getVersions();
+    this.stores = stores;
+    term.schedule(LINK_CHECK_INTERVAL, this::checkAwaitedServers);
+  }
+
+  /** An external server counts by a scan, which can take longer than the timeout for silence. */
+  private void checkAwaitedServers() {
+    removeObsoleteTallies();
+    for (Shard shard :
+        tallies.values().stream()
+            .flatMap(tally -> tally.awaitedShards.stream())
+            .distinct()
+            .toList()) {
+      FencedStore store = Objects.requireNonNull(stores.get(shard.store()));
+      if (shard.store() == StoreKind.CACHE && store.getNodeIds(shard.index()).isEmpty()) {
+        store
+            .checkLink(shard.index())
+            .thenRunAsync(() -> lastAnswerNanos.put(shard, term.getNowNanos()), term);
+      }
+    }
+    term.schedule(LINK_CHECK_INTERVAL, this::checkAwaitedServers);
+  }
+
+  public void recordCounts(String format, StoreKind store, int shard, VersionCounts counts) {
+    lastAnswerNanos.put(new Shard(store, shard), term.getNowNanos());
+    removeObsoleteTallies();
+    List<Integer> liveVersions =
+        term.getState()
+            .getSteps()
+            .getCommittedState()
+            .getFormatsOrDefault(format, FormatState.getDefaultInstance())
+            .getLiveVersionsList();
+    for (int version : liveVersions) {
+      ZeroCount count =
+          ZeroCount.newBuilder()
+              .setFormat(format)
+              .setVersion(version)
+              .setFenceEpoch(counts.getFenceEpoch())
+              .build();
+      Shard reporter = new Shard(store, shard);
+      long recordCount = countBlockingRecords(counts, store, version, liveVersions);
+      if (recordCount == 0) {
+        recordZero(count, reporter, /* needed= */ true);
+      }
+      StagingCounts staging = counts.getStaging();
+      if (recordCount == 0
+          || (staging.getTarget().getSourceVersion() == version
+              && staging.getUnstagedRecordCount() == 0
+              && staging.getFrozenRecordCount() == recordCount)) {
+        recordZero(
+            count.toBuilder().setExcludesStaged(true).build(),
+            reporter,
+            /* needed= */ recordCount > 0);
+      }
+    }
+  }
+
+  private void recordZero(ZeroCount count, Shard shard, boolean needed) {
+    if (!versions.isNewProof(count)) {
+      return;
+    }
+    Tally tally =
+        tallies.computeIfAbsent(
+            new Key(count.getFormat(), count.getVersion(), count.getExcludesStaged()),
+            key -> startTally(count));
+    tally.count.setFenceEpoch(Math.min(tally.count.getFenceEpoch(), count.getFenceEpoch()));
+    tally.zeroShards.addShard(shard.store(), shard.index());
+    tally.awaitedShards.remove(shard);
+    tally.needed |= needed;
+    if (tally.zeroShards.isQuorum()) {
+      term.requestEvaluation();
+    }
+  }
+
+  /**
+   * A message that was exempt can have a version that a change skipped. It counts towards the live
+   * version below it, whose contract ends the need for its codec.
+   */
+  private static long countBlockingRecords(
+      VersionCounts counts, StoreKind store, int version, List<Integer> liveVersions) {
+    int nextVersion =
+        store == StoreKind.CACHE
+            ? version + 1
+            : liveVersions.stream().filter(live -> live > version).findFirst().orElse(version + 1);
+    return counts.getRecordCountsMap().entrySet().stream()
+        .filter(count -> count.getKey() >= version && count.getKey() < nextVersion)
+        .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+
+  /** Appends each complete proof to the log, where it is checked again. */
+  public void submitProofs() {
+    removeObsoleteTallies();
+    for (Tally tally : tallies.values()) {
+      if (tally.needed
+          && tally.zeroShards.isQuorum()
+          && !tally.submitting
+          && !isAwaitingShard(tally)) {
+        tally.submitting = true;
+        term.appendCommand(LogCommand.newBuilder().setZeroCount(tally.count))
+            .whenComplete((result, error) -> tally.submitting = false);
+      }
+    }
+  }
+
+  private Tally startTally(ZeroCount count) {
+    Tally tally = new Tally(new ShardSet(stores), count);
+    tally.startNanos = term.getNowNanos();
+    stores.forEach(
+        (kind, store) ->
+            IntStream.range(0, store.getShardCount())
+                .forEach(index -> tally.awaitedShards.add(new Shard(kind, index))));
+    return tally;
+  }
+
+  private boolean isAwaitingShard(Tally tally) {
+    long silenceStartNanos = term.getNowNanos() - SILENT_SHARD_TIMEOUT.toNanos();
+    Set<String> excludedNodeIds = term.getState().getMembers().findExcludedNodeIds();
+    return tally.awaitedShards.stream()
+        .filter(
+            shard ->
+                tally.startNanos - silenceStartNanos > 0
+                    || lastAnswerNanos.getOrDefault(shard, tally.startNanos) - silenceStartNanos
+                        > 0)
+        .map(shard -> Objects.requireNonNull(stores.get(shard.store())).getNodeIds(shard.index()))
+        .anyMatch(nodeIds -> Collections.disjoint(excludedNodeIds, nodeIds));
+  }
+
+  private void removeObsoleteTallies() {
+    tallies.values().removeIf(tally -> !versions.isNewProof(tally.count.build()));
+  }
+}

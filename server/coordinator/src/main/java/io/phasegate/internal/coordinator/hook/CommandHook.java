@@ -1,0 +1,51 @@
+package io.phasegate.internal.coordinator.hook;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs a program, with no shell. Members choose their own names, so those are passed only as
+ * environment variables and never become part of the command line.
+ */
+final class CommandHook extends BlockingHook {
+  private final List<String> command;
+
+  CommandHook(List<String> command, Executor executor) {
+    super(executor);
+    this.command = command;
+  }
+
+  @Override
+  byte[] fetchAnswer(Map<String, String> parameters) throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+    parameters.forEach(
+        (name, value) ->
+            builder.environment().put("PHASEGATE_" + name.toUpperCase(Locale.ROOT), value));
+    Process process = builder.start();
+    try {
+      process.getOutputStream().close();
+      if (!process.waitFor(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+        throw new IOException(describeCommand() + " exceeded timeout=" + TIMEOUT);
+      }
+      if (process.exitValue() != 0) {
+        throw new IOException(describeCommand() + " ended with exitCode=" + process.exitValue());
+      }
+      return process.getInputStream().readNBytes(MAX_ANSWER_BYTES);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException(describeCommand() + " was interrupted", e);
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  /** Omits the arguments, which may hold a token. */
+  private String describeCommand() {
+    return "hookCommand=" + command.get(0);
+  }
+}

@@ -1,0 +1,108 @@
+package io.phasegate.internal.coordinator.liveness;
+
+import io.phasegate.core.config.Address;
+import io.phasegate.internal.coordinator.term.LeaderTerm;
+import io.phasegate.internal.membership.SessionMethods;
+import io.phasegate.internal.protocol.DelegatedProbe;
+import io.phasegate.internal.protocol.ProbeReport;
+import io.phasegate.internal.rpc.Peer;
+import io.phasegate.internal.rpc.ProbeResult;
+import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.rpc.Transport;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Probes members, from the leader's host or through a member of their own host. */
+public final class Prober {
+  /** A probe, and the only connection on which its report is accepted. */
+  private record Delegation(@Nullable Peer probeDelegate, long probeId) {}
+
+  private final LeaderTerm term;
+  private final Transport transport;
+
+  private final Duration timeout;
+  private final Map<Delegation, CompletableFuture<ProbeResult>> delegatedProbes = new HashMap<>();
+  private long lastProbeId;
+
+  public Prober(LeaderTerm term, Transport transport, Duration timeout) {
+    this.term = term;
+    this.transport = transport;
+
+    this.timeout = timeout;
+    this.lastProbeId = term.getState().getTermCount() << Integer.SIZE;
+  }
+
+  /** Ignores {@code report} unless its probe was delegated to {@code sender}. */
+  public void handleReport(Peer sender, ProbeReport report) {
+    completeProbe(
+        new Delegation(sender, report.getProbeId()),
+        switch (report.getOutcome()) {
+          case ANSWERED -> new ProbeResult.Answered(report.getAnsweredSessionId());
+          case SILENT -> new ProbeResult.Silent();
+          case REFUSED -> new ProbeResult.Refused();
+          default -> new ProbeResult.Unreachable();
+        });
+  }
+
+  /** Completes on the loop. */
+  CompletableFuture<ProbeResult> probeDirectly(MemberIdentity target) {
+    return probeDirectly(target, timeout);
+  }
+
+  /** Completes on the loop. */
+  public CompletableFuture<ProbeResult> probeDirectly(
+      MemberIdentity target, Duration probeTimeout) {
+    return transport
+        .probe(new Address(target.getHost(), target.getProbePort()), probeTimeout)
+        .thenCompose(
+            result ->
+                result instanceof ProbeResult.Silent && target.getClosedPort() != 0
+                    ? verifySilence(target, probeTimeout)
+                    : CompletableFuture.completedFuture(result))
+        .thenApplyAsync(Function.identity(), term);
+  }
+
+  /**
+   * A transparent proxy accepts a connection before it has reached the member's kernel. It then
+   * also accepts one to the member's closed port, and its acceptance shows no pause.
+   */
+  private CompletableFuture<ProbeResult> verifySilence(
+      MemberIdentity target, Duration probeTimeout) {
+    return transport
+        .probe(new Address(target.getHost(), target.getClosedPort()), probeTimeout)
+        .thenApply(
+            result ->
+                result instanceof ProbeResult.Silent
+                    ? new ProbeResult.Unreachable()
+                    : new ProbeResult.Silent());
+  }
+
+  /** Completes on the loop, as unreachable if {@code probeDelegate} does not report in time. */
+  CompletableFuture<ProbeResult> probeThrough(Connection probeDelegate, MemberIdentity target) {
+    Delegation delegation = new Delegation(probeDelegate.peer, ++lastProbeId);
+    CompletableFuture<ProbeResult> result = new CompletableFuture<>();
+    delegatedProbes.put(delegation, result);
+    probeDelegate.push(
+        SessionMethods.PROBE,
+        DelegatedProbe.newBuilder()
+            .setProbeId(delegation.probeId())
+            .setHost(target.getHost())
+            .setPort(target.getProbePort())
+            .setTimeoutMillis((int) timeout.toMillis())
+            .build());
+    term.schedule(
+        timeout.multipliedBy(2), () -> completeProbe(delegation, new ProbeResult.Unreachable()));
+    return result;
+  }
+
+  private void completeProbe(Delegation delegation, ProbeResult result) {
+    CompletableFuture<ProbeResult> future = delegatedProbes.remove(delegation);
+    if (future != null) {
+      future.complete(result);
+    }
+  }
+}

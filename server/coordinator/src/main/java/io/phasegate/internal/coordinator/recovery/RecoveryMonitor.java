@@ -1,0 +1,152 @@
+package io.phasegate.internal.coordinator.recovery;
+
+import io.phasegate.core.store.FencedStore;
+import io.phasegate.internal.config.ClusterIdentities;
+import io.phasegate.internal.coordinator.log.LogCommand;
+import io.phasegate.internal.coordinator.log.NewGeneration;
+import io.phasegate.internal.coordinator.state.FleetStepProgress;
+import io.phasegate.internal.coordinator.term.LeaderTerm;
+import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RecoveryState;
+import io.phasegate.protocol.ResumeShardRequest;
+import io.phasegate.protocol.StoreKind;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Polls the table and queue shards for older state, and resumes each such shard in a generation
+ * that began after it was found. A new leader finds a suspended shard again, so the log holds no
+ * list of them. Confined to the coordinator's loop.
+ */
+public final class RecoveryMonitor {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private record Shard(StoreKind kind, FencedStore store, int index) {}
+
+  private static final class Recovery {
+    final boolean hasLostRows;
+    final long id;
+
+    /** 0 until a generation has begun for this recovery. */
+    long generation;
+
+    Recovery(boolean hasLostRows, long id) {
+      this.hasLostRows = hasLostRows;
+      this.id = id;
+    }
+  }
+
+  private final LeaderTerm term;
+  private final FleetStepProgress steps;
+  private final Map<Shard, Recovery> recoveries = new LinkedHashMap<>();
+  private final WritePositions positions;
+  private boolean generationRequested;
+
+  private RecoveryMonitor(LeaderTerm term) {
+    this.term = term;
+    this.steps = term.getState().getSteps();
+    this.positions = new WritePositions(term);
+  }
+
+  /** Polls until {@code term} ends. */
+  public static void start(LeaderTerm term, Map<StoreKind, FencedStore> stores) {
+    RecoveryMonitor monitor = new RecoveryMonitor(term);
+    monitor.positions.logPeriodically();
+    stores.forEach(
+        (kind, store) -> {
+          for (int index = 0; kind != StoreKind.CACHE && index < store.getShardCount(); index++) {
+            Shard shard = new Shard(kind, store, index);
+            term.schedule(
+                POLL_INTERVAL.multipliedBy(index).dividedBy(store.getShardCount()),
+                () -> monitor.pollShard(shard));
+          }
+        });
+  }
+
+  private void pollShard(Shard shard) {
+    long completedEpoch = steps.getCompletedState().getEpoch();
+    shard
+        .store()
+        .getRecoveryState(shard.index())
+        .thenComposeAsync(state -> handleState(shard, state, completedEpoch), term)
+        .whenCompleteAsync(
+            (unused, error) -> term.schedule(POLL_INTERVAL, () -> pollShard(shard)), term);
+  }
+
+  /** {@code completedEpoch} was on every shard before {@code state} was read. */
+  private CompletableFuture<?> handleState(Shard shard, RecoveryState state, long completedEpoch) {
+    FleetState fence = state.getFence();
+    ClusterIdentities.checkStore(fence, steps.getCommittedState().getCluster().getId());
+    if (fence.getEpoch() > steps.getCommittedEpoch()) {
+      return term.appendCommand(LogCommand.newBuilder().setObservedFenceEpoch(fence.getEpoch()));
+    }
+    if (state.hasPosition()) {
+      String shardKey = shard.kind() + "/" + shard.index();
+      if (!state.getSuspended() && positions.hasLostWrites(shardKey, state.getPosition())) {
+        return shard.store().suspendShard(shard.index());
+      }
+      positions.recordPosition(shardKey, state.getPosition());
+    }
+    Recovery recovery = recoveries.get(shard);
+    if (recovery == null || recovery.id != state.getRecoveryId()) {
+      recoveries.remove(shard);
+      // The fence can show a restore that preceded this leader's first poll.
+      if (state.getSuspended() || (state.hasFence() && fence.getEpoch() < completedEpoch)) {
+        recoveries.put(
+            shard,
+            new Recovery(
+                shard.kind() == StoreKind.TABLE && !state.getIntact(), state.getRecoveryId()));
+      }
+    } else if (recovery.generation == 0) {
+      // One poll later, so that the other shards of the recovered node share the generation.
+      requestGeneration();
+    } else if (Generations.getGeneration(completedEpoch) >= recovery.generation) {
+      return resumeShard(shard, recovery);
+    }
+    return CompletableFuture.allOf();
+  }
+
+  private void requestGeneration() {
+    if (generationRequested) {
+      return;
+    }
+    generationRequested = true;
+    List<Recovery> waiting =
+        recoveries.values().stream().filter(recovery -> recovery.generation == 0).toList();
+    NewGeneration.Builder command =
+        NewGeneration.newBuilder()
+            .setIncludesTableShard(waiting.stream().anyMatch(recovery -> recovery.hasLostRows));
+    recoveries.forEach(
+        (shard, recovery) -> {
+          if (shard.store().getShardCount() == 1) {
+            command.putRecoveryIds(shard.kind().name(), recovery.id);
+          }
+        });
+    term.appendCommand(LogCommand.newBuilder().setNewGeneration(command))
+        .whenComplete(
+            (result, error) -> {
+              generationRequested = false;
+              if (error == null) {
+                long generation = Generations.getGeneration(steps.getCommittedEpoch());
+                waiting.forEach(recovery -> recovery.generation = generation);
+              }
+            });
+  }
+
+  private CompletableFuture<?> resumeShard(Shard shard, Recovery recovery) {
+    return shard
+        .store()
+        .resumeShard(
+            ResumeShardRequest.newBuilder()
+                .setShard(shard.index())
+                .setRecoveryId(recovery.id)
+                .setFence(steps.getCompletedState())
+                .build())
+        // After a failure too: the shard may have used the generation, and lost it again.
+        .whenCompleteAsync((unused, error) -> recoveries.remove(shard), term);
+  }
+}

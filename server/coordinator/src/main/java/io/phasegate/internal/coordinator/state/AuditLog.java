@@ -1,0 +1,64 @@
+package io.phasegate.internal.coordinator.state;
+
+import io.phasegate.internal.protocol.AuditEntry;
+import io.phasegate.internal.protocol.AuditHistory;
+import io.phasegate.internal.protocol.HistoryRequest;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+
+/** The most recent operator commands, phase changes and evictions. */
+public final class AuditLog {
+  /** The actor of entries that no operator caused. */
+  public static final String COORDINATOR_ACTOR = "coordinator";
+
+  static final int CAPACITY = 4096;
+
+  private final Deque<AuditEntry> entries;
+  private final FleetStepProgress steps;
+
+  AuditLog(List<AuditEntry> snapshot, FleetStepProgress steps) {
+    this.entries = new ArrayDeque<>(snapshot);
+    this.steps = steps;
+  }
+
+  public AuditHistory getHistory(HistoryRequest request) {
+    List<AuditEntry> matches =
+        entries.stream()
+            .filter(
+                entry ->
+                    request.getFormat().isEmpty() || entry.getFormat().equals(request.getFormat()))
+            .toList();
+    int startIndex =
+        request.getMaxEntryCount() <= 0
+            ? 0
+            : Math.max(0, matches.size() - request.getMaxEntryCount());
+    return AuditHistory.newBuilder()
+        .addAllEntries(matches.subList(startIndex, matches.size()))
+        .build();
+  }
+
+  void appendEntry(long timeMillis, String actor, String format, String description) {
+    entries.add(
+        AuditEntry.newBuilder()
+            .setSequence(entries.isEmpty() ? 1 : entries.getLast().getSequence() + 1)
+            .setTimeMillis(timeMillis)
+            .setEpoch(steps.getCommittedEpoch())
+            .setActor(actor)
+            .setFormat(format)
+            .setDescription(description)
+            .build());
+    if (entries.size() > CAPACITY) {
+      entries.removeFirst();
+    }
+  }
+
+  void appendEntry(long timeMillis, String format, String description) {
+    appendEntry(timeMillis, COORDINATOR_ACTOR, format, description);
+  }
+
+  Collection<AuditEntry> getEntries() {
+    return entries;
+  }
+}

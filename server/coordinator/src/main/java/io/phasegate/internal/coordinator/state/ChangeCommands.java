@@ -1,0 +1,298 @@
+package io.phasegate.internal.coordinator.state;
+
+import static io.phasegate.internal.coordinator.state.AdminResults.createChanged;
+import static io.phasegate.internal.coordinator.state.AdminResults.createRefusal;
+import static io.phasegate.internal.coordinator.state.AdminResults.createUnchanged;
+
+import io.phasegate.internal.coordinator.log.Operation;
+import io.phasegate.internal.membership.ChangePhases;
+import io.phasegate.internal.protocol.AdminResult;
+import io.phasegate.internal.protocol.Change;
+import io.phasegate.internal.protocol.ContractChange;
+import io.phasegate.internal.protocol.HaltCause;
+import io.phasegate.internal.protocol.Hold;
+import io.phasegate.internal.protocol.Limits;
+import io.phasegate.internal.protocol.PauseChange;
+import io.phasegate.internal.protocol.Phase;
+import io.phasegate.internal.protocol.PromoteChange;
+import io.phasegate.internal.protocol.ResumeChange;
+import io.phasegate.internal.protocol.RollbackChange;
+import io.phasegate.internal.protocol.StartChange;
+import io.phasegate.internal.protocol.ThrottleChange;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.VersionLayout;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** The operator commands that act on changes. A command that throws has changed nothing. */
+final class ChangeCommands {
+  private static final int MAX_CHAIN_LENGTH = 128;
+
+  private final FleetStepProgress steps;
+  private final MemberRegistry members;
+  private final ChangeRegistry changes;
+  private final FleetStepTransitions transitions;
+  private final SqlTableChanges sqlTables;
+
+  ChangeCommands(
+      FleetStepProgress steps,
+      MemberRegistry members,
+      ChangeRegistry changes,
+      FleetStepTransitions transitions) {
+    this.steps = steps;
+    this.members = members;
+    this.changes = changes;
+    this.transitions = transitions;
+    sqlTables = new SqlTableChanges(steps, members, changes);
+  }
+
+  AdminResult.Builder startChange(StartChange command, long timeMillis) {
+    String format = command.getFormat();
+    int fromVersion = steps.getFormatState(format).getWriteVersion();
+    int targetVersion =
+        command.getTargetVersion() == 0
+            ? findNewestBuiltVersion(format).orElse(fromVersion)
+            : command.getTargetVersion();
+    for (Change change : changes.listChanges(format)) {
+      if (isAdvancing(change) || change.getPhase() == Phase.STABLE) {
+        if (change.getTargetVersion() == targetVersion) {
+          return describeUnchanged(change);
+        }
+        fromVersion = Math.max(fromVersion, change.getTargetVersion());
+      }
+    }
+    if (targetVersion == fromVersion) {
+      return createUnchanged("format=%s is already at version=%d".formatted(format, targetVersion));
+    }
+    if (targetVersion < fromVersion) {
+      throw createRefusal(
+          "targetVersion=%d of format=%s must be above version=%d; use rollback to return to a live version"
+              .formatted(targetVersion, format, fromVersion));
+    }
+    checkChainLength(format, 1);
+    if (steps.isSqlTable(format)) {
+      sqlTables.startDeclaredChange(format, fromVersion, targetVersion);
+    }
+    Set<Hold> holds = new TreeSet<>(command.getHoldsList());
+    if (!command.hasContractDelayMillis()) {
+      holds.add(Hold.BEFORE_CONTRACT);
+    }
+    Change change =
+        changes.addChange(
+            Change.newBuilder()
+                .setFormat(format)
+                .setFromVersion(fromVersion)
+                .setTargetVersion(targetVersion)
+                .addAllHolds(holds)
+                .setContractDelayMillis(command.getContractDelayMillis()),
+            timeMillis);
+    changes.pruneFinishedChanges(format);
+    return createChanged(
+            "started the change from version=%d to version=%d with holds=%s"
+                .formatted(fromVersion, targetVersion, holds))
+        .setChange(change);
+  }
+
+  void checkChainLength(String format, int addedChangeCount) {
+    Limits.checkSize(
+        "unfinishedChangeCount",
+        (long) changes.listUnfinishedChanges(format).size() + addedChangeCount,
+        MAX_CHAIN_LENGTH);
+  }
+
+  AdminResult.Builder promoteChange(PromoteChange command) {
+    return updateChanges(
+        command.getFormat(),
+        ChangeCommands::isAdvancing,
+        "released a hold",
+        change ->
+            releaseHold(
+                change,
+                command.getHold() == Hold.HOLD_UNSPECIFIED
+                    ? getReachedHold(change)
+                    : command.getHold()));
+  }
+
+  AdminResult.Builder contractChange(ContractChange command) {
+    Predicate<Change> selector =
+        change ->
+            command.getTargetVersion() == 0
+                || change.getTargetVersion() <= command.getTargetVersion();
+    Change latestChange = getLatestChange(command.getFormat());
+    boolean isSelected =
+        changes.listUnfinishedChanges(command.getFormat()).stream()
+            .anyMatch(selector.and(ChangeCommands::isAdvancing));
+    if (!isSelected && selector.test(latestChange) && latestChange.getPhase() != Phase.STABLE) {
+      throw createRefusal("cannot contract: " + describeUnchanged(latestChange).getMessage());
+    }
+    return updateChanges(
+        command.getFormat(),
+        selector.and(ChangeCommands::isAdvancing),
+        "approved the contract",
+        change -> {
+          Change.Builder approved =
+              releaseHold(change, Hold.BEFORE_CONTRACT).clearContractDelayMillis();
+          return steps.isSqlTable(change.getFormat()) ? approved.clearRevertWindow() : approved;
+        });
+  }
+
+  AdminResult.Builder pauseChange(PauseChange command) {
+    String reason =
+        command.getReason().isEmpty() ? "requested by an operator" : command.getReason();
+    return updateChanges(
+        command.getFormat(),
+        change ->
+            change.getPauseReason().isEmpty()
+                || (change.getHaltCause() != HaltCause.NOT_HALTED
+                    && command.getHaltCause() == HaltCause.NOT_HALTED),
+        "paused: " + reason,
+        change -> change.toBuilder().setPauseReason(reason).setHaltCause(command.getHaltCause()));
+  }
+
+  AdminResult.Builder resumeChange(ResumeChange command) {
+    return updateChanges(
+        command.getFormat(),
+        change -> !command.getOnlyHalt() || change.getHaltCause() != HaltCause.NOT_HALTED,
+        "resumed",
+        change -> change.toBuilder().clearPauseReason().clearHaltCause());
+  }
+
+  AdminResult.Builder throttleChange(ThrottleChange command) {
+    long limit = command.getMaxRecordsPerSecond();
+    return updateChanges(
+        command.getFormat(),
+        change -> true,
+        "set maxRecordsPerSecond=%d and unthrottled=%b".formatted(limit, command.getUnthrottled()),
+        change ->
+            change.toBuilder()
+                .setMaxRecordsPerSecond(limit)
+                .setUnthrottled(command.getUnthrottled()));
+  }
+
+  AdminResult.Builder rollBackChange(RollbackChange command, long timeMillis) {
+    String format = command.getFormat();
+    Change latestChange = getLatestChange(format);
+    if (command.getToVersion() == 0
+        && !isAdvancing(latestChange)
+        && latestChange.getPhase() != Phase.STABLE) {
+      return describeUnchanged(latestChange);
+    }
+    int toVersion =
+        command.getToVersion() == 0 ? latestChange.getFromVersion() : command.getToVersion();
+    FormatState formatState = steps.getFormatState(format);
+    boolean onlyCancels = command.getToVersion() == 0 && !isExpanded(latestChange);
+    if (!onlyCancels && !formatState.getLiveVersionsList().contains(toVersion)) {
+      throw createRefusal(
+          "cannot roll format=%s back to version=%d, which is not in liveVersions=%s; a contract cannot be undone"
+              .formatted(format, toVersion, formatState.getLiveVersionsList()));
+    }
+    if (!onlyCancels && formatState.getSealed() && toVersion == formatState.getLiveVersions(0)) {
+      throw createRefusal(
+          "cannot roll format=%s back to version=%d, whose contract has begun; a contract cannot be undone"
+              .formatted(format, toVersion));
+    }
+    List<Change> selectedChanges =
+        changes.listUnfinishedChanges(format).stream()
+            .filter(change -> isAdvancing(change) && change.getTargetVersion() > toVersion)
+            .toList();
+    if (selectedChanges.isEmpty()) {
+      return describeUnchanged(latestChange);
+    }
+    sqlTables.checkRollback(format, toVersion);
+    Optional<Change> expandedChange = selectedChanges.stream().filter(this::isExpanded).findFirst();
+    steps.cancelProposal();
+    for (Change change : selectedChanges) {
+      Phase phase = isExpanded(change) ? Phase.ROLLING_BACK : Phase.ROLLED_BACK;
+      steps.abandonOperations(change);
+      changes.putChange(
+          change.toBuilder()
+              .clearHolds()
+              .clearPauseReason()
+              .clearHaltCause()
+              .clearMaxRecordsPerSecond()
+              .build());
+      changes.setPhase(change.getId(), phase, timeMillis);
+    }
+    // The step runs even if the write version stays: it raises the fence that the count needs,
+    // which a verdict may be withholding from the forward step beneath it.
+    int writeVersion = Math.min(toVersion, formatState.getWriteVersion());
+    expandedChange.ifPresent(
+        change ->
+            transitions.commitRollbackOperation(
+                Operations.createOperation(Operation.Kind.ROLLBACK_SWITCH, change, writeVersion),
+                timeMillis));
+    sqlTables.removeEndedChanges(format);
+    return createChanged("requested a rollback to version=" + toVersion)
+        .setChange(changes.getChange(selectedChanges.get(selectedChanges.size() - 1).getId()));
+  }
+
+  private AdminResult.Builder updateChanges(
+      String format,
+      Predicate<Change> selector,
+      String message,
+      Function<Change, Change.Builder> update) {
+    AdminResult.Builder result = describeUnchanged(getLatestChange(format));
+    for (Change change : changes.listUnfinishedChanges(format)) {
+      Change updatedChange = selector.test(change) ? update.apply(change).build() : change;
+      if (!updatedChange.equals(change)) {
+        result = createChanged(message).setChange(changes.putChange(updatedChange));
+      }
+    }
+    return result;
+  }
+
+  private Change getLatestChange(String format) {
+    FormatState formatState = steps.getFormatState(format);
+    List<Change> history = changes.listChanges(format);
+    if (history.isEmpty()) {
+      throw createRefusal(
+          "format=%s is at version=%d and has no change"
+              .formatted(format, formatState.getWriteVersion()));
+    }
+    return history.get(history.size() - 1);
+  }
+
+  private OptionalInt findNewestBuiltVersion(String format) {
+    return members
+        .streamBuilds()
+        .flatMap(build -> Builds.listLayouts(build, format).stream())
+        .mapToInt(VersionLayout::getVersion)
+        .max();
+  }
+
+  private boolean isExpanded(Change change) {
+    return change.getPhase() != Phase.PENDING || steps.hasIncompleteOperation(change);
+  }
+
+  private static boolean isAdvancing(Change change) {
+    return !ChangePhases.isFinished(change) && change.getPhase() != Phase.ROLLING_BACK;
+  }
+
+  private static Hold getReachedHold(Change change) {
+    return switch (change.getPhase()) {
+      case EXPANDED -> Hold.BEFORE_SWITCH;
+      case MIGRATING -> Hold.BEFORE_BACKFILL;
+      default -> Hold.BEFORE_EXPAND;
+    };
+  }
+
+  private static Change.Builder releaseHold(Change change, Hold hold) {
+    return (hold == Hold.BEFORE_EXPAND
+            ? change.toBuilder().clearRevertWindow()
+            : change.toBuilder())
+        .clearHolds()
+        .addAllHolds(change.getHoldsList().stream().filter(other -> other != hold).toList());
+  }
+
+  private static AdminResult.Builder describeUnchanged(Change change) {
+    return createUnchanged(
+            "the change of format=%s to version=%d is %s"
+                .formatted(change.getFormat(), change.getTargetVersion(), change.getPhase()))
+        .setChange(change);
+  }
+}

@@ -1,0 +1,37 @@
+package io.phasegate.internal.coordinator.state;
+
+import io.phasegate.internal.config.ClusterIdentities;
+import io.phasegate.internal.config.ClusterLayouts;
+import io.phasegate.internal.coordinator.log.Operation;
+import io.phasegate.protocol.ClusterIdentity;
+import io.phasegate.protocol.FleetState;
+import java.util.List;
+
+/** Keeps the cluster's ID and layout in the fleet state, which carries them to every store. */
+record ClusterBinding(FleetStepProgress steps, AuditLog auditLog) {
+  /**
+   * Commits the ID of {@code proposed} if the cluster has none, and its layout if that hides no
+   * durable data. A node starts with another layout only after {@code cluster reconfigure}.
+   */
+  void bindCluster(ClusterIdentity proposed, long timeMillis) {
+    ClusterIdentity current = steps.getCommittedState().getCluster();
+    ClusterIdentity next =
+        current.getId() == 0 ? proposed : proposed.toBuilder().setId(current.getId()).build();
+    if (next.equals(current)
+        || ClusterLayouts.findForbiddenChange(current.getLayoutMap(), next.getLayoutMap())
+            .isPresent()) {
+      return;
+    }
+    FleetState.Builder state = steps.getCommittedState().toBuilder().setCluster(next);
+    if (ClusterLayouts.isCacheChanged(current.getLayoutMap(), next.getLayoutMap())) {
+      // An external server outlives the change, and drops its entries when the generation rises.
+      state
+          .getCacheReplicaMapBuilder()
+          .setGeneration(state.getCacheReplicaMap().getGeneration() + 1);
+    }
+    steps.commitState(
+        state, List.of(Operation.newBuilder().setKind(Operation.Kind.REGISTER).build()));
+    ClusterIdentities.findMismatch(current, next)
+        .ifPresent(change -> auditLog.appendEntry(timeMillis, "", "the layout now has " + change));
+  }
+}

@@ -1,0 +1,185 @@
+package io.phasegate.internal.coordinator.state;
+
+import io.phasegate.internal.coordinator.log.Operation;
+import io.phasegate.internal.protocol.Change;
+import io.phasegate.internal.protocol.ServiceBuild;
+import io.phasegate.internal.spi.BuildCompatibility;
+import io.phasegate.protocol.ConverterIdentity;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.VersionLayout;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Decides which converters may run together. Before a switch, every stored value was written by an
+ * application, so builds may differ. The switch pins the converters, because only they can convert
+ * the values that they derived back to the original ones.
+ */
+public final class ConverterRules {
+  private ConverterRules() {}
+
+  /** Returns two builds that differ in a converter through which {@code change} passes, or none. */
+  public static List<ServiceBuild> findDisagreeingBuilds(MemberRegistry members, Change change) {
+    for (Map<ConverterIdentity, ServiceBuild> builds : groupIdentities(members, change).values()) {
+      for (Map.Entry<ConverterIdentity, ServiceBuild> first : builds.entrySet()) {
+        for (Map.Entry<ConverterIdentity, ServiceBuild> second : builds.entrySet()) {
+          if (!BuildCompatibility.areEquivalent(first.getKey(), second.getKey())) {
+            return List.of(first.getValue(), second.getValue());
+          }
+        }
+      }
+    }
+    return List.of();
+  }
+
+  /** Returns the converters that a switch would pin now. Requires that the builds agree. */
+  static List<VersionLayout> listCommonConverters(MemberRegistry members, Change change) {
+    return groupIdentities(members, change).entrySet().stream()
+        .map(
+            entry ->
+                VersionLayout.newBuilder()
+                    .setVersion(entry.getKey())
+                    .setConverter(
+                        entry.getValue().keySet().stream()
+                            .reduce(BuildCompatibility::mergeIdentities)
+                            .orElseThrow())
+                    .build())
+        .toList();
+  }
+
+  /** Returns why {@code build} would miss fields that another build keeps in another residual. */
+  static Optional<String> findChainConflict(
+      ServiceBuild build, FleetState state, MemberRegistry members, VersionRegistry versions) {
+    for (FormatCapability capability : build.getCapabilitiesList()) {
+      String format = capability.getFormat();
+      if (capability.getIdentityScheme() == 0 || !state.containsFormats(format)) {
+        continue;
+      }
+      int oldestVersion = state.getFormatsOrThrow(format).getLiveVersions(0);
+      List<Integer> chain = listChain(build, format, oldestVersion);
+      for (int index = 1; index < chain.size(); index++) {
+        int predecessor =
+            versions
+                .findRecord(format, chain.get(index))
+                .map(record -> record.getLayout().getPredecessorVersion())
+                .orElse(0);
+        if (predecessor > chain.get(index - 1)) {
+          return Optional.of(
+              "an earlier build converted format=%s to version=%d through version=%d, whose residuals hold its fields; add that version to versions=%s"
+                  .formatted(format, chain.get(index), predecessor, chain));
+        }
+      }
+      for (ServiceBuild running : members.getRunningBuilds()) {
+        List<Integer> other = listChain(running, format, oldestVersion);
+        int sharedLength = Math.min(chain.size(), other.size());
+        if (!chain.subList(0, sharedLength).equals(other.subList(0, sharedLength))) {
+          return Optional.of(
+              "this build converts format=%s through versions=%s, and the running build=%s of service=%s through versions=%s, so each would miss the other's fields; use the same chain, or stop that build first"
+                  .formatted(format, chain, running.getBuild(), running.getService(), other));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Returns {@code state} with the fingerprints of the versions of {@code capability}, which must
+   * be reserved and compatible. A version that release 0.1 switched to gets this build's
+   * converters.
+   */
+  static FormatState registerVersions(
+      FormatState state,
+      FormatCapability capability,
+      VersionRegistry versions,
+      boolean isRollingBack) {
+    Map<Integer, VersionLayout> registered = new TreeMap<>();
+    state
+        .getRegisteredVersionsList()
+        .forEach(layout -> registered.put(layout.getVersion(), layout));
+    int oldestVersion = state.getLiveVersions(0);
+    int newestWrittenVersion =
+        isRollingBack ? Collections.max(state.getLiveVersionsList()) : state.getWriteVersion();
+    for (VersionLayout offered : capability.getVersionsList()) {
+      int version = offered.getVersion();
+      if (version < oldestVersion) {
+        continue;
+      }
+      VersionLayout reserved = versions.getRecord(capability.getFormat(), version).getLayout();
+      VersionLayout.Builder entry =
+          registered.getOrDefault(version, VersionLayout.getDefaultInstance()).toBuilder()
+              .setVersion(version)
+              .setFingerprint(reserved.getFingerprint())
+              .setExtendedFingerprint(reserved.getExtendedFingerprint())
+              .setPredecessorVersion(reserved.getPredecessorVersion());
+      if (entry.hasConverter()) {
+        entry.setConverter(
+            BuildCompatibility.mergeIdentities(entry.getConverter(), offered.getConverter()));
+      } else if (!registered.containsKey(version)
+          && version > oldestVersion
+          && version <= newestWrittenVersion) {
+        entry.setConverter(offered.getConverter());
+      }
+      registered.put(version, entry.build());
+    }
+    return state.toBuilder()
+        .clearRegisteredVersions()
+        .addAllRegisteredVersions(registered.values())
+        .build();
+  }
+
+  /**
+   * Pins or releases converters in {@code state}, whose versions already reflect {@code operation}.
+   */
+  static void updatePins(FormatState.Builder state, Operation operation) {
+    List<VersionLayout> layouts = List.copyOf(state.getRegisteredVersionsList());
+    state.clearRegisteredVersions();
+    int oldestVersion = state.getLiveVersions(0);
+    int newestVersion = Collections.max(state.getLiveVersionsList());
+    for (VersionLayout layout : layouts) {
+      VersionLayout.Builder entry = layout.toBuilder();
+      if (layout.getVersion() == oldestVersion || layout.getVersion() > newestVersion) {
+        entry.clearConverter();
+      }
+      operation.getConvertersList().stream()
+          .filter(pinned -> pinned.getVersion() == layout.getVersion())
+          .forEach(pinned -> entry.setConverter(pinned.getConverter()));
+      if (layout.getVersion() >= oldestVersion) {
+        state.addRegisteredVersions(entry);
+      }
+    }
+  }
+
+  private static List<Integer> listChain(ServiceBuild build, String format, int oldestVersion) {
+    return Builds.listLayouts(build, format).stream()
+        .map(VersionLayout::getVersion)
+        .filter(version -> version >= oldestVersion)
+        .toList();
+  }
+
+  /**
+   * Returns, for the target version and each version that {@code change} skips, one build with each
+   * identity. A skipped version is never live, but records are converted through it.
+   */
+  private static Map<Integer, Map<ConverterIdentity, ServiceBuild>> groupIdentities(
+      MemberRegistry members, Change change) {
+    Map<Integer, Map<ConverterIdentity, ServiceBuild>> groups = new TreeMap<>();
+    for (ServiceBuild build : members.streamBuilds().toList()) {
+      for (VersionLayout layout : Builds.listLayouts(build, change.getFormat())) {
+        if (layout.hasConverter()
+            && layout.getVersion() > change.getFromVersion()
+            && layout.getVersion() <= change.getTargetVersion()) {
+          groups
+              .computeIfAbsent(layout.getVersion(), version -> new LinkedHashMap<>())
+              .putIfAbsent(layout.getConverter(), build);
+        }
+      }
+    }
+    return groups;
+  }
+}

@@ -1,0 +1,343 @@
+package io.phasegate.internal.coordinator.state;
+
+import io.phasegate.internal.coordinator.backfill.BackfillState;
+import io.phasegate.internal.coordinator.log.CoordinatorRecovery;
+import io.phasegate.internal.coordinator.log.CoordinatorSnapshot;
+import io.phasegate.internal.coordinator.log.Eviction;
+import io.phasegate.internal.coordinator.log.LogCommand;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.AdminResult;
+import io.phasegate.internal.protocol.BackfillCommand;
+import io.phasegate.internal.protocol.MemberKind;
+import io.phasegate.internal.protocol.MemberStatus.Verdict;
+import io.phasegate.internal.spi.Generations;
+import io.phasegate.internal.spi.RecordPasses;
+import io.phasegate.protocol.RecordPass;
+import io.phasegate.protocol.WritePosition;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Everything that the coordinator replicates. Confined to the coordinator's loop; only {@link
+ * #applyCommand} changes it. Heartbeats, confirmations and verdicts are not part of it, so a new
+ * leader collects them again.
+ */
+public final class CoordinatorState {
+  /** The version of log commands and snapshots. */
+  public static final int ENCODING_VERSION = 1;
+
+  /** Assumed to exceed the leader changes of a generation that a recovery can lose. */
+  private static final long LOST_TERMS_PER_GENERATION = 4096;
+
+  private final FleetStepProgress steps;
+  private final MemberRegistry members;
+  private final VersionRegistry versions;
+  private final AuditLog auditLog;
+  private final ChangeRegistry changes;
+  private final RecentIds recentRequestIds;
+  private final ContractDelays contractDelays;
+  private final FleetStepPlanner planner;
+  private final Admission admission;
+  private final FleetStepTransitions transitions;
+  private final ChangeCommands changeCommands;
+  private final FleetCommands fleetCommands;
+  private final Releases releases;
+  private final BackfillState backfill = new BackfillState();
+  private final RecoveryCommands recoveryCommands;
+  private final Map<String, WritePosition> writePositions = new TreeMap<>();
+  private long termCount;
+  private int recoveryId;
+  private boolean behindStores;
+
+  /**
+   * Not in snapshots: only a leader reads it, and a leader has applied every command of its term.
+   */
+  private long startCountInTerm;
+
+  /** Creates the state of a new cluster. */
+  public CoordinatorState() {
+    this(CoordinatorSnapshot.newBuilder().setEncodingVersion(ENCODING_VERSION).build());
+  }
+
+  public CoordinatorState(CoordinatorSnapshot snapshot) {
+    checkEncodingVersion(snapshot.getEncodingVersion());
+    termCount = snapshot.getTermCount();
+    recoveryId = snapshot.getRecoveryId();
+    behindStores = snapshot.getBehindStores();
+    writePositions.putAll(snapshot.getWritePositionsMap());
+    steps = new FleetStepProgress(snapshot.getSteps());
+    members = new MemberRegistry(snapshot.getMembers());
+    versions = new VersionRegistry(snapshot.getVersionsList());
+    auditLog = new AuditLog(snapshot.getAuditEntriesList(), steps);
+    changes = new ChangeRegistry(snapshot.getChangesList(), steps, auditLog);
+    recentRequestIds = new RecentIds(snapshot.getRecentRequestIdsList());
+    contractDelays = new ContractDelays(snapshot);
+    planner = new FleetStepPlanner(contractDelays, steps, members, versions, changes, backfill);
+    admission = new Admission(steps, members, versions, changes, auditLog);
+    transitions = new FleetStepTransitions(steps, versions, changes, planner);
+    changeCommands = new ChangeCommands(steps, members, changes, transitions);
+    fleetCommands = new FleetCommands(steps, members, transitions);
+    releases = new Releases(steps, members, changes, admission, changeCommands);
+    recoveryCommands = new RecoveryCommands(steps, versions, changes, auditLog);
+    backfill.restore(snapshot.getBackfill());
+  }
+
+  public FleetStepProgress getSteps() {
+    return steps;
+  }
+
+  public MemberRegistry getMembers() {
+    return members;
+  }
+
+  public VersionRegistry getVersions() {
+    return versions;
+  }
+
+  public BackfillState getBackfill() {
+    return backfill;
+  }
+
+  public ChangeRegistry getChanges() {
+    return changes;
+  }
+
+  public AuditLog getAuditLog() {
+    return auditLog;
+  }
+
+  public ContractDelays getContractDelays() {
+    return contractDelays;
+  }
+
+  public FleetStepPlanner getPlanner() {
+    return planner;
+  }
+
+  public SqlTableChanges getSqlTables() {
+    return new SqlTableChanges(steps, members, changes);
+  }
+
+  public Admission getAdmission() {
+    return admission;
+  }
+
+  /** Returns the Raft log's recovery ID at the latest recovery of this state. */
+  public int getRecoveryId() {
+    return recoveryId;
+  }
+
+  /** Returns whether a shard has reported an epoch that this state has not committed. */
+  public boolean isBehindStores() {
+    return behindStores;
+  }
+
+  /** Returns the latest logged position of a shard, or the default instance. */
+  public WritePosition getWritePosition(String shardKey) {
+    return writePositions.getOrDefault(shardKey, WritePosition.getDefaultInstance());
+  }
+
+  /** Returns a number that rises each time that a leader begins to serve. */
+  public long getTermCount() {
+    return termCount;
+  }
+
+  /**
+   * Returns the start number for a cache replica, which rises with each node's registration and
+   * each PROPOSE command. The low 16 bits are left to replicas that restart without the
+   * coordinator.
+   */
+  public long getStartNumber() {
+    return (termCount << 40) + (startCountInTerm << 16);
+  }
+
+  /**
+   * Applies {@code command}, then proposes the next step if one is ready. So the entry that removes
+   * the last old process also proposes the expand.
+   *
+   * @throws PhasegateException if the command is refused, which leaves the state unchanged
+   */
+  public AdminResult applyCommand(LogCommand command) {
+    checkEncodingVersion(command.getEncodingVersion());
+    long timeMillis = command.getTimeMillis();
+    AdminResult result = AdminResult.getDefaultInstance();
+    switch (command.getActionCase()) {
+      case BEGIN_TERM -> {
+        termCount++;
+        startCountInTerm = 0;
+        contractDelays.beginTerm(command);
+        if (command.hasCluster()) {
+          new ClusterBinding(steps, auditLog).bindCluster(command.getCluster(), timeMillis);
+        }
+        admission.commitInitialState();
+      }
+      case REGISTER -> {
+        admission.registerMember(command.getRegister(), timeMillis);
+        startCountInTerm += command.getRegister().getKind() == MemberKind.NODE ? 1 : 0;
+      }
+      case IMPORT_PROCESS -> admission.importProcess(command.getImportProcess());
+      case DEREGISTER_SESSION_ID -> members.deregisterMember(command.getDeregisterSessionId());
+      case EVICT -> evictMember(command.getEvict(), timeMillis);
+      case HEARD_PROCESS -> members.recordHeardProcess(command.getHeardProcess());
+      case RESTORED_SERVER_ID -> members.restoreServer(command.getRestoredServerId());
+      case CONTRACT_DELAY_PROGRESS ->
+          contractDelays.recordProgress(command.getContractDelayProgress());
+      case PROPOSE -> startCountInTerm++;
+      case COMMIT_PROPOSAL_ID -> {
+        transitions.commitProposal(command.getCommitProposalId(), timeMillis);
+        transitions.proposeOverlappingStep(timeMillis);
+      }
+      case FENCE_EPOCH -> steps.recordFence(command.getFenceEpoch());
+      case COMPLETE -> transitions.completeStep(command.getComplete(), timeMillis);
+      case CANCEL_PROPOSAL_ID -> {
+        if (command.getCancelProposalId() == steps.getProposalId()) {
+          steps.cancelProposal();
+        }
+      }
+      case ZERO_COUNT -> transitions.recordZeroCount(command.getZeroCount(), timeMillis);
+      case BACKFILL -> applyBackfillCommand(command.getBackfill(), timeMillis);
+      case COLUMNS_READY -> getSqlTables().recordReadyColumns(command.getColumnsReady());
+      case WINDOW_PROGRESS -> releases.recordProgress(command.getWindowProgress());
+      case NEW_GENERATION -> recoveryCommands.recoverShards(command.getNewGeneration(), timeMillis);
+      case OBSERVED_FENCE_EPOCH -> {
+        behindStores |= command.getObservedFenceEpoch() > steps.getCommittedEpoch();
+        writePositions.putAll(command.getWritePositionsMap());
+      }
+      case RECOVERY -> recoverState(command.getRecovery(), timeMillis);
+      case ADMIN -> result = applyAdminCommand(command);
+      case ACTION_NOT_SET ->
+          throw new IllegalStateException("the log has a command that this release does not know");
+    }
+    releases.updateWindows();
+    transitions.proposeReadyStep(timeMillis);
+    return result;
+  }
+
+  public CoordinatorSnapshot toSnapshot() {
+    return contractDelays
+        .addTo(CoordinatorSnapshot.newBuilder())
+        .setEncodingVersion(ENCODING_VERSION)
+        .setTermCount(termCount)
+        .setRecoveryId(recoveryId)
+        .setBehindStores(behindStores)
+        .putAllWritePositions(writePositions)
+        .setSteps(steps.toSnapshot())
+        .setMembers(members.toSnapshot())
+        .addAllVersions(versions.getRecords())
+        .addAllChanges(changes.listChanges())
+        .addAllAuditEntries(auditLog.getEntries())
+        .addAllRecentRequestIds(recentRequestIds.toList())
+        .setBackfill(backfill.toSnapshot())
+        .build();
+  }
+
+  private void recoverState(CoordinatorRecovery recovery, long timeMillis) {
+    long previousGeneration = Generations.getGeneration(steps.getCommittedEpoch());
+    recoveryCommands.recoverCoordinator(recovery.getFence(), timeMillis);
+    // Members remember round and check IDs, and cache replicas start numbers, of the lost terms.
+    termCount +=
+        LOST_TERMS_PER_GENERATION
+            * (Generations.getGeneration(steps.getCommittedEpoch()) - previousGeneration);
+    recoveryId = recovery.getRecoveryId();
+    behindStores = false;
+  }
+
+  private void applyBackfillCommand(BackfillCommand command, long timeMillis) {
+    backfill.apply(command);
+    if (!command.getAuditDescription().isEmpty()) {
+      auditLog.appendEntry(
+          timeMillis, command.getOperator(), command.getFormat(), command.getAuditDescription());
+    }
+  }
+
+  private AdminResult.Builder configureJob(RecordPass job) {
+    steps.checkFormat(job.getFormat());
+    return AdminResults.createUnchanged(
+            "job=%s is %s with maxRecordsPerSecond=%d"
+                .formatted(
+                    RecordPasses.formatKey(job),
+                    job.getPaused() ? "paused" : "started",
+                    job.getMaxRecordsPerSecond()))
+        .setChanged(backfill.configureJob(job));
+  }
+
+  private void evictMember(Eviction eviction, long timeMillis) {
+    Optional<Member> member = members.findMember(eviction.getSessionId());
+    if (eviction.getVerdict() == Verdict.CRASHED) {
+      member.ifPresent(members::removeMember);
+    } else {
+      member.ifPresent(members::evictMember);
+    }
+    members
+        .getNonMembers()
+        .evictHeardProcesses(identity -> identity.getSessionId() == eviction.getSessionId());
+    // Application crashes are routine, and would displace every other entry.
+    member
+        .filter(evicted -> evicted.isNode() || eviction.getVerdict() != Verdict.CRASHED)
+        .ifPresent(
+            evicted ->
+                auditLog.appendEntry(
+                    timeMillis,
+                    "",
+                    "evicted " + evicted + " with verdict=" + eviction.getVerdict()));
+  }
+
+  private AdminResult applyAdminCommand(LogCommand logCommand) {
+    AdminCommand command = logCommand.getAdmin();
+    long timeMillis = logCommand.getTimeMillis();
+    if (recentRequestIds.contains(command.getRequestId())) {
+      return AdminResults.createUnchanged("an earlier attempt of this command was applied").build();
+    }
+    AdminResult.Builder result =
+        switch (command.getActionCase()) {
+          case START -> changeCommands.startChange(command.getStart(), timeMillis);
+          case APPLY -> releases.applyBuild(command.getApply(), timeMillis);
+          case CONFIGURE_JOB -> configureJob(command.getConfigureJob());
+          case PROMOTE -> changeCommands.promoteChange(command.getPromote());
+          case CONTRACT -> changeCommands.contractChange(command.getContract());
+          case ROLLBACK -> changeCommands.rollBackChange(command.getRollback(), timeMillis);
+          case PAUSE -> changeCommands.pauseChange(command.getPause());
+          case RESUME -> changeCommands.resumeChange(command.getResume());
+          case THROTTLE -> changeCommands.throttleChange(command.getThrottle());
+          case EVICT ->
+              fleetCommands.evictMembers(command.getEvict(), logCommand.getEvictedNodeIdsList());
+          case RETIRE_SERVICE -> fleetCommands.retireService(command.getRetireService());
+          case RECORD_BUILD ->
+              logCommand.getKeepsRecordedBuild()
+                  ? fleetCommands.recordBuild(command.getRecordBuild())
+                  : fleetCommands.replaceRememberedBuild(command.getRecordBuild());
+          case REMOVE_FORMAT -> FormatRemoval.removeFormat(this, command.getRemoveFormat());
+          // The queue shards hold the removal, so this entry only reaches the audit log.
+          case REMOVE_QUEUE ->
+              AdminResults.createChanged(
+                  "removed queue=%s of format=%s"
+                      .formatted(
+                          command.getRemoveQueue().getQueue(),
+                          command.getRemoveQueue().getFormat()));
+          case REMOVE_CACHE_BINDING ->
+              BindingRemoval.disableBinding(steps, command.getRemoveCacheBinding());
+          case REPLACE_CACHE_REPLICA ->
+              fleetCommands.replaceCacheReplica(command.getReplaceCacheReplica());
+          case ACTION_NOT_SET ->
+              throw new IllegalStateException(
+                  "the log has an operator command that this release does not know");
+        };
+    if (command.getRequestId() != 0) {
+      recentRequestIds.add(command.getRequestId());
+    }
+    if (result.getChanged()) {
+      auditLog.appendEntry(
+          timeMillis, command.getOperator(), result.getChange().getFormat(), result.getMessage());
+    }
+    return result.build();
+  }
+
+  private static void checkEncodingVersion(int encodingVersion) {
+    if (encodingVersion != ENCODING_VERSION) {
+      throw new IllegalStateException(
+          "the coordinator's data has encodingVersion=%d; this release reads only %d"
+              .formatted(encodingVersion, ENCODING_VERSION));
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package io.phasegate.internal.coordinator.state;
+
+import io.phasegate.internal.coordinator.backfill.BackfillState;
+import io.phasegate.internal.coordinator.log.Operation;
+import io.phasegate.internal.coordinator.log.VersionRecord;
+import io.phasegate.internal.membership.ChangePhases;
+import io.phasegate.internal.protocol.Change;
+import io.phasegate.internal.protocol.Hold;
+import io.phasegate.internal.protocol.Phase;
+import io.phasegate.internal.protocol.ServiceBuild;
+import io.phasegate.internal.spi.StagingRules;
+import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.StagingTarget;
+import io.phasegate.protocol.VersionLayout;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Decides which forward operations have their preconditions met. Changes nothing. */
+public final class FleetStepPlanner {
+  private final FleetStepProgress steps;
+  private final MemberRegistry members;
+  private final VersionRegistry versions;
+  private final ChangeRegistry changes;
+  private final ContractDelays contractDelays;
+  private final BackfillState backfill;
+
+  FleetStepPlanner(
+      ContractDelays contractDelays,
+      FleetStepProgress steps,
+      MemberRegistry members,
+      VersionRegistry versions,
+      ChangeRegistry changes,
+      BackfillState backfill) {
+    this.backfill = backfill;
+    this.steps = steps;
+    this.members = members;
+    this.versions = versions;
+    this.changes = changes;
+    this.contractDelays = contractDelays;
+  }
+
+  /** Returns the next step: at most one operation for each format, and none for a blocked one. */
+  public List<Operation> planStep(long nowMillis) {
+    return changes.listChangingFormats().stream()
+        .flatMap(format -> planFormat(format, nowMillis).stream())
+        .toList();
+  }
+
+  /** Returns the layout that an expand would pin, preferring that of the running builds. */
+  public Optional<VersionLayout> findTargetLayout(Change change) {
+    if (steps.isSqlTable(change.getFormat())) {
+      return Optional.of(VersionLayout.newBuilder().setVersion(change.getTargetVersion()).build());
+    }
+    return findLayout(members.getRunningBuilds(), change)
+        .or(() -> findLayout(members.getRememberedBuilds(), change));
+  }
+
+  private static Optional<VersionLayout> findLayout(
+      Collection<ServiceBuild> builds, Change change) {
+    // The minimum does not depend on the order of the builds, which differs after a snapshot.
+    return builds.stream()
+        .flatMap(
+            build ->
+                Builds.findLayout(build, change.getFormat(), change.getTargetVersion()).stream())
+        .min(Comparator.comparingLong(VersionLayout::getFingerprint));
+  }
+
+  private Optional<Operation> planFormat(String format, long nowMillis) {
+    List<Change> chain = changes.listUnfinishedChanges(format);
+    if (changes.isRollingBack(format) || chain.stream().anyMatch(ChangePhases::isFullyPaused)) {
+      return Optional.empty();
+    }
+    return chain.stream().flatMap(change -> planChange(change, nowMillis).stream()).findFirst();
+  }
+
+  private Optional<Operation> planChange(Change change, long nowMillis) {
+    if (steps.hasIncompleteOperation(change)) {
+      // The phase is PENDING until the expand is complete.
+      return change.getPhase() == Phase.PENDING ? planSwitch(change) : Optional.empty();
+    }
+    if (change.getPhase() == Phase.PENDING && canExpand(change)) {
+      return Optional.of(
+          Operations.createOperation(Operation.Kind.EXPAND, change, change.getTargetVersion()));
+    }
+    if (change.getPhase() == Phase.EXPANDED) {
+      return planSwitch(change);
+    }
+    if (change.getPhase() == Phase.MIGRATED && canContract(change, nowMillis)) {
+      return planContract(change);
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * A staged copy has no residuals, so shards swap it in only after a seal has ruled out a
+   * rollback. The contract then needs a count of zero like any other.
+   */
+  private Optional<Operation> planContract(Change change) {
+    int version = change.getFromVersion();
+    VersionRecord record = versions.getRecord(change.getFormat(), version);
+    if (record.getDrained()) {
+      return Optional.of(Operations.createOperation(Operation.Kind.CONTRACT, change, version));
+    }
+    return record.getStaged() && !steps.getFormatState(change.getFormat()).getSealed()
+        ? Optional.of(Operations.createOperation(Operation.Kind.SEAL, change, version))
+        : Optional.empty();
+  }
+
+  /**
+   * Returns the conversion to stage before the switch of {@code format}. There is one if the format
+   * has one change, whose backfill is not held, and the builds that have its version agree on the
+   * converters.
+   */
+  public Optional<StagingTarget> findEarlyStagingTarget(String format) {
+    List<Change> chain = changes.listUnfinishedChanges(format);
+    if (chain.size() != 1 || steps.isSqlTable(format)) {
+      return Optional.empty();
+    }
+    Change change = chain.get(0);
+    return (change.getPhase() == Phase.PENDING || change.getPhase() == Phase.EXPANDED)
+            && !change.getHoldsList().contains(Hold.BEFORE_BACKFILL)
+            && ConverterRules.findDisagreeingBuilds(members, change).isEmpty()
+        ? StagingRules.findTarget(
+                change.getFromVersion(),
+                change.getTargetVersion(),
+                ConverterRules.listCommonConverters(members, change))
+            .map(target -> target.toBuilder().addAllBuilds(listBuildNames(change)).build())
+        : Optional.empty();
+  }
+
+  private List<String> listBuildNames(Change change) {
+    return members
+        .streamBuilds()
+        .filter(
+            build ->
+                Builds.findLayout(build, change.getFormat(), change.getTargetVersion()).isPresent())
+        .map(build -> StagingRules.formatBuild(build.getService(), build.getBuild()))
+        .toList();
+  }
+
+  /** Returns the number of unconvertible records that keep a change of {@code apply} revertible. */
+  public int countBlockingRecords(Change change) {
+    return streamCheckedCapabilities(change).mapToInt(backfill::countCheckFailures).max().orElse(0);
+  }
+
+  /** Returns whether a failed conversion in a client keeps a change of {@code apply} revertible. */
+  public boolean hasUncheckedFailure(Change change) {
+    return streamCheckedCapabilities(change).anyMatch(backfill::hasUncheckedFailure);
+  }
+
+  private Stream<FormatCapability> streamCheckedCapabilities(Change change) {
+    return members
+        .streamBuilds()
+        .flatMap(build -> build.getCapabilitiesList().stream())
+        .filter(
+            capability ->
+                change.hasRevertWindow() && capability.getFormat().equals(change.getFormat()));
+  }
+
+  private boolean canExpand(Change change) {
+    if (steps.isSqlTable(change.getFormat())) {
+      return change.getColumnsReady()
+          && !change.getHoldsList().contains(Hold.BEFORE_EXPAND)
+          && steps.getNewestLiveVersion(change.getFormat()) == change.getFromVersion();
+    }
+    return !change.getHoldsList().contains(Hold.BEFORE_EXPAND)
+        && !isInRevertWindow(change)
+        && countBlockingRecords(change) == 0
+        && !hasUncheckedFailure(change)
+        && members
+            .streamBuilds()
+            .noneMatch(
+                build -> Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion()))
+        && findTargetLayout(change).isPresent()
+        && ConverterRules.findDisagreeingBuilds(members, change).isEmpty();
+  }
+
+  /** An earlier change's running window counts, because expanding this version would end it. */
+  private boolean isInRevertWindow(Change change) {
+    return changes.listChangesInRevertWindow().stream()
+        .filter(
+            other ->
+                other.getId() == change.getId()
+                    || (other.getFormat().equals(change.getFormat())
+                        && other.getId() < change.getId()
+                        && other.getRevertWindow().getRunning()))
+        .map(Change::getRevertWindow)
+        .anyMatch(window -> window.getElapsedMillis() < window.getDurationMillis());
+  }
+
+  private Optional<Operation> planSwitch(Change change) {
+    if (change.getHoldsList().contains(Hold.BEFORE_SWITCH)
+        || steps.getFormatState(change.getFormat()).getWriteVersion() != change.getFromVersion()
+        || !ConverterRules.findDisagreeingBuilds(members, change).isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Operations.createOperation(Operation.Kind.SWITCH, change, change.getTargetVersion())
+            .toBuilder()
+            .addAllConverters(ConverterRules.listCommonConverters(members, change))
+            .build());
+  }
+
+  private boolean canContract(Change change, long nowMillis) {
+    if (steps.isSqlTable(change.getFormat())
+        && (!change.getPauseReason().isEmpty()
+            || change.getRevertWindow().getElapsedMillis()
+                < change.getRevertWindow().getDurationMillis()
+            || members
+                .streamBuilds()
+                .anyMatch(
+                    build ->
+                        Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion())))) {
+      return false;
+    }
+    return !change.getHoldsList().contains(Hold.BEFORE_CONTRACT)
+        && contractDelays.getRemainingMillis(change, nowMillis) == 0
+        && steps.getFormatState(change.getFormat()).getLiveVersions(0) == change.getFromVersion();
+  }
+}

@@ -1,0 +1,151 @@
+package io.phasegate.internal.coordinator.state;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.coordinator.log.NewGeneration;
+import io.phasegate.internal.coordinator.log.Operation;
+import io.phasegate.internal.protocol.Change;
+import io.phasegate.internal.protocol.Hold;
+import io.phasegate.internal.protocol.Phase;
+import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.VersionLayout;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Starts a generation after a shard or the coordinator was recovered from older state. */
+record RecoveryCommands(
+    FleetStepProgress steps, VersionRegistry versions, ChangeRegistry changes, AuditLog auditLog) {
+  private static final String PAUSE_REASON =
+      "the coordinator was recovered from older state; repeat any lost command, then resume";
+
+  /**
+   * Refuses until the previous generation is complete, so that at most one generation is unknown to
+   * the shards.
+   */
+  void recoverShards(NewGeneration command, long timeMillis) {
+    long generation = Generations.getGeneration(steps.getCommittedEpoch());
+    if (Generations.getGeneration(steps.getCompletedState().getEpoch()) < generation) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE, "generation=" + generation + " is not complete");
+    }
+    FleetState.Builder state = steps.getCommittedState().toBuilder();
+    state.setCacheSuspended(state.getCacheSuspended() || command.getIncludesTableShard());
+    state.clearRecoveryIds().putAllRecoveryIds(command.getRecoveryIdsMap());
+    beginGeneration(state, generation + 1, "a shard", timeMillis);
+  }
+
+  /** Catches up with {@code storedFence}, the highest fence of any shard. */
+  void recoverCoordinator(FleetState storedFence, long timeMillis) {
+    FleetState ownState = steps.getCommittedState();
+    if (storedFence.getEpoch() > ownState.getEpoch()) {
+      steps.restoreFence(
+          storedFence.hasCluster() || !ownState.hasCluster()
+              ? storedFence
+              : storedFence.toBuilder().setCluster(ownState.getCluster()).build());
+      new TreeMap<>(storedFence.getFormatsMap())
+          .forEach(
+              (format, state) -> {
+                restoreLayouts(format, state);
+                if (!hasSameVersions(state, ownState.getFormatsMap().get(format))) {
+                  replaceChanges(format, state, timeMillis);
+                }
+              });
+    }
+    FleetState.Builder state = steps.getCommittedState().toBuilder().clearRecoveryIds();
+    if (state.getCacheReplicaMap().getSealed()
+        && steps.getIncompleteOperations().stream().noneMatch(Operation::hasReplacement)) {
+      // The replacement that sealed the map is lost, so nothing else would publish a successor.
+      state
+          .getCacheReplicaMapBuilder()
+          .setSealed(false)
+          .setGeneration(state.getCacheReplicaMap().getGeneration() + 1);
+    }
+    // Sessions may have adopted one generation more than any shard has stored.
+    beginGeneration(
+        state, Generations.getGeneration(state.getEpoch()) + 2, "the coordinator", timeMillis);
+    // A lost pause or rollback must not be overtaken by a contract.
+    for (Change change : changes.listUnfinishedChanges()) {
+      changes.putChange(change.toBuilder().setPauseReason(PAUSE_REASON).clearHaltCause().build());
+    }
+  }
+
+  /**
+   * Gives the table-backed entries new keys once their suspension is complete. No reader then uses
+   * the old keys, which writers stop invalidating.
+   */
+  static void resumeCacheIfDue(FleetStepProgress steps) {
+    FleetState committed = steps.getCommittedState();
+    FleetState completed = steps.getCompletedState();
+    if (committed.getCacheSuspended()
+        && Generations.getGeneration(completed.getEpoch())
+            == Generations.getGeneration(committed.getEpoch())) {
+      steps.commitState(
+          committed.toBuilder().clearCacheSuspended().setCacheKeyEpoch(committed.getEpoch() + 1),
+          List.of(Operation.newBuilder().setKind(Operation.Kind.REGISTER).build()));
+    }
+  }
+
+  private void beginGeneration(
+      FleetState.Builder state, long generation, String subject, long timeMillis) {
+    steps.commitGeneration(state, generation);
+    state
+        .getFormatsMap()
+        .forEach(
+            (format, formatState) ->
+                versions.discardZeroCounts(format, formatState, steps.getCommittedEpoch()));
+    auditLog.appendEntry(
+        timeMillis,
+        "",
+        "%s was recovered from older state; began generation=%d".formatted(subject, generation));
+    for (Change change : changes.listUnfinishedChanges()) {
+      if (change.getColumnsReady()) {
+        changes.putChange(change.toBuilder().clearColumnsReady().build());
+      }
+      if (change.getPhase() == Phase.MIGRATED && !steps.hasIncompleteOperation(change)) {
+        changes.setPhase(change.getId(), Phase.MIGRATING, timeMillis);
+      }
+    }
+  }
+
+  private void restoreLayouts(String format, FormatState state) {
+    state.getRegisteredVersionsList().forEach(layout -> versions.reserveVersion(format, layout));
+    for (int version : state.getLiveVersionsList()) {
+      versions.reserveVersion(format, VersionLayout.newBuilder().setVersion(version).build());
+    }
+  }
+
+  private static boolean hasSameVersions(FormatState stored, @Nullable FormatState own) {
+    return own != null
+        && stored.getWriteVersion() == own.getWriteVersion()
+        && stored.getLiveVersionsList().equals(own.getLiveVersionsList());
+  }
+
+  /** Ends the outdated changes of {@code format}, and adds one for each later live version. */
+  private void replaceChanges(String format, FormatState state, long timeMillis) {
+    for (Change change : changes.listUnfinishedChanges(format)) {
+      steps.abandonOperations(change);
+      changes.setPhase(
+          change.getId(),
+          change.getTargetVersion() == state.getLiveVersions(0) ? Phase.STABLE : Phase.SUPERSEDED,
+          timeMillis);
+    }
+    for (int index = 1; index < state.getLiveVersionsCount(); index++) {
+      int version = state.getLiveVersions(index);
+      boolean isSwitched = version <= state.getWriteVersion();
+      Change change =
+          changes.addChange(
+              Change.newBuilder()
+                  .setFormat(format)
+                  .setFromVersion(state.getLiveVersions(index - 1))
+                  .setTargetVersion(version)
+                  // The fence of an expand equals that of a rollback in progress.
+                  .addAllHolds(isSwitched ? List.of() : List.of(Hold.BEFORE_SWITCH))
+                  .addHolds(Hold.BEFORE_CONTRACT),
+              timeMillis);
+      changes.setPhase(change.getId(), isSwitched ? Phase.MIGRATING : Phase.EXPANDED, timeMillis);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.phasegate.internal.coordinator;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.FenceRules;
+import io.phasegate.protocol.AdmitProcessRequest;
+import io.phasegate.protocol.ConfirmProposalRequest;
+import io.phasegate.protocol.ConfirmProposalResponse;
+import io.phasegate.protocol.CountVersionsRequest;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.ShardControlState;
+import io.phasegate.protocol.SplitRangeRequest;
+import io.phasegate.protocol.SplitRangeResponse;
+import io.phasegate.protocol.VersionCounts;
+import io.phasegate.simulator.StubStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** A store that has control state and record counts, but no records. */
+final class ControlOnlyStore extends StubStore {
+  final Set<Integer> unavailableShards = new HashSet<>();
+
+  /** Version to the number of records that shard 0 reports. */
+  final Map<Integer, Long> recordCounts = new HashMap<>();
+
+  /** The views of one external server share this set. */
+  Set<MemberIdentity> announcedSessions = new LinkedHashSet<>();
+
+  int quorumSize;
+
+  private final List<ShardControlState> shards;
+
+  ControlOnlyStore(int shardCount, int quorumSize) {
+    this.shards =
+        new ArrayList<>(Collections.nCopies(shardCount, ShardControlState.getDefaultInstance()));
+    this.quorumSize = quorumSize;
+  }
+
+  ShardControlState getControlState(int shard) {
+    return shards.get(shard);
+  }
+
+  @Override
+  public int getShardCount() {
+    return shards.size();
+  }
+
+  @Override
+  public boolean isQuorum(Set<Integer> answeredShards) {
+    return answeredShards.size() >= quorumSize;
+  }
+
+  @Override
+  public CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
+    return updateShard(
+            request.getShard(), control -> FenceRules.raiseFence(control, request.getState()))
+        .thenApply(control -> Empty.getDefaultInstance());
+  }
+
+  @Override
+  public CompletableFuture<VersionCounts> countVersions(CountVersionsRequest request) {
+    return updateShard(request.getShard(), UnaryOperator.identity())
+        .thenApply(
+            control ->
+                VersionCounts.newBuilder()
+                    .setFenceEpoch(control.getFence().getEpoch())
+                    .putAllRecordCounts(request.getShard() == 0 ? recordCounts : Map.of())
+                    .build());
+  }
+
+  @Override
+  public CompletableFuture<ConfirmProposalResponse> confirmProposal(
+      ConfirmProposalRequest request) {
+    return updateShard(request.getShard(), control -> FenceRules.confirmProposal(control, request))
+        .thenApply(
+            control ->
+                ConfirmProposalResponse.newBuilder()
+                    .addAllUnregisteredProcesses(control.getUnregisteredProcessesList())
+                    .build());
+  }
+
+  @Override
+  public CompletableFuture<FleetState> admitProcess(AdmitProcessRequest request) {
+    return updateShard(
+            request.getShard(), control -> FenceRules.admitProcess(control, request.getProcess()))
+        .thenApply(ShardControlState::getFence);
+  }
+
+  @Override
+  public CompletableFuture<SplitRangeResponse> splitRange(SplitRangeRequest request) {
+    return CompletableFuture.completedFuture(
+        SplitRangeResponse.newBuilder().addRanges(request.getRange()).build());
+  }
+
+  private CompletableFuture<ShardControlState> updateShard(
+      int shard, UnaryOperator<ShardControlState> update) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (unavailableShards.contains(shard)) {
+            throw new PhasegateException(
+                ErrorCode.UNAVAILABLE, "shard=" + shard + " has no quorum");
+          }
+          shards.set(shard, update.apply(shards.get(shard)));
+          return shards.get(shard);
+        },
+        Runnable::run);
+  }
+
+  @Override
+  public CompletableFuture<Empty> checkLink(int shard) {
+    return updateShard(shard, UnaryOperator.identity())
+        .thenApply(control -> Empty.getDefaultInstance());
+  }
+
+  @Override
+  public CompletableFuture<Empty> announceSession(int shard, MemberIdentity identity) {
+    return checkLink(shard)
+        .thenApply(
+            response -> {
+              announcedSessions.add(identity);
+              return response;
+            });
+  }
+
+  @Override
+  public CompletableFuture<List<MemberIdentity>> drainAnnouncedSessions(int shard) {
+    return checkLink(shard)
+        .thenApply(
+            response -> {
+              List<MemberIdentity> identities = List.copyOf(announcedSessions);
+              announcedSessions.clear();
+              return identities;
+            });
+  }
+}

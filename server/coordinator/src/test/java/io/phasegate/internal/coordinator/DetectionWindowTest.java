@@ -1,0 +1,120 @@
+package io.phasegate.internal.coordinator;
+
+import static io.phasegate.internal.coordinator.TestRequests.createStart;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.internal.protocol.FleetStatus;
+import io.phasegate.internal.protocol.Hold;
+import io.phasegate.internal.protocol.Phase;
+import io.phasegate.simulator.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The age of the evidence for forward decisions, in a fleet of 2,100 sessions. */
+class DetectionWindowTest extends FleetFixture {
+  private static final Duration DETECTION_WINDOW = Duration.ofSeconds(1);
+
+  enum Decision {
+    COMMIT,
+    FENCE,
+    COMPLETION
+  }
+
+  enum Peer {
+    LEADER,
+    STORE_NODE,
+    EXTERNAL_SERVER
+  }
+
+  private final List<SimulatedApplication> applications = startApplications(2100, NEW_BUILD);
+
+  static Stream<Arguments> listCases() {
+    return Stream.of(Decision.values())
+        .flatMap(decision -> Stream.of(Peer.values()).map(peer -> Arguments.of(decision, peer)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void decidesNothingOneSecondAfterLinkFails(Decision decision, Peer peer) {
+    applications.forEach(SimulatedApplication::connectToStore);
+    long epoch = getStatus().getCompletedEpoch();
+    Runnable endDelay = delayDecision(decision);
+    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
+    simulation.runFor(Duration.ofSeconds(1));
+    List<Long> expectedEpochs =
+        List.of(
+            decision == Decision.COMMIT ? epoch : epoch + 1,
+            decision == Decision.COMPLETION ? epoch + 1 : epoch,
+            epoch);
+    assertThat(getStageEpochs()).isEqualTo(expectedEpochs);
+
+    SimulatedApplication partitioned = applications.get(1234);
+    cutLink(partitioned, peer);
+    simulation.runFor(DETECTION_WINDOW);
+    endDelay.run();
+    simulation.runFor(SESSION_TIMEOUT.multipliedBy(2));
+
+    assertThat(getStageEpochs()).isEqualTo(expectedEpochs);
+    simulation.getNetwork().healPartitions();
+    partitioned.table.unavailableShards.clear();
+    waitForPhase(Phase.EXPANDED);
+  }
+
+  @Test
+  void changeFinishesWhileSomeProcessIsAlwaysPaused() {
+    applications.forEach(SimulatedApplication::connectToStore);
+    pauseRepeatedly(/* index= */ 0);
+    simulation.runFor(Duration.ofSeconds(2));
+    executeCommand(createStart(FORMAT, 2));
+
+    // Each of the three steps waits for one pause in its Confirm stage and one in its Adopt stage.
+    assertThat(waitForPhase(Phase.STABLE)).isLessThan(Duration.ofSeconds(15));
+  }
+
+  /** Keeps 0.5% of the processes in pauses of 2 s. */
+  private void pauseRepeatedly(int index) {
+    SimulatedProcess process = applications.get(index % applications.size()).process;
+    process.pause();
+    simulation.schedule(Duration.ofSeconds(2), process::resume);
+    simulation.schedule(Duration.ofMillis(190), () -> pauseRepeatedly(index + 1));
+  }
+
+  /** Makes {@code decision} wait without a partition, and returns the action that ends the wait. */
+  private Runnable delayDecision(Decision decision) {
+    SimulatedApplication slow = applications.get(0);
+    return switch (decision) {
+      case COMMIT -> {
+        slow.process.pause();
+        yield slow.process::resume;
+      }
+      case FENCE -> {
+        slow.hasHungOperation = true;
+        yield () -> slow.hungOperation.complete(null);
+      }
+      case COMPLETION -> {
+        cache.unavailableShards.addAll(List.of(0, 1));
+        yield cache.unavailableShards::clear;
+      }
+    };
+  }
+
+  private void cutLink(SimulatedApplication application, Peer peer) {
+    List<String> hosts = List.of(application.process.getHost());
+    switch (peer) {
+      case LEADER -> simulation.getNetwork().partitionHosts(hosts, COORDINATOR_HOSTS);
+      case STORE_NODE -> simulation.getNetwork().partitionHosts(hosts, List.of(STORE_NODE.id()));
+      case EXTERNAL_SERVER -> application.table.unavailableShards.add(0);
+    }
+  }
+
+  private List<Long> getStageEpochs() {
+    FleetStatus status = getStatus();
+    return List.of(
+        status.getCommittedState().getEpoch(), status.getFenceEpoch(), status.getCompletedEpoch());
+  }
+}

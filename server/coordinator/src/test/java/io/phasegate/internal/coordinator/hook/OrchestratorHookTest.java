@@ -1,0 +1,75 @@
+package io.phasegate.internal.coordinator.hook;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.phasegate.protocol.MemberIdentity;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OrchestratorHookTest {
+  private static final String INSTANCE = "web 1;$(echo x)&host=other";
+
+  private static boolean isTerminated(OrchestratorHook hook, String instance) {
+    return hook.isTerminated(MemberIdentity.newBuilder().setInstance(instance).build()).join();
+  }
+
+  @Test
+  void commandReceivesInstanceAsText() {
+    OrchestratorHook hook =
+        new CommandHook(
+            List.of(
+                "sh",
+                "-c",
+                "[ \"$PHASEGATE_INSTANCE\" = \"$0\" ] && echo terminated || echo running",
+                INSTANCE),
+            Runnable::run);
+    assertThat(isTerminated(hook, INSTANCE)).isTrue();
+    assertThat(isTerminated(hook, "web-2")).isFalse();
+  }
+
+  @Test
+  void failingCommandExcludesNobody() {
+    OrchestratorHook hook =
+        new CommandHook(List.of("sh", "-c", "echo terminated; exit 3"), Runnable::run);
+    assertThatThrownBy(() -> isTerminated(hook, INSTANCE)).hasMessageContaining("exitCode=3");
+  }
+
+  @Test
+  void urlReceivesInstanceAsEncodedParameter() throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/instances",
+        exchange -> {
+          boolean matches =
+              exchange
+                  .getRequestURI()
+                  .getRawQuery()
+                  .contains(
+                      "&instance=" + URLEncoder.encode(INSTANCE, StandardCharsets.UTF_8) + "&");
+          exchange.sendResponseHeaders(200, 0);
+          exchange
+              .getResponseBody()
+              .write((matches ? "terminated\n" : "running\n").getBytes(StandardCharsets.UTF_8));
+          exchange.close();
+        });
+    server.start();
+    try {
+      OrchestratorHook hook =
+          new UrlHook(
+              "http://localhost:" + server.getAddress().getPort() + "/instances?zone=a",
+              Runnable::run);
+      assertThat(isTerminated(hook, INSTANCE)).isTrue();
+      assertThat(isTerminated(hook, "web-2")).isFalse();
+    } finally {
+      server.stop(0);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.phasegate.internal.node;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.internal.config.ClusterIdentities;
+import io.phasegate.internal.config.ClusterLayouts;
+import io.phasegate.internal.consensus.SystemDisk;
+import io.phasegate.internal.runtime.Disk;
+import io.phasegate.protocol.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The file in a node's data directory that names the directory's node, cluster and layout. */
+final class IdentityFile {
+  private static final int FORMAT_VERSION = 1;
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
+
+  record Contents(int formatVersion, String nodeId, String clusterId, Map<String, String> layout) {}
+
+  private final Disk disk = new SystemDisk();
+  private final ClusterConfig cluster;
+  private final ClusterNode node;
+  private final Path directory;
+  private final Path file;
+  private final Map<String, String> layout;
+
+  IdentityFile(ClusterConfig cluster, ClusterNode node) {
+    this.cluster = cluster;
+    this.node = node;
+    directory = cluster.dataDirectory().resolve(node.getId());
+    file = directory.resolve("identity.json");
+    layout = ClusterLayouts.describeLayout(cluster);
+  }
+
+  /**
+   * Throws CLUSTER_MISMATCH unless the directory was written by this node under this layout, and
+   * creates the file if it is absent.
+   *
+   * @return the stored cluster ID, or 0 if the node has not learned it
+   */
+  long claimDirectory() {
+    if (!disk.exists(file)) {
+      checkStoredShards();
+      writeClusterId(0);
+      return 0;
+    }
+    Contents contents = readPermittedContents();
+    Optional<String> difference = ClusterLayouts.findDifference(contents.layout(), layout);
+    if (difference.isPresent()) {
+      throw createRefusal(
+          "the cluster file has %s; to change the cache or add a store, stop all nodes and run `phasegate cluster reconfigure` on each host"
+              .formatted(difference.get()));
+    }
+    return HexFormat.fromHexDigitsToLong(contents.clusterId());
+  }
+
+  /** Stores the cluster file's layout, unless it would hide data. Returns whether it differed. */
+  boolean replaceLayout() {
+    if (!disk.exists(file)) {
+      return false;
+    }
+    Contents contents = readPermittedContents();
+    writeClusterId(HexFormat.fromHexDigitsToLong(contents.clusterId()));
+    return !contents.layout().equals(layout);
+  }
+
+  void writeClusterId(long clusterId) {
+    Contents contents =
+        new Contents(FORMAT_VERSION, node.getId(), ClusterIdentities.formatId(clusterId), layout);
+    disk.replaceFile(
+        file, ByteString.copyFromUtf8(MAPPER.valueToTree(contents).toPrettyString() + "\n"));
+  }
+
+  private Contents readPermittedContents() {
+    Contents contents;
+    try {
+      contents = MAPPER.readValue(disk.readFile(file).toByteArray(), Contents.class);
+    } catch (IOException e) {
+      throw createRefusal("file=" + file + " is malformed");
+    }
+    if (contents.formatVersion() != FORMAT_VERSION) {
+      throw createRefusal(
+          "file=%s has unknown formatVersion=%d".formatted(file, contents.formatVersion()));
+    }
+    if (!contents.nodeId().equals(node.getId())) {
+      throw createRefusal("it belongs to nodeId=" + contents.nodeId());
+    }
+    Optional<String> change = ClusterLayouts.findForbiddenChange(contents.layout(), layout);
+    if (change.isPresent()) {
+      throw createRefusal(
+          "the cluster file has %s, which would hide stored data".formatted(change.get()));
+    }
+    return contents;
+  }
+
+  /** Release 0.1.0 wrote no identity file, so its shard directories stand in for the layout. */
+  private void checkStoredShards() {
+    List<Integer> storedShards =
+        disk.listNames(directory.resolve("shards")).stream()
+            .filter(name -> name.matches("[0-9]{1,9}"))
+            .map(Integer::valueOf)
+            .sorted()
+            .toList();
+    cluster
+        .stores()
+        .forEach(
+            (kind, store) -> {
+              if (!storedShards.isEmpty() && store.nodes().contains(node.config())) {
+                List<Integer> assignedShards = store.listShards(node.config());
+                if (!assignedShards.equals(storedShards)) {
+                  throw createRefusal(
+                      "it holds shards=%1$s, but %2$s.shards, %2$s.replicas and %2$s.nodes assign it shards=%3$s"
+                          .formatted(
+                              storedShards, ClusterLayouts.getSectionName(kind), assignedShards));
+                }
+              }
+            });
+  }
+
+  private PhasegateException createRefusal(String reason) {
+    return new PhasegateException(
+        ErrorCode.CLUSTER_MISMATCH,
+        "nodeId=%s cannot use directory=%s: %s".formatted(node.getId(), directory, reason));
+  }
+}

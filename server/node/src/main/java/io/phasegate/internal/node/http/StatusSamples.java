@@ -1,0 +1,40 @@
+package io.phasegate.internal.node.http;
+
+import io.phasegate.internal.protocol.ChangeStatus;
+import io.phasegate.internal.protocol.FleetStatus;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The recent values that the dashboard plots. Thread-safe. */
+final class StatusSamples {
+  private static final int MAX_SAMPLE_COUNT = 900;
+
+  private final Deque<Sample> samples = new ArrayDeque<>();
+
+  /** One status. {@code recordCounts} maps format to version to count. */
+  record Sample(
+      long timeMillis,
+      Map<String, Map<Integer, Long>> recordCounts,
+      Map<String, Long> foregroundP99Micros) {}
+
+  synchronized void addSample(long timeMillis, FleetStatus status) {
+    Map<String, Map<Integer, Long>> recordCounts = new TreeMap<>();
+    for (ChangeStatus change : status.getChangesList()) {
+      if (change.getRecordCountsCount() > 0) {
+        recordCounts.put(change.getChange().getFormat(), Map.copyOf(change.getRecordCountsMap()));
+      }
+    }
+    samples.addLast(
+        new Sample(timeMillis, recordCounts, Map.copyOf(status.getForegroundP99MicrosMap())));
+    if (samples.size() > MAX_SAMPLE_COUNT) {
+      samples.removeFirst();
+    }
+  }
+
+  synchronized List<Sample> listSamplesAfter(long timeMillis) {
+    return samples.stream().filter(sample -> sample.timeMillis() > timeMillis).toList();
+  }
+}

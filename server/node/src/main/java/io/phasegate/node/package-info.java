@@ -1,5 +1,0 @@
-/** Assembles nodes from a cluster file, and starts and stops the nodes of one host. */
-@NullMarked
-package io.phasegate.node;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The server side of the built-in queue. */
-@NullMarked
-package io.phasegate.store.queue;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Replicated state machines: many Raft groups per node over one shared log. */
-@NullMarked
-package io.phasegate.consensus;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,127 @@
+package io.phasegate.internal.consensus;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.internal.runtime.Disk;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A state machine for state that fits on the heap, which it saves whole in a checksummed file. */
+public final class HeapStateMachine<R> implements StateMachine<R> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HeapStateMachine.class);
+  private static final String FILE_NAME = "state";
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
+
+  /** The state. Calls never overlap, and each one happens after the previous one. */
+  public interface State<R> {
+    /** Applies a command of the entry at {@code index}, on the group's loop. Deterministic. */
+    R applyCommand(long index, ByteString command);
+
+    /** See {@link StateMachine#loadRecoveryId}. */
+    default int loadRecoveryId() {
+      return 0;
+    }
+
+    /** See {@link StateMachine#setRecoveryId}. */
+    default void setRecoveryId(int recoveryId) {}
+
+    /** Serializes the state, on the group's loop. */
+    ByteString serializeState();
+
+    /** Replaces the state. Called off the group's loop, and only while not the leader. */
+    void restoreState(ByteString serializedState);
+  }
+
+  private final Disk disk;
+  private final Path file;
+  private final State<R> state;
+  private long appliedIndex;
+
+  /** Creates a state machine that saves {@code state} in {@code directory}. */
+  public HeapStateMachine(Disk disk, Path directory, State<R> state) {
+    this.disk = disk;
+    this.file = directory.resolve(FILE_NAME);
+    this.state = state;
+  }
+
+  @Override
+  public long loadAppliedIndex() {
+    if (disk.exists(file) && !restoreIfIntact(disk.readFile(file))) {
+      LOGGER.warn("Ignoring file={} because its checksum does not match", file);
+    }
+    return appliedIndex;
+  }
+
+  @Override
+  public int loadRecoveryId() {
+    return state.loadRecoveryId();
+  }
+
+  @Override
+  public void setRecoveryId(int recoveryId) {
+    state.setRecoveryId(recoveryId);
+  }
+
+  @Override
+  public void applyEntry(long index, List<ByteString> commands, Consumer<R> resultConsumer) {
+    appliedIndex = index;
+    commands.stream()
+        .map(command -> state.applyCommand(index, command))
+        .toList()
+        .forEach(resultConsumer);
+  }
+
+  @Override
+  public Runnable prepareFlush() {
+    return prepareWrite(file);
+  }
+
+  @Override
+  public Runnable prepareSnapshot(Path directory) {
+    return prepareWrite(directory.resolve(FILE_NAME));
+  }
+
+  @Override
+  public long restoreSnapshot(Path directory) {
+    ByteString contents = disk.readFile(directory.resolve(FILE_NAME));
+    if (!restoreIfIntact(contents)) {
+      throw new IllegalStateException("checksum mismatch in snapshot directory=" + directory);
+    }
+    disk.replaceFile(file, contents);
+    return appliedIndex;
+  }
+
+  private Runnable prepareWrite(Path target) {
+    ByteBuffer header =
+        ByteBuffer.allocate(HEADER_BYTES).putInt(FORMAT_VERSION).putLong(appliedIndex);
+    ByteString body = ByteString.copyFrom(header.flip()).concat(state.serializeState());
+    return () -> disk.replaceFile(target, computeChecksum(body).concat(body));
+  }
+
+  private boolean restoreIfIntact(ByteString contents) {
+    if (contents.size() < Integer.BYTES + HEADER_BYTES) {
+      return false;
+    }
+    ByteString body = contents.substring(Integer.BYTES);
+    if (!contents.startsWith(computeChecksum(body))) {
+      return false;
+    }
+    ByteBuffer header = body.substring(0, HEADER_BYTES).asReadOnlyByteBuffer();
+    int version = header.getInt();
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException("file=" + file + " has unknown formatVersion=" + version);
+    }
+    appliedIndex = header.getLong();
+    state.restoreState(body.substring(HEADER_BYTES));
+    return true;
+  }
+
+  private static ByteString computeChecksum(ByteString body) {
+    return ByteString.copyFrom(
+        ByteBuffer.allocate(Integer.BYTES).putInt(Checksums.computeCrc32c(body)).flip());
+  }
+}

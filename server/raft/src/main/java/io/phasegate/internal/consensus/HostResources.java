@@ -1,0 +1,52 @@
+package io.phasegate.internal.consensus;
+
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.runtime.WorkerPool;
+import io.phasegate.internal.consensus.log.SharedLog;
+import io.phasegate.internal.rpc.ChannelPool;
+import io.phasegate.internal.runtime.Disk;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+
+/**
+ * What the groups of one node share.
+ *
+ * @param backgroundPool runs flushes and snapshot I/O
+ * @param attachmentPool writes and reads attachments
+ * @param snapshotChannels connections of their own, so that chunks and attachments do not delay
+ *     appends
+ * @param downloadPermits limits the concurrent snapshot downloads
+ * @param releaseOffsetNanos the result of {@link EntryPacer#computeOffsetNanos}
+ */
+record HostResources(
+    Environment environment,
+    String nodeId,
+    Disk disk,
+    Path dataDirectory,
+    RaftOptions options,
+    SharedLog sharedLog,
+    PeerMonitor peerMonitor,
+    DelayMonitor delayMonitor,
+    LeadershipBalancer balancer,
+    WorkerPool backgroundPool,
+    WorkerPool attachmentPool,
+    ChannelPool snapshotChannels,
+    Semaphore downloadPermits,
+    PendingBytes pendingBytes,
+    CommandOverlap commandOverlap,
+    long releaseOffsetNanos) {
+  private static final String DIRECTORY_NAME = "raft";
+
+  static Path getLogDirectory(Path dataDirectory) {
+    return dataDirectory.resolve(DIRECTORY_NAME).resolve("log");
+  }
+
+  /** Returns the directory of snapshots in transit, which no restart needs. */
+  Path getTransferDirectory() {
+    return dataDirectory.resolve(DIRECTORY_NAME).resolve("transfers");
+  }
+
+  Path getAuditFile() {
+    return dataDirectory.resolve(DIRECTORY_NAME).resolve("audit.log");
+  }
+}

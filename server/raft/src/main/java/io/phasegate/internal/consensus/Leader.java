@@ -1,0 +1,270 @@
+package io.phasegate.internal.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.consensus.protocol.Entry;
+import io.phasegate.internal.consensus.protocol.PeerMessage;
+import io.phasegate.internal.rpc.Priority;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's work as the leader of one term. Confined to the group's loop.
+ *
+ * <p>One entry and one read round are in flight at a time, and requests that arrive meanwhile form
+ * the next batch. MicroRaft has one unanswered request per follower, so an entry that was appended
+ * earlier would not be sent earlier.
+ */
+final class Leader<R> {
+  /** How long the target leader must be ready before each attempt to transfer to it. */
+  private static final int TRANSFER_DELAY_TICKS = 10;
+
+  /** How long commands are held while the target leader receives the last entry. */
+  private static final int TRANSFER_DRAIN_TICKS = 2;
+
+  private final GroupContext group;
+  private final Engine engine;
+  private final int term;
+  private final RequestQueues<R> requests;
+  private final Map<String, FollowerReplicator> feeds = new LinkedHashMap<>();
+  private @Nullable List<CommandQueue.Proposal<R>> proposalsInFlight = List.of();
+  private List<ReadQueue.Read<?>> readsInFlight = List.of();
+  private @Nullable CompletableFuture<Void> nextEmptyEntry;
+  private @Nullable CompletableFuture<Void> emptyEntryInFlight;
+  private int completedProposalCount;
+  private boolean established;
+  private boolean appendScheduled;
+  private boolean transferring;
+  private boolean stopped;
+  private String targetLeaderId;
+  private int targetReadyTickCount;
+  private long commitIndexAtLastTick;
+
+  /** Creates the leader of the engine's term, whose first entry must be the last in the log. */
+  Leader(GroupContext group, Engine engine, RequestQueues<R> requests) {
+    this.group = group;
+    this.engine = engine;
+    this.term = engine.getTerm();
+    this.requests = requests;
+    this.targetLeaderId = group.getPreferredLeaderId();
+    for (String peerId : group.getPeerIds()) {
+      feeds.put(
+          peerId, new FollowerReplicator(group, peerId, term, group.log().getLastIndex() - 1));
+    }
+  }
+
+  int getTerm() {
+    return term;
+  }
+
+  FollowerReplicator getFeed(String peerId) {
+    return requireNonNull(feeds.get(peerId));
+  }
+
+  /** Returns the last entry that every follower has. */
+  long getReplicatedIndex() {
+    long index = group.log().getLastIndex();
+    for (FollowerReplicator feed : feeds.values()) {
+      index = Math.min(index, feed.getMatchIndex());
+    }
+    return index;
+  }
+
+  /** Starts an entry and a read round for the queued requests, where none is in flight. */
+  void serveRequests() {
+    if (!established || stopped) {
+      return;
+    }
+    requests.runConfirmedReads();
+    if (proposalsInFlight == null
+        && !appendScheduled
+        && (nextEmptyEntry != null || requests.hasDueCommands())) {
+      // Waiting for the local disk keeps two fast followers from outrunning it without bound.
+      appendScheduled = true;
+      engine.runWhenSynced(this::appendEntry);
+    }
+    if (readsInFlight.isEmpty() && !stopped) {
+      startReadRound();
+    }
+  }
+
+  /** Completes once an entry that is appended after this call has been committed. */
+  CompletableFuture<Void> commitEmptyEntry() {
+    CompletableFuture<Void> emptyEntry =
+        nextEmptyEntry == null ? new CompletableFuture<>() : nextEmptyEntry;
+    nextEmptyEntry = emptyEntry;
+    serveRequests();
+    return emptyEntry;
+  }
+
+  /**
+   * Delivers the next result of the entry in flight, which is the only uncommitted one of this
+   * term. A foreground command so does not wait for a conversion later in its entry.
+   */
+  void completeCommand(R result) {
+    CommandQueue.Proposal<R> proposal =
+        requireNonNull(proposalsInFlight).get(completedProposalCount++);
+    proposal.complete(result);
+    if (proposal.priority() == Priority.BACKGROUND) {
+      group.host().balancer().recordBulkCommand(group.groupId(), proposal.countBytes());
+    }
+  }
+
+  /** Ends the entry in flight, whose results have all been delivered. */
+  void completeEntry() {
+    List<CommandQueue.Proposal<R>> proposals = requireNonNull(proposalsInFlight);
+    if (completedProposalCount != proposals.size()) {
+      throw new IllegalStateException(
+          "resultCount="
+              + completedProposalCount
+              + " differs from commandCount="
+              + proposals.size());
+    }
+    CompletableFuture<Void> emptyEntry = emptyEntryInFlight;
+    proposalsInFlight = null;
+    completedProposalCount = 0;
+    emptyEntryInFlight = null;
+    established = true;
+    if (emptyEntry != null) {
+      emptyEntry.complete(null);
+    }
+    if (proposals.isEmpty() || proposals.get(0).priority() == Priority.CONTROL) {
+      // Followers act on control commands, so they learn of this commit before the next tick.
+      feeds.values().forEach(FollowerReplicator::expediteHeartbeat);
+    }
+    serveRequests();
+  }
+
+  void handleResponse(PeerMessage message) {
+    getFeed(message.getSenderId()).handleResponse(message, engine);
+    transferIfDrained();
+  }
+
+  void handleTick() {
+    feeds.values().forEach(FollowerReplicator::sendDueHeartbeat);
+    advanceTransfer();
+    commitIndexAtLastTick = group.log().getCommitIndex();
+    transferIfDrained();
+    serveRequests();
+  }
+
+  /** Ends the term's work, and fails the requests in flight with {@code refusal}. */
+  void stop(PhasegateException refusal) {
+    stopped = true;
+    if (proposalsInFlight != null) {
+      PhasegateException unknownOutcome = refusal.withUnknownOutcome();
+      proposalsInFlight.stream()
+          .skip(completedProposalCount)
+          .forEach(proposal -> proposal.fail(unknownOutcome));
+    }
+    ReadQueue.refuseReads(readsInFlight, refusal);
+    if (nextEmptyEntry != null) {
+      nextEmptyEntry.completeExceptionally(refusal);
+    }
+    if (emptyEntryInFlight != null) {
+      emptyEntryInFlight.completeExceptionally(refusal);
+    }
+  }
+
+  /** Asks the most advanced follower to replace this stopped leader without awaiting a timeout. */
+  void requestElection() {
+    PeerMessage request =
+        group
+            .createMessage(term)
+            .setElectionRequest(group.log().getPosition(group.log().getLastIndex()))
+            .build();
+    feeds.keySet().stream()
+        .max(Comparator.comparingLong(peerId -> getFeed(peerId).getMatchIndex()))
+        .ifPresent(peerId -> group.getChannel(peerId).send(RaftMethods.DELIVER_MESSAGE, request));
+  }
+
+  private void advanceTransfer() {
+    if (isDraining()) {
+      // Commands wait for the entry in flight in any case, so that time is not part of the drain.
+      if (proposalsInFlight == null) {
+        targetReadyTickCount =
+            (targetReadyTickCount + 1) % (TRANSFER_DELAY_TICKS + TRANSFER_DRAIN_TICKS);
+      }
+      return;
+    }
+    LeadershipBalancer balancer = group.host().balancer();
+    Optional<String> fasterLeaderId =
+        group.host().delayMonitor().isSlow()
+            ? balancer.selectSuccessor(group, this::canLead)
+            : balancer.claimFasterLeader(group, this::canLead);
+    targetLeaderId = fasterLeaderId.orElse(group.getPreferredLeaderId());
+    if (fasterLeaderId.isPresent()) {
+      // The balancer has waited already, and a busy peer is rarely ready for the whole delay.
+      targetReadyTickCount = TRANSFER_DELAY_TICKS;
+    } else if (canLead(targetLeaderId) && !balancer.isRetained(group.groupId())) {
+      targetReadyTickCount++;
+    } else {
+      targetReadyTickCount = 0;
+    }
+  }
+
+  private boolean canLead(String nodeId) {
+    FollowerReplicator feed = feeds.get(nodeId);
+    return feed != null
+        && !transferring
+        && feed.isReady()
+        && feed.getMatchIndex() >= commitIndexAtLastTick
+        && !group.host().peerMonitor().isSuspected(nodeId)
+        && !group.host().peerMonitor().isSlow(nodeId);
+  }
+
+  private boolean isDraining() {
+    return targetReadyTickCount >= TRANSFER_DELAY_TICKS;
+  }
+
+  private void appendEntry() {
+    appendScheduled = false;
+    if (stopped || transferring || isDraining()) {
+      return;
+    }
+    List<CommandQueue.Proposal<R>> proposals = requests.takeBatch();
+    if (!proposals.isEmpty() || nextEmptyEntry != null) {
+      proposalsInFlight = proposals;
+      emptyEntryInFlight = nextEmptyEntry;
+      nextEmptyEntry = null;
+      Entry.Builder contents = Entry.newBuilder();
+      for (CommandQueue.Proposal<R> proposal : proposals) {
+        contents.addCommands(proposal.command()).addAllAttachments(proposal.attachments());
+      }
+      engine.appendEntry(contents.build());
+    }
+  }
+
+  private void startReadRound() {
+    List<ReadQueue.Read<?>> round = requests.takeReads();
+    if (round.isEmpty()) {
+      return;
+    }
+    readsInFlight = round;
+    engine.confirmLeadership(
+        () -> {
+          readsInFlight = List.of();
+          round.forEach(ReadQueue.Read::runQuery);
+          serveRequests();
+        });
+  }
+
+  private void transferIfDrained() {
+    if (isDraining()
+        && proposalsInFlight == null
+        && canLead(targetLeaderId)
+        && getFeed(targetLeaderId).getMatchIndex() == group.log().getLastIndex()) {
+      targetReadyTickCount = 0;
+      transferring = true;
+      engine
+          .transferLeadership(targetLeaderId)
+          .whenComplete((unused, error) -> transferring = false);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.phasegate.internal.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import io.phasegate.core.config.Address;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.internal.consensus.protocol.NodePing;
+import io.phasegate.internal.rpc.RpcChannel;
+import io.phasegate.rpc.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Suspects a peer node that has disconnected or stopped pinging. Pings bypass the groups' loops,
+ * connections and disks, so load does not look like a failure. Silence is counted in local ticks,
+ * so a pause of this process causes no suspicion either. Thread-safe.
+ */
+final class PeerMonitor implements AutoCloseable {
+  private static final int SUSPICION_TICK_COUNT = 5;
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
+
+  private record Link(
+      RpcChannel channel, AtomicInteger silentTickCount, AtomicLong roundTripNanos) {}
+
+  private final Transport transport;
+  private final Environment environment;
+  private final LeadershipBalancer balancer;
+  private final Runnable suspicionListener;
+  private final Map<String, Link> links = new ConcurrentSkipListMap<>();
+  private final Map<String, NodePing> pingsByPeerId = new ConcurrentHashMap<>();
+
+  PeerMonitor(
+      Transport transport,
+      Environment environment,
+      LeadershipBalancer balancer,
+      Runnable suspicionListener) {
+    this.transport = transport;
+    this.environment = environment;
+    this.balancer = balancer;
+    this.suspicionListener = suspicionListener;
+  }
+
+  void addPeer(String nodeId, Address address) {
+    links.computeIfAbsent(nodeId, id -> openLink(address));
+  }
+
+  void recordPing(NodePing ping) {
+    Link link = links.get(ping.getSenderId());
+    if (link != null) {
+      link.silentTickCount().set(0);
+      pingsByPeerId.put(ping.getSenderId(), ping);
+      balancer.recordPeerLoad(ping.getSenderId(), ping.getLoad());
+    }
+  }
+
+  void sendPings(NodePing ping) {
+    long sendNanos = environment.getMonotonicNanos();
+    for (Link link : links.values()) {
+      if (link.silentTickCount().getAndUpdate(count -> Math.min(count + 1, SUSPICION_TICK_COUNT))
+          == SUSPICION_TICK_COUNT - 1) {
+        suspicionListener.run();
+      }
+      link.channel()
+          .call(RaftMethods.PING_NODE, ping, PING_TIMEOUT)
+          .thenRun(() -> link.roundTripNanos().set(environment.getMonotonicNanos() - sendNanos));
+    }
+  }
+
+  /**
+   * Returns the latest round trip within which half of the live peers answered, or 0 without any.
+   */
+  long getRoundTripNanos() {
+    long[] roundTrips =
+        links.entrySet().stream()
+            .filter(link -> !isSuspected(link.getKey()))
+            .mapToLong(link -> link.getValue().roundTripNanos().get())
+            .sorted()
+            .toArray();
+    return roundTrips.length == 0 ? 0 : roundTrips[(roundTrips.length - 1) / 2];
+  }
+
+  /** Returns the latest ping of each peer that is not suspected. */
+  List<NodePing> listLivePings() {
+    return pingsByPeerId.values().stream()
+        .filter(ping -> !isSuspected(ping.getSenderId()))
+        .toList();
+  }
+
+  boolean isSlow(String nodeId) {
+    return pingsByPeerId.getOrDefault(nodeId, NodePing.getDefaultInstance()).getSlow();
+  }
+
+  /** Returns the connection of the pings, on which a small call waits behind no entry. */
+  RpcChannel getChannel(String nodeId) {
+    return requireNonNull(links.get(nodeId)).channel();
+  }
+
+  boolean isSuspected(String nodeId) {
+    Link link = links.get(nodeId);
+    return link != null && link.silentTickCount().get() >= SUSPICION_TICK_COUNT;
+  }
+
+  private Link openLink(Address address) {
+    Link link = new Link(transport.openChannel(address), new AtomicInteger(), new AtomicLong());
+    link.channel()
+        .addDisconnectListener(
+            () -> {
+              link.silentTickCount().set(SUSPICION_TICK_COUNT);
+              suspicionListener.run();
+            });
+    return link;
+  }
+
+  @Override
+  public void close() {
+    links.values().forEach(link -> link.channel().close());
+  }
+}

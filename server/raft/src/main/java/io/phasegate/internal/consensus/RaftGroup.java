@@ -1,0 +1,50 @@
+package io.phasegate.internal.consensus;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.internal.rpc.Priority;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The local replica of one group. Thread-safe. Futures succeed on the group's loop. They fail with
+ * a {@code PhasegateException}: NOT_LEADER, with the leader's node ID if known, or OVERLOADED. The
+ * failure of a command that may still commit has an unknown outcome.
+ */
+public interface RaftGroup<R> {
+  /**
+   * Returns the result of {@code command} once it is durable on a majority and applied here.
+   * Commands from one thread with one priority are applied in order. Each priority has its own
+   * limit of pending bytes, so application load cannot displace a CONTROL command.
+   */
+  CompletableFuture<R> proposeCommand(ByteString command, Priority priority);
+
+  /**
+   * Stores {@code data} on the replicas, outside the log and the loop, and then proposes {@code
+   * command} with the BACKGROUND priority. The state machine receives the data's location under the
+   * unique {@code attachmentId}. Fails with LIMIT_EXCEEDED if a replica has too little disk space,
+   * and with UNAVAILABLE if no majority stores the data.
+   */
+  CompletableFuture<R> proposeWithAttachment(
+      ByteString command, long attachmentId, ByteString data);
+
+  /**
+   * Runs {@code query} on the group's loop, on a state that includes every command acknowledged
+   * before this call. Uses no clock and no disk; a majority confirms the leader's term. An
+   * exception from {@code query} fails only its future.
+   */
+  <T> CompletableFuture<T> readLinearizable(Supplier<T> query);
+
+  /** Returns the loop that applies entries. Other groups share it, so its tasks must be short. */
+  EventLoop getLoop();
+
+  /** Returns the last value passed to the {@link LeadershipListener}. */
+  boolean isLeader();
+
+  /** Returns the ID of the node that this replica believes to be the leader. */
+  Optional<String> findLeaderNodeId();
+
+  /** Returns why this replica is not a caught-up voter with a leader, or empty if it is. */
+  Optional<String> findUnreadyReason();
+}

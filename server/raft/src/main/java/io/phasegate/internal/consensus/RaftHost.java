@@ -1,0 +1,54 @@
+package io.phasegate.internal.consensus;
+
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.internal.consensus.log.SharedLog;
+import io.phasegate.internal.rpc.NodeContext;
+import io.phasegate.internal.runtime.Disk;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The Raft groups of one node, which keep their files under {@code raft/} in its data directory.
+ * Call {@link #open}, {@link #addGroup} for every group, then {@link #start}.
+ */
+public interface RaftHost extends AutoCloseable {
+  /**
+   * Marks {@code dataDirectory} as that of a founding node of a new cluster. Without the mark, a
+   * node with an empty directory waits to copy its groups from their other replicas. Has no effect
+   * on a directory that holds a log.
+   */
+  static void bootstrapNode(Disk disk, Path dataDirectory) {
+    SharedLog.bootstrapLog(disk, HostResources.getLogDirectory(dataDirectory));
+  }
+
+  /** Reads the node's log and registers the replication methods in {@code context.handlers()}. */
+  static RaftHost open(NodeContext context, Disk disk) {
+    return open(context, disk, RaftOptions.DEFAULT);
+  }
+
+  static RaftHost open(NodeContext context, Disk disk, RaftOptions options) {
+    return new ReplicaHost(context, disk, options);
+  }
+
+  /**
+   * Adds the local replica of a group.
+   *
+   * @param replicas the group's nodes, this one included, with the preferred leader first
+   */
+  <R> RaftGroup<R> addGroup(
+      int groupId,
+      List<NodeConfig> replicas,
+      StateMachine<R> stateMachine,
+      LeadershipListener listener);
+
+  /** Starts every group. Does not wait for an election. */
+  void start();
+
+  /** Returns the unready reason of the first group that has one. */
+  Optional<String> findUnreadyReason();
+
+  /** Stops every group. Afterwards no state machine is called, so the caller may close them. */
+  @Override
+  void close();
+}

@@ -1,0 +1,191 @@
+package io.phasegate.internal.consensus;
+
+import io.phasegate.internal.consensus.log.GroupLog;
+import io.phasegate.internal.consensus.protocol.GroupRequest;
+import io.phasegate.internal.consensus.protocol.PeerMessage;
+import io.phasegate.internal.consensus.protocol.ReplicaReport;
+import io.phasegate.internal.rpc.RpcMethod;
+import io.phasegate.internal.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the {@link VoteFloor} of a restarted replica, which takes no part in Raft until it has one.
+ * Confined to the group's loop. The floor comes from one of three sources:
+ *
+ * <ol>
+ *   <li>Surveys of the peers that satisfy the {@link RestartRule}.
+ *   <li>A new entry that the leader commits without this replica. A majority of other replicas then
+ *       holds everything that this one acknowledged, and refuses any candidate that it voted for.
+ *   <li>An operator's decision to trust the disk, with a survey of the peers that answer.
+ * </ol>
+ *
+ * <p>Surveys continue until the local log reaches the floor, because the floor may name an
+ * uncommitted entry that its only holder has since lost.
+ */
+final class RestartRecovery {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration SURVEY_INTERVAL = Duration.ofMillis(100);
+
+  private final GroupContext group;
+  private final Supplier<ReplicaReport> localReport;
+  private final IntConsumer engineStarter;
+  private @Nullable VoteFloor floor;
+  private String waitReason = "waiting for the reports of the other replicas";
+  private boolean surveyed;
+  private boolean trusted;
+  private boolean emptyEntryRequested;
+  private boolean complete;
+
+  /** {@code engineStarter} starts or restarts the engine in at least the given term. */
+  RestartRecovery(
+      GroupContext group, Supplier<ReplicaReport> localReport, IntConsumer engineStarter) {
+    this.group = group;
+    this.localReport = localReport;
+    this.engineStarter = engineStarter;
+  }
+
+  void queryPeers() {
+    if (complete) {
+      return;
+    }
+    Map<String, CompletableFuture<ReplicaReport>> calls = new LinkedHashMap<>();
+    group.getPeerIds().forEach(id -> calls.put(id, callPeer(id, RaftMethods.GET_REPORT)));
+    Futures.whenAllComplete(calls.values())
+        .whenCompleteAsync((unused, error) -> evaluateSurvey(calls), group.loop());
+  }
+
+  /** Makes the surveys in progress have no effect. */
+  void cancel() {
+    complete = true;
+  }
+
+  boolean allowsMessage(PeerMessage message) {
+    return complete || (floor != null && floor.allowsMessage(message));
+  }
+
+  /** Ends the recovery if the local log has reached the floor. */
+  void checkCompletion() {
+    GroupLog log = group.log();
+    if (!complete && floor != null && floor.isReachedBy(log.getPosition(log.getLastIndex()))) {
+      complete = true;
+      clearDataLoss();
+    }
+  }
+
+  Optional<String> findWaitReason() {
+    return complete ? Optional.empty() : Optional.of(waitReason);
+  }
+
+  /** Exempts the next survey from the restart rule. Returns whether the replica was waiting. */
+  boolean trustDisk() {
+    trusted = !complete;
+    return trusted;
+  }
+
+  /** One record, so that no peer proceeds on this replica's report without the new term. */
+  private void beginRecoveryTerm(List<ReplicaReport> reports) {
+    int recoveryId = RecoveryTerms.getRecoveryId(VoteFloor.fromReports(reports).term()) + 1;
+    int term = RecoveryTerms.getFirstTerm(recoveryId);
+    group.log().saveState(group.log().getState().toBuilder().setTerm(term).setDataLost(false));
+    if (floor != null) {
+      engineStarter.accept(term);
+    }
+  }
+
+  private void clearDataLoss() {
+    group.log().saveState(group.log().getState().toBuilder().setDataLost(false));
+  }
+
+  private void evaluateSurvey(Map<String, CompletableFuture<ReplicaReport>> calls) {
+    List<ReplicaReport> reports = new ArrayList<>(List.of(localReport.get()));
+    List<String> silentNodeIds = new ArrayList<>();
+    calls.forEach(
+        (id, call) ->
+            call.handle(
+                (report, error) -> error == null ? reports.add(report) : silentNodeIds.add(id)));
+    Optional<String> reason =
+        group.host().options().restartRule().findWaitReason(reports, silentNodeIds);
+    if (trusted || (reason.isEmpty() && surveyed)) {
+      if (trusted && !complete) {
+        beginRecoveryTerm(reports);
+      }
+      trusted = false;
+      establishFloor(reports);
+      requestEntryIfStalled(reports);
+    } else if (reason.isEmpty()) {
+      // One survey is not atomic. (1) Peer D answers. (2) The leader commits an entry with D and
+      // an acknowledgement that this replica has forgotten. (3) The leader restarts from an old
+      // disk and answers. Only a survey that starts after (3) finds the entry on D.
+      surveyed = true;
+      queryPeers();
+      return;
+    } else {
+      waitReason = reason.get() + "; see `phasegate replica trust-disk --help`";
+      reports.stream().filter(ReplicaReport::getLeader).forEach(this::requestEmptyEntry);
+    }
+    group.loop().schedule(SURVEY_INTERVAL, this::queryPeers);
+  }
+
+  /**
+   * After a corruption, the log can end at the floor's index with a base term that is too low. Only
+   * a further entry then reaches the floor, and an idle group appends none.
+   */
+  private void requestEntryIfStalled(List<ReplicaReport> reports) {
+    if (!complete && floor != null && group.log().getLastIndex() >= floor.position().getIndex()) {
+      reports.stream()
+          .filter(ReplicaReport::getLeader)
+          .forEach(leader -> callPeer(leader.getNodeId(), RaftMethods.COMMIT_EMPTY_ENTRY));
+    }
+  }
+
+  private void requestEmptyEntry(ReplicaReport leader) {
+    if (floor != null || emptyEntryRequested) {
+      return;
+    }
+    emptyEntryRequested = true;
+    callPeer(leader.getNodeId(), RaftMethods.COMMIT_EMPTY_ENTRY)
+        .whenCompleteAsync(
+            (report, error) -> {
+              emptyEntryRequested = false;
+              // With a floor, this replica may have acknowledged the empty entry itself.
+              if (error == null && floor == null) {
+                establishFloor(List.of(report));
+              }
+            },
+            group.loop());
+  }
+
+  private void establishFloor(List<ReplicaReport> reports) {
+    if (complete) {
+      return;
+    }
+    VoteFloor newFloor = VoteFloor.fromReports(reports);
+    if (floor != null && floor.isReachedBy(newFloor.position())) {
+      // Every floor is safe, and one that rose with the leader's log might never be reached.
+      return;
+    }
+    boolean first = floor == null;
+    floor = newFloor;
+    waitReason =
+        "catching up to logTerm=%d, logIndex=%d"
+            .formatted(floor.position().getTerm(), floor.position().getIndex());
+    if (first) {
+      engineStarter.accept(floor.term());
+    }
+    checkCompletion();
+  }
+
+  private CompletableFuture<ReplicaReport> callPeer(
+      String peerId, RpcMethod<GroupRequest, ReplicaReport> method) {
+    return group.getChannel(peerId).call(method, group.createRequest(), CALL_TIMEOUT);
+  }
+}

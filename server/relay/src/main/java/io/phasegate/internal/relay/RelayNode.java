@@ -1,0 +1,151 @@
+package io.phasegate.internal.relay;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.RelayConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.internal.membership.LinkKeepalive;
+import io.phasegate.internal.membership.SessionMethods;
+import io.phasegate.internal.protocol.ForwardRequest;
+import io.phasegate.internal.routing.RelayMethods;
+import io.phasegate.internal.rpc.ChannelPool;
+import io.phasegate.internal.rpc.NodeContext;
+import io.phasegate.internal.rpc.NodeService;
+import io.phasegate.internal.rpc.Priority;
+import io.phasegate.internal.rpc.RpcChannel;
+import io.phasegate.internal.rpc.RpcMethod;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Forwards the calls of applications to the store nodes of its group, and to those of another group
+ * whose relay has failed. It has no state, never repeats a call, and is not a member of the fleet.
+ *
+ * <p>Its transport must connect with the application certificate. A node then grants a forwarded
+ * call exactly what it grants a direct one.
+ */
+public final class RelayNode implements NodeService {
+  private static final int MAX_METHOD_ID = 0xFFFF;
+
+  /**
+   * Calls to a silent node must not fill the relay's admission limit, which would refuse the calls
+   * to all other nodes as OVERLOADED.
+   */
+  static final int MAX_PENDING_CALLS_PER_NODE = 1024;
+
+  /** Each priority has its own permits, so that a peer check passes a node's queued requests. */
+  private record Target(RpcChannel channel, Map<Priority, Semaphore> permitsByPriority) {
+    Semaphore getCallPermits(Priority priority) {
+      return permitsByPriority.computeIfAbsent(
+          priority, unused -> new Semaphore(MAX_PENDING_CALLS_PER_NODE));
+    }
+  }
+
+  private final ChannelPool channels;
+  private final Map<String, Target> targetsByAddress = new LinkedHashMap<>();
+  private final LinkKeepalive keepalive;
+
+  private RelayNode(NodeContext context) {
+    RelayConfig relay = context.cluster().relay();
+    int group = relay.nodes().indexOf(context.node()) % relay.groupCount();
+    channels = new ChannelPool(context.transport());
+    for (StoreConfig store : context.cluster().stores().values()) {
+      for (NodeConfig node : store.nodes()) {
+        targetsByAddress.put(
+            node.address().toString(),
+            new Target(channels.getChannel(node.address()), new ConcurrentHashMap<>()));
+      }
+    }
+    keepalive =
+        LinkKeepalive.start(
+            context.environment(),
+            context.cluster().listRelayedAddresses(group).stream()
+                .map(channels::getChannel)
+                .toList());
+  }
+
+  public static RelayNode start(NodeContext context) {
+    RelayNode node = new RelayNode(context);
+    for (RpcMethod<ForwardRequest, Empty> method :
+        List.of(
+            RelayMethods.FORWARD_CONTROL,
+            RelayMethods.FORWARD_FOREGROUND,
+            RelayMethods.FORWARD_BACKGROUND)) {
+      context.handlers().register(method, (peer, request) -> node.forwardCall(method, request));
+    }
+    context.handlers().registerOneWay(SessionMethods.CHECK_PEER, (peer, request) -> {});
+    RelayLinkService links = new RelayLinkService(context, node.channels);
+    context
+        .handlers()
+        .register(RelayMethods.CHECK_LINKS, (peer, request) -> links.checkLinks(request));
+    return node;
+  }
+
+  private CompletableFuture<Empty> forwardCall(RpcMethod<?, ?> forward, ForwardRequest request) {
+    Target target = targetsByAddress.get(request.getAddress());
+    if (target == null) {
+      // Retryable, because cluster files differ while the replacement of a node is rolled out.
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE,
+          "address=" + request.getAddress() + " is not a store node of this relay's cluster file");
+    }
+    if (request.getMethodId() < 1 || request.getMethodId() > MAX_METHOD_ID) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "methodId=" + request.getMethodId() + " must be from 1 to " + MAX_METHOD_ID);
+    }
+    Empty message = parseRequest(request);
+    Semaphore callPermits = target.getCallPermits(forward.priority());
+    if (!callPermits.tryAcquire()) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE,
+          "address="
+              + request.getAddress()
+              + " has not answered pendingCallCount="
+              + MAX_PENDING_CALLS_PER_NODE);
+    }
+    CompletableFuture<Empty> response =
+        target.channel.call(
+            new RpcMethod<>(
+                request.getMethodId(),
+                forward.name(),
+                Empty.parser(),
+                Empty.parser(),
+                forward.priority(),
+                forward.allowedRoles()),
+            message,
+            Duration.ofMillis(request.getTimeoutMillis()));
+    response.whenComplete((result, error) -> callPermits.release());
+    return response;
+  }
+
+  private static Empty parseRequest(ForwardRequest request) {
+    try {
+      return Empty.parseFrom(request.getRequest());
+    } catch (InvalidProtocolBufferException e) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "malformed request for methodId=" + request.getMethodId() + ": " + e.getMessage());
+    }
+  }
+
+  @Override
+  public Optional<String> findUnreadyReason() {
+    return Optional.empty();
+  }
+
+  @Override
+  public void close() {
+    keepalive.close();
+    channels.close();
+  }
+}

@@ -1,0 +1,59 @@
+package io.phasegate.internal.store.replicated;
+
+import com.google.protobuf.Message;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.FenceRules;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RecoveryState;
+import io.phasegate.protocol.RecoveryStateRequest;
+import io.phasegate.protocol.ResumeShardRequest;
+
+/**
+ * Suspends a shard from its log's first entry after a trusted disk, or at the coordinator's
+ * request, until the coordinator resumes it. Its fence and its counters may be below values that
+ * other stores and clients have seen.
+ */
+final class RecoveryOperations {
+  static final String SUSPENSION_REASON =
+      "the shard was recovered from older state, and waits for the coordinator to resume it";
+
+  private RecoveryOperations() {}
+
+  /** Throws UNAVAILABLE if the shard is suspended, unless {@code request} is part of a recovery. */
+  static void checkServing(ShardTransaction transaction, Message request) {
+    if (transaction.getState().isSuspended()
+        && !(request instanceof RaiseFenceRequest
+            || request instanceof RecoveryStateRequest
+            || request instanceof ResumeShardRequest)) {
+      throw new PhasegateException(ErrorCode.UNAVAILABLE, SUSPENSION_REASON);
+    }
+  }
+
+  static RecoveryState getRecoveryState(ShardTransaction transaction) {
+    return RecoveryState.newBuilder()
+        .setFence(transaction.getFence())
+        .setSuspended(transaction.getState().isSuspended())
+        .setRecoveryId(transaction.getState().getRecoveryId())
+        .setPosition(transaction.getState().getWritePosition())
+        .build();
+  }
+
+  static Empty suspendShard(ShardTransaction transaction) {
+    transaction.setControl(transaction.getControl().toBuilder().setSuspended(true).build());
+    return Empty.getDefaultInstance();
+  }
+
+  static Empty resumeShard(ShardTransaction transaction, ResumeShardRequest request) {
+    int recoveryId = transaction.getState().getRecoveryId();
+    if (request.getRecoveryId() != recoveryId) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "recoveryId=%d is not the shard's recoveryId=%d"
+              .formatted(request.getRecoveryId(), recoveryId));
+    }
+    transaction.setControl(FenceRules.resumeShard(transaction.getControl(), request));
+    return Empty.getDefaultInstance();
+  }
+}

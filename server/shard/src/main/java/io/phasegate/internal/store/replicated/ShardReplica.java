@@ -1,0 +1,133 @@
+package io.phasegate.internal.store.replicated;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Environment;
+import io.phasegate.internal.consensus.RaftGroup;
+import io.phasegate.internal.rpc.RpcMethod;
+import io.phasegate.internal.store.driver.StoreMethods;
+import io.phasegate.internal.store.replicated.protocol.MonotonicTime;
+import io.phasegate.internal.store.replicated.protocol.PackedConversion;
+import io.phasegate.internal.store.replicated.protocol.ShardCommand;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.RequestHeader;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The local replica of one shard. Thread-safe. */
+record ShardReplica(
+    Environment environment,
+    long clockId,
+    ShardStateMachine stateMachine,
+    RaftGroup<CompletableFuture<MessageLite>> group) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
+
+  <T> CompletableFuture<T> read(Function<ShardTransaction, T> query) {
+    return group.readLinearizable(() -> runQuery(query));
+  }
+
+  /**
+   * Like {@link #read}, for a write that {@link #isStale}. The leader's STALE_EPOCH needs no
+   * majority: its applied state has the fence, and so every attempt that preceded the fence.
+   */
+  <T> CompletableFuture<T> readOutcomeOfStaleWrite(Function<ShardTransaction, T> query) {
+    return CompletableFuture.runAsync(() -> throwIfRefusedAsStale(query), group.getLoop())
+        .thenCompose(unused -> read(query));
+  }
+
+  private void throwIfRefusedAsStale(Function<ShardTransaction, ?> query) {
+    try {
+      if (group.isLeader()) {
+        runQuery(query);
+      }
+    } catch (PhasegateException e) {
+      // Any other failure may come from the outdated state of a deposed leader.
+      if (e.getCode() == ErrorCode.STALE_EPOCH) {
+        throw e;
+      }
+    }
+  }
+
+  private <T> T runQuery(Function<ShardTransaction, T> query) {
+    ShardTransaction transaction = stateMachine.beginTransaction(environment.getWallClockMillis());
+    transaction.setMonotonicTime(readMonotonicTime());
+    return callStorage(() -> query.apply(transaction));
+  }
+
+  private MonotonicTime readMonotonicTime() {
+    return MonotonicTime.newBuilder()
+        .setClockId(clockId)
+        .setMillis(TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos()))
+        .build();
+  }
+
+  int getLagMillis() {
+    return callStorage(stateMachine::getLagMillis);
+  }
+
+  CompletableFuture<MessageLite> write(RpcMethod<?, ?> method, ShardCommand.Builder request) {
+    return group
+        .proposeCommand(encodeCommand(method, request), method.priority())
+        .thenCompose(result -> result);
+  }
+
+  /**
+   * Writes {@code conversion}. If a replica has no space for its staged pages, abandons the staged
+   * copy.
+   */
+  CompletableFuture<MessageLite> writeConversion(PackedConversion conversion) {
+    RpcMethod<?, ?> method = StoreMethods.CONVERT_RECORDS;
+    if (!AttachedPages.hasStagedPages(conversion)) {
+      return write(method, ShardCommands.wrapPackedRequest(conversion));
+    }
+    long attachmentId = environment.nextRandomLong() | 1;
+    AttachedPages pages = AttachedPages.detachPages(conversion, attachmentId);
+    return group
+        .proposeWithAttachment(
+            encodeCommand(method, ShardCommands.wrapPackedRequest(pages.command())),
+            attachmentId,
+            pages.data())
+        .exceptionally(
+            error -> {
+              PhasegateException failure = PhasegateException.from(error);
+              if (failure.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+                throw failure;
+              }
+              LOGGER.warn(
+                  "Abandoning a staged copy of format={}: {}",
+                  conversion.getFormat(),
+                  failure.getMessage());
+              PackedConversion.Builder abandonment = conversion.toBuilder();
+              abandonment.getStagingBuilder().clearRanges().setLacksDiskSpace(true);
+              return writeConversion(abandonment.build());
+            })
+        .thenCompose(result -> result);
+  }
+
+  private ByteString encodeCommand(RpcMethod<?, ?> method, ShardCommand.Builder request) {
+    return ShardCommands.encodeCommand(
+        method.id(),
+        request.setMonotonicTime(readMonotonicTime()),
+        environment.getWallClockMillis());
+  }
+
+  /** Returns true only if the header's epoch is below the fence. This replica's fence may lag. */
+  boolean isStale(RequestHeader header) {
+    return header.getEpoch() < stateMachine.getFenceEpoch();
+  }
+
+  private static <T> T callStorage(Supplier<T> call) {
+    try {
+      return call.get();
+    } catch (UncheckedIOException e) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE, "the replica's storage failed: " + e.getMessage());
+    }
+  }
+}

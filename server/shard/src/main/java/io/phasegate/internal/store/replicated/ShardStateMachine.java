@@ -1,0 +1,174 @@
+package io.phasegate.internal.store.replicated;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.consensus.AttachmentOwner;
+import io.phasegate.internal.consensus.StateMachine;
+import io.phasegate.internal.consensus.protocol.Attachment;
+import io.phasegate.internal.store.driver.Messages;
+import io.phasegate.internal.store.replicated.protocol.ShardCommand;
+import io.phasegate.internal.store.replicated.storage.KeyValueStorage;
+import io.phasegate.protocol.ErrorCode;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Applies a shard's log to its storage. Each command is one atomic write, so a crash can leave an
+ * entry partly applied; its replay skips the commands that the storage already reflects. A
+ * command's result is a completed future of its response or its refusal.
+ */
+final class ShardStateMachine implements StateMachine<CompletableFuture<MessageLite>> {
+  /** The replicas of this layout skipped a command that a defect made fail. A replay must too. */
+  private static final int LAST_LAYOUT_WITH_SKIPPED_DEFECTS = 2;
+
+  /** Parses and applies the request of one write method. */
+  interface CommandHandler {
+    MessageLite applyRequest(ShardTransaction transaction, ByteString request);
+  }
+
+  private final KeyValueStorage storage;
+  private final Map<Integer, CommandHandler> handlersByMethodId;
+  private volatile ShardState state;
+
+  ShardStateMachine(KeyValueStorage storage, Map<Integer, CommandHandler> handlersByMethodId) {
+    this.storage = storage;
+    this.handlersByMethodId = handlersByMethodId;
+    this.state = new ShardState(storage);
+  }
+
+  /** Thread-safe. */
+  long getFenceEpoch() {
+    return state.getControl().getFence().getEpoch();
+  }
+
+  /** Thread-safe. */
+  boolean isSuspended() {
+    return state.isSuspended();
+  }
+
+  /** Thread-safe. */
+  int getLagMillis() {
+    return storage.getLagMillis();
+  }
+
+  ShardTransaction beginTransaction(long wallClockMillis) {
+    return new ShardTransaction(state, wallClockMillis);
+  }
+
+  @Override
+  public long loadAppliedIndex() {
+    return state.getProgress().getAppliedIndex();
+  }
+
+  @Override
+  public int loadRecoveryId() {
+    return (int) state.getControl().getRecoveryId();
+  }
+
+  @Override
+  public void setRecoveryId(int recoveryId) {
+    state.setRecoveryId(recoveryId);
+  }
+
+  @Override
+  public Optional<AttachmentOwner> findAttachmentOwner() {
+    return storage instanceof AttachmentOwner owner ? Optional.of(owner) : Optional.empty();
+  }
+
+  @Override
+  public void setAttachments(List<Attachment> attachments) {
+    state.setAttachments(attachments);
+  }
+
+  @Override
+  public void applyEntry(
+      long index,
+      List<ByteString> commands,
+      Consumer<CompletableFuture<MessageLite>> resultConsumer) {
+    int replayedCount = state.getProgress().getPartialCommandCount();
+    for (int commandIndex = 0; commandIndex < commands.size(); commandIndex++) {
+      ByteString command = commands.get(commandIndex);
+      resultConsumer.accept(
+          commandIndex < replayedCount
+              ? CompletableFuture.failedFuture(
+                  PhasegateException.createUnknownOutcome(
+                      ErrorCode.UNAVAILABLE,
+                      "the command at index=" + index + " was applied before a restart"))
+              : applyCommand(
+                  Messages.parseMessage(ShardCommand.parser(), command), index, commands.size()));
+    }
+  }
+
+  @Override
+  public void checkHealth() {
+    storage.checkHealth();
+  }
+
+  @Override
+  public Optional<Runnable> prepareReopen() {
+    return Optional.of(
+        () -> {
+          storage.reopen();
+          storage.flush();
+          state = new ShardState(storage);
+        });
+  }
+
+  @Override
+  public Runnable prepareFlush() {
+    return storage::flush;
+  }
+
+  @Override
+  public Runnable prepareSnapshot(Path directory) {
+    return () -> storage.createSnapshot(directory);
+  }
+
+  @Override
+  public long restoreSnapshot(Path directory) {
+    storage.restoreSnapshot(directory);
+    state = new ShardState(storage);
+    return loadAppliedIndex();
+  }
+
+  private CompletableFuture<MessageLite> applyCommand(
+      ShardCommand command, long index, int entryCommandCount) {
+    ShardState.checkLayoutVersion(command.getLayoutVersion());
+    CommandHandler handler = handlersByMethodId.get(command.getMethodId());
+    if (handler == null) {
+      throw new IllegalStateException(
+          "the entry at index=" + index + " has unknown methodId=" + command.getMethodId());
+    }
+    ShardTransaction transaction = beginTransaction(command.getWallClockMillis());
+    transaction.setMonotonicTime(command.getMonotonicTime());
+    CompletableFuture<MessageLite> result;
+    try {
+      result =
+          CompletableFuture.completedFuture(
+              handler.applyRequest(transaction, ShardCommands.decodeRequest(command)));
+    } catch (RuntimeException e) {
+      // Only a refusal is certain to occur on every replica. Skipping the command after any other
+      // failure would make this replica diverge.
+      if (!isRefusal(e, command)) {
+        throw e;
+      }
+      result = CompletableFuture.failedFuture(e);
+      transaction = beginTransaction(command.getWallClockMillis());
+    }
+    state.recordWriter(command.getMonotonicTime().getClockId());
+    transaction.commit(index, entryCommandCount);
+    return result;
+  }
+
+  private static boolean isRefusal(RuntimeException failure, ShardCommand command) {
+    return failure instanceof PhasegateException
+        || (command.getLayoutVersion() <= LAST_LAYOUT_WITH_SKIPPED_DEFECTS
+            && !(failure instanceof UncheckedIOException));
+  }
+}

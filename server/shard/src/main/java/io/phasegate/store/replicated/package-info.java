@@ -1,5 +1,0 @@
-/** The shard state machine and node that the built-in table and queue share. */
-@NullMarked
-package io.phasegate.store.replicated;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,30 @@
+package io.phasegate.internal.store.replicated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.internal.rpc.RpcHandlers;
+import io.phasegate.internal.store.replicated.storage.MemoryStorage;
+import io.phasegate.simulator.SimulatedDisk;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class ConversionWarmUpTest {
+  @Test
+  void convertsEveryUnchangedRecordAndWritesNoFile() {
+    ShardOperations operations =
+        new ShardOperations(new RpcHandlers(), null, null, Runnable::run, null);
+    operations.addFencedStoreOperations(null);
+    SimulatedDisk disk = new SimulatedDisk();
+    Path directory = Path.of("/scratch");
+
+    int convertedCount =
+        new ConversionWarmUp(new MemoryStorage(disk, directory), operations.getCommandHandlers())
+            .convertBatches();
+
+    assertThat(convertedCount)
+        .isEqualTo(
+            ConversionWarmUp.BATCH_COUNT * (ConversionWarmUp.RECORD_COUNT - 1)
+                + ConversionWarmUp.RECORD_COUNT);
+    assertThat(disk.exists(directory)).isFalse();
+  }
+}

@@ -1,5 +1,0 @@
-/** The built-in table: rows, inbox markers, the outbox and pending invalidations. */
-@NullMarked
-package io.phasegate.store.table;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.phasegate</groupId>
+    <artifactId>phasegate-parent</artifactId>
+    <version>0.2.0</version>
+    <relativePath>../pom.xml</relativePath>
+  </parent>
+  <artifactId>phasegate-spi</artifactId>
+  <description>The interfaces that a store implements, and the rules that all stores share.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-config</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.phasegate</groupId>
+      <artifactId>phasegate-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

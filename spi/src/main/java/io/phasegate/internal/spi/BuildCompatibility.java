@@ -1,0 +1,125 @@
+package io.phasegate.internal.spi;
+
+import io.phasegate.protocol.ConverterIdentity;
+import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.VersionLayout;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Compares a build's layouts and converters with those that a state has registered. */
+public final class BuildCompatibility {
+  /** The version of the samples and digests of a {@link ConverterIdentity}. */
+  public static final int IDENTITY_SCHEME = 1;
+
+  private BuildCompatibility() {}
+
+  /** Returns why the layouts or converters of {@code capability} cannot run in {@code state}. */
+  public static Optional<String> findConflict(FormatState state, FormatCapability capability) {
+    return capability.getVersionsList().stream()
+        .flatMap(
+            layout ->
+                findImpurity(capability.getFormat(), layout)
+                    .or(
+                        () ->
+                            findRegisteredVersion(state, layout.getVersion())
+                                .flatMap(
+                                    registered ->
+                                        findConflict(capability.getFormat(), registered, layout)))
+                    .stream())
+        .findFirst();
+  }
+
+  private static Optional<String> findConflict(
+      String format, VersionLayout registered, VersionLayout offered) {
+    if (registered.getFingerprint() != offered.getFingerprint()
+        || areKnownAndDifferent(
+            registered.getExtendedFingerprint(), offered.getExtendedFingerprint())) {
+      return Optional.of(
+          "the fingerprint of version=%d of format=%s differs from the registered one; give the new layout a new version number"
+              .formatted(offered.getVersion(), format));
+    }
+    if (registered.hasConverter()
+        && !areEquivalent(registered.getConverter(), offered.getConverter())) {
+      return Optional.of(
+          ("the converters between version=%d and version=%d of format=%s differ from those that converted its records; "
+                  + "roll the change back with the previous converters, wait until it is ROLLED_BACK, then deploy this build and start the change again")
+              .formatted(
+                  registered.getConverter().getSourceVersion(), offered.getVersion(), format));
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<String> findImpurity(String format, VersionLayout layout) {
+    String impurity = layout.getConverter().getImpurity();
+    return impurity.isEmpty()
+        ? Optional.empty()
+        : Optional.of("in format=" + format + ", " + impurity);
+  }
+
+  /**
+   * Returns whether two pairs of converters agree on every sample that both convert. So a converter
+   * that is extended to values on which it failed keeps its identity.
+   */
+  public static boolean areEquivalent(ConverterIdentity first, ConverterIdentity second) {
+    return first.getSourceVersion() == second.getSourceVersion()
+        && first.getUpRevision() == second.getUpRevision()
+        && first.getDownRevision() == second.getDownRevision()
+        && first.getSampleDigestsCount() == second.getSampleDigestsCount()
+        && IntStream.range(0, first.getSampleDigestsCount())
+            .noneMatch(
+                index ->
+                    areKnownAndDifferent(
+                        first.getSampleDigests(index), second.getSampleDigests(index)));
+  }
+
+  /** Returns the identity that has the results of two equivalent identities. */
+  public static ConverterIdentity mergeIdentities(
+      ConverterIdentity first, ConverterIdentity second) {
+    ConverterIdentity.Builder merged = first.toBuilder();
+    for (int index = 0; index < first.getSampleDigestsCount(); index++) {
+      if (first.getSampleDigests(index) == 0) {
+        merged.setSampleDigests(index, second.getSampleDigests(index));
+      }
+    }
+    return merged.build();
+  }
+
+  public static Optional<VersionLayout> findRegisteredVersion(FormatState state, int version) {
+    return state.getRegisteredVersionsList().stream()
+        .filter(layout -> layout.getVersion() == version)
+        .findFirst();
+  }
+
+  /**
+   * Returns a version of {@code capability} whose layout or predecessor {@code state} cannot
+   * verify. Its residuals would be unreadable for a build that registers the same number with
+   * another layout.
+   */
+  public static Optional<Integer> findUnregisteredVersion(
+      FormatState state, FormatCapability capability) {
+    if (capability.getIdentityScheme() == 0) {
+      return Optional.empty();
+    }
+    return capability.getVersionsList().stream()
+        .filter(
+            layout ->
+                layout.getVersion() >= state.getLiveVersions(0) && !isRegistered(state, layout))
+        .map(VersionLayout::getVersion)
+        .findFirst();
+  }
+
+  private static boolean isRegistered(FormatState state, VersionLayout layout) {
+    return findRegisteredVersion(state, layout.getVersion())
+        .filter(
+            registered ->
+                layout.getVersion() == state.getLiveVersions(0)
+                    || registered.getPredecessorVersion()
+                        == layout.getConverter().getSourceVersion())
+        .isPresent();
+  }
+
+  private static boolean areKnownAndDifferent(long first, long second) {
+    return first != 0 && second != 0 && first != second;
+  }
+}

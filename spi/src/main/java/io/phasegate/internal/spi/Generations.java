@@ -1,0 +1,41 @@
+package io.phasegate.internal.spi;
+
+import io.phasegate.internal.protocol.Limits;
+
+/**
+ * Each recovery from older state starts a generation. Its epochs, revisions and sequences are above
+ * those of every earlier generation, including the ones that were lost.
+ */
+public final class Generations {
+  private static final long EPOCHS_PER_GENERATION = 1_000_000;
+  private static final int SEQUENCE_BITS = 48;
+  private static final int DELIVERY_COUNT_BITS = 16;
+  private static final long MAX_GENERATION = (Long.MAX_VALUE >> SEQUENCE_BITS) - 1;
+
+  private Generations() {}
+
+  public static long getGeneration(long epoch) {
+    return epoch / EPOCHS_PER_GENERATION;
+  }
+
+  /** Throws LIMIT_EXCEEDED if the sequences of {@code generation} would overflow. */
+  public static long getFirstEpoch(long generation) {
+    Limits.checkSize("generation", generation, MAX_GENERATION);
+    return generation * EPOCHS_PER_GENERATION;
+  }
+
+  /** Returns a count above every delivery count from before {@code sequenceFloor}'s generation. */
+  public static int getDeliveryCountFloor(long sequenceFloor) {
+    return (int) (sequenceFloor >> SEQUENCE_BITS) << DELIVERY_COUNT_BITS;
+  }
+
+  /** Returns whether a recovered shard has raised {@code deliveryCount} to its floor. */
+  public static boolean isAboveLostDeliveries(int deliveryCount) {
+    return deliveryCount >> DELIVERY_COUNT_BITS > 0;
+  }
+
+  /** Returns a number above every revision and sequence of a generation before {@code epoch}'s. */
+  public static long getSequenceFloor(long epoch) {
+    return getGeneration(epoch) << SEQUENCE_BITS;
+  }
+}

@@ -1,0 +1,5 @@
+/** Decisions that stores, clients and the coordinator share. */
+@NullMarked
+package io.phasegate.internal.spi;
+
+import org.jspecify.annotations.NullMarked;
