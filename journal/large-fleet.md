@@ -17,6 +17,8 @@ down, and 14 processes of any kind but the leader are in pauses of 2 s. The chan
 | Slow checks only after a link has failed for 5 s | 20, seeds 2 and 3 | 3.9 to 5.06 s; two were over the limit of 5 s |
 | Adoption does not await a session that a probe shows as paused | 20, seeds 2 and 3 | 2.5 to 3.4 s |
 
+Under the same faults, each of nine kinds of cut between members blocked a step for 15 s, and the step completed after the repair (seed 1, before the last change).
+
 - **Alternates.** One late check made a process call up to three more relays in each of six groups, each with a TLS handshake.
   On a core with seven JVMs, that would make the next check late too. This was found by reading: the simulator has no CPU cost.
 - **The stall.** A link that lagged by 900 ms slowed the checks to one a second. At that interval every new brief fault also lags by
@@ -39,6 +41,12 @@ down, and 14 processes of any kind but the leader are in pauses of 2 s. The chan
 **Sessions through the relays were not built.** A verdict depends on who closed the member's own connection, and a push needs the coordinator's
 certificate. A paused relay would withhold the evidence of about 23 running members, for which no probe can substitute, and at 0.5% some relay is paused
 half the time. The leader would also still call 480 nodes for fences and counts, with a role that relays must not have.
+
+## Sockets after a partition
+
+One run each, with 100 TLS sessions in another network namespace. Without epoll, a change switched 4 s after a partition of 60 s; an earlier
+run with 890 sessions took 54 s. A client now resets a connection that has answered nothing for 6 s. With epoll, the leader held 205 sockets after
+a partition, and 104 again 140 s later, because keepalive probes now start after 120 s instead of two hours.
 
 ## Batching
 

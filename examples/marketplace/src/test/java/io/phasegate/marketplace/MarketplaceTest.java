@@ -128,9 +128,20 @@ class MarketplaceTest {
         .containsEntry("TABLE_READ", 101L)
         .containsEntry("EFFECT_READ", 51L);
     assertThat(report.violationExamples()).containsOnlyKeys(Promise.P2, Promise.P3);
-    assertThat(report.violationCounts())
-        .containsEntry(Promise.P2, 2L)
+    assertThat(hosts.get(0).findings().violationCounts())
+        .containsEntry(Promise.P2, 1L)
         .containsEntry(Promise.P3, 1L);
+    assertThat(hosts.get(1).findings().violationCounts())
+        .containsEntry(Promise.P2, 1L)
+        .containsEntry(Promise.P3, 0L);
+
+    // The range checksums find the missing row and the repeated effect a second time.
+    assertThat(report.violationCounts())
+        .containsEntry(Promise.P2, 3L)
+        .containsEntry(Promise.P3, 2L);
+    assertThat(report.counters())
+        .containsEntry("checksummed.listings", 51L)
+        .containsEntry("checksummed.orders", 25L);
   }
 
   private void runProcess(KeySlice slice, Task task) throws IOException, InterruptedException {
