@@ -51,4 +51,8 @@
       </plugin>
     </plugins>
   </build>
+
+  <properties>
+    <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
+  </properties>
 </project>

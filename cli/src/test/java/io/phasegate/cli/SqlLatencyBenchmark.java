@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class SqlLatencyBenchmark {
   private static final int ROW_COUNT = 100_000;
-  private static final int TRANSACTION_COUNT = 3_000;
+  private static final int TRANSACTION_COUNT = 1_000;
   private static final int RUN_COUNT = 3;
 
   record Stock(long count) {}

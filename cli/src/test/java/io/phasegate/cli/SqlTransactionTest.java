@@ -436,6 +436,11 @@ class SqlTransactionTest {
               try (Connection handler = client.getDataSource().getConnection()) {
                 handler.setAutoCommit(false);
                 client.joinTransaction(handler);
+                executeSql(handler, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+                assertThatThrownBy(message::claimOnce)
+                    .hasMessageContaining("needs transaction_isolation");
+                handler.rollback();
+                client.joinTransaction(handler);
                 boolean claimed = message.claimOnce();
                 if (claimed) {
                   executeSql(handler, "UPDATE items SET title = title || '+1'");
@@ -467,6 +472,59 @@ class SqlTransactionTest {
     }
     connection.commit();
     assertThat(getCachedTitle("1")).contains("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "autosave=always&cleanupSavepoints=true",
+        "autosave=conservative",
+        "preferQueryMode=extendedForPrepared",
+        "reWriteBatchedInserts=true"
+      })
+  void worksWithDriverOption(String option) throws Exception {
+    try (HikariDataSource configured = new HikariDataSource()) {
+      configured.setJdbcUrl(pool.getJdbcUrl() + "&" + option);
+      try (Phasegate writer =
+              cluster
+                  .createBuilder("1")
+                  .dataSource(configured)
+                  .format(ITEMS)
+                  .format(JOBS)
+                  .connect();
+          Connection joined = writer.getDataSource().getConnection();
+          PreparedStatement batch =
+              joined.prepareStatement("INSERT INTO items (title) VALUES (?)")) {
+        batch.setString(1, "batch");
+        batch.addBatch();
+        batch.addBatch();
+        batch.executeBatch();
+        joined.setAutoCommit(false);
+        writer.joinTransaction(joined);
+        executeSql(joined, "UPDATE items SET title = title || '+1'");
+        writer.getTable(ITEMS).put("2", new Item("library")).getOrThrow();
+        assertThatThrownBy(
+                () -> writer.getTable(ITEMS).putIfRevision("2", new Item("x"), 0).getOrThrow())
+            .hasMessageContaining("CONFLICT");
+        raiseFenceBeforeNextRequest();
+        joined.commit();
+        assertThat(executeSql(joined, "SELECT title FROM items ORDER BY id"))
+            .containsExactly("old+1", "library", "batch+1", "batch+1");
+      }
+    }
+    assertThat(getCachedTitle("1")).contains("old+1");
+  }
+
+  @Test
+  void refusesSimpleQueryMode() {
+    try (HikariDataSource simple = new HikariDataSource()) {
+      simple.setJdbcUrl(pool.getJdbcUrl() + "&preferQueryMode=simple");
+      try (Phasegate writer =
+          cluster.createBuilder("1").dataSource(simple).format(ITEMS).format(JOBS).connect()) {
+        assertThatThrownBy(writer.getDataSource()::getConnection)
+            .hasMessageContaining("preferQueryMode=simple");
+      }
+    }
   }
 
   @Test

@@ -1,7 +1,7 @@
 package io.phasegate.spring;
 
 import java.util.stream.Stream;
-import org.hibernate.Session;
+import org.hibernate.engine.spi.SessionImplementor;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.util.ClassUtils;
@@ -22,13 +22,28 @@ final class PersistenceContexts {
         && streamSessions().anyMatch(session -> session.getStatistics().getEntityCount() > 0);
   }
 
-  static boolean hasUnflushedChanges() {
-    return HAS_HIBERNATE && streamSessions().anyMatch(Session::isDirty);
+  /** With open-in-view, a session keeps its connection between transactions. */
+  static boolean holdsIdleConnection() {
+    return HAS_HIBERNATE
+        && streamSessions()
+            .anyMatch(
+                session ->
+                    !session.isTransactionInProgress()
+                        && session
+                            .getJdbcCoordinator()
+                            .getLogicalConnection()
+                            .isPhysicallyConnected());
   }
 
-  private static Stream<Session> streamSessions() {
+  static boolean hasUnflushedChanges() {
+    return HAS_HIBERNATE && streamSessions().anyMatch(SessionImplementor::isDirty);
+  }
+
+  private static Stream<SessionImplementor> streamSessions() {
     return TransactionSynchronizationManager.getResourceMap().values().stream()
         .filter(EntityManagerHolder.class::isInstance)
-        .map(holder -> ((EntityManagerHolder) holder).getEntityManager().unwrap(Session.class));
+        .map(
+            holder ->
+                ((EntityManagerHolder) holder).getEntityManager().unwrap(SessionImplementor.class));
   }
 }

@@ -1,7 +1,6 @@
 package io.phasegate.spring;
 
 import io.phasegate.client.Phasegate;
-import java.util.Optional;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -9,20 +8,14 @@ import org.jspecify.annotations.Nullable;
 final class SessionFactory implements AutoCloseable {
   private final Phasegate.Builder builder;
   private @Nullable Phasegate session;
-  private volatile @Nullable DataSource wrapper;
 
   SessionFactory(Phasegate.Builder builder) {
     this.builder = builder;
   }
 
   synchronized DataSource wrapPool(DataSource pool) {
-    builder
-        .dataSource(pool)
-        .transactionLookup(
-            () -> Optional.ofNullable(wrapper).flatMap(SpringTransactions::findConnection));
-    DataSource fenced = getSession().getDataSource();
-    wrapper = fenced;
-    return fenced;
+    builder.dataSource(pool).transactionLookup(SpringTransactions::findConnection);
+    return getSession().getDataSource();
   }
 
   synchronized Phasegate getSession() {

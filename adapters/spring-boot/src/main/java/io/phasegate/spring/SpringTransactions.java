@@ -1,8 +1,8 @@
 package io.phasegate.spring;
 
+import io.phasegate.internal.client.sql.JoinedTransactions;
 import java.sql.Connection;
 import java.util.Optional;
-import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.springframework.jdbc.datasource.ConnectionHolder;
 import org.springframework.transaction.TransactionExecution;
@@ -15,15 +15,23 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
  * callbacks that follow the commit, when a message that joined it would never be committed.
  */
 final class SpringTransactions implements TransactionExecutionListener {
-  static Optional<Connection> findConnection(DataSource dataSource) {
-    return TransactionSynchronizationManager.isActualTransactionActive()
-            && TransactionSynchronizationManager.isSynchronizationActive()
-            && TransactionSynchronizationManager.getResource(dataSource)
-                instanceof ConnectionHolder holder
-            && TransactionSynchronizationManager.getSynchronizations().stream()
-                .noneMatch(callback -> callback instanceof CommitFlag flag && flag.committed)
-        ? Optional.of(holder.getConnection())
-        : Optional.empty();
+  /**
+   * Searches all resources, because a routing or lazy DataSource can stand before the session's.
+   */
+  static Optional<Connection> findConnection() {
+    if (!TransactionSynchronizationManager.isActualTransactionActive()
+        || !TransactionSynchronizationManager.isSynchronizationActive()
+        || TransactionSynchronizationManager.getSynchronizations().stream()
+            .anyMatch(callback -> callback instanceof CommitFlag flag && flag.committed)) {
+      return Optional.empty();
+    }
+    return TransactionSynchronizationManager.getResourceMap().values().stream()
+        .filter(
+            resource ->
+                resource instanceof ConnectionHolder holder && holder.getConnectionHandle() != null)
+        .map(holder -> ((ConnectionHolder) holder).getConnection())
+        .filter(JoinedTransactions::isJoinable)
+        .findFirst();
   }
 
   @Override

@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,8 @@ import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Import;
 import org.springframework.dao.DataIntegrityViolationException;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
+import org.springframework.jdbc.support.JdbcTransactionManager;
 import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
@@ -219,6 +222,13 @@ class StarterTest {
                 }
               });
         });
+    DataSource lazy = new LazyConnectionDataSourceProxy(context.getBean(DataSource.class));
+    new TransactionTemplate(new JdbcTransactionManager(lazy))
+        .executeWithoutResult(
+            status -> {
+              enqueueTitle("rolled back behind another DataSource");
+              status.setRollbackOnly();
+            });
     assertThatThrownBy(
             () ->
                 transactions.executeWithoutResult(

@@ -19,6 +19,7 @@ import io.phasegate.protocol.StoreKind;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.List;
@@ -29,6 +30,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGStatement;
 import org.postgresql.core.BaseConnection;
+import org.postgresql.jdbc.AutoSave;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /**
  * Runs the library's statements in an application's transactions. They hold no lock on an epoch
@@ -57,6 +60,10 @@ final class ApplicationSession implements SqlSession {
     this.connection = connection;
     this.driverConnection = connection.unwrap(BaseConnection.class);
     this.versions = versions;
+    if (driverConnection.getPreferQueryMode() == PreferQueryMode.SIMPLE) {
+      throw new SQLFeatureNotSupportedException(
+          "preferQueryMode=simple would end each transaction that must repeat its fence check");
+    }
   }
 
   @Override
@@ -118,11 +125,26 @@ final class ApplicationSession implements SqlSession {
 
   @Override
   public CommitResponse writeRows(CommitRequest request) {
-    return runNested(request.getHeader(), session -> PostgresTable.commitRequest(session, request));
+    return runNested(
+        request.getHeader(),
+        session -> {
+          if (request.hasMarker()) {
+            // An older snapshot can lack the settled range that has replaced a removed marker.
+            session
+                .pipeline()
+                .addStatement(Sql.of("SELECT phasegate.require_read_committed('claimStep')"));
+          }
+          return PostgresTable.commitRequest(session, request);
+        });
   }
 
   @Override
   public Commit commit(RequestHeader header, FleetState state, List<OutboxMessage> messages)
+      throws SQLException {
+    return runWithoutAutosave(() -> sendCommit(header, state, messages));
+  }
+
+  private Commit sendCommit(RequestHeader header, FleetState state, List<OutboxMessage> messages)
       throws SQLException {
     Sql statements =
         Sql.of(
@@ -173,11 +195,31 @@ final class ApplicationSession implements SqlSession {
     }
   }
 
+  @FunctionalInterface
+  private interface Call<R, E extends Exception> {
+    R run() throws E;
+  }
+
+  /** The driver's own savepoint would precede, and prevent, a rollback to that of the call. */
+  private <R, E extends Exception> R runWithoutAutosave(Call<R, E> call) throws E {
+    AutoSave autosave = driverConnection.getAutosave();
+    driverConnection.setAutosave(AutoSave.NEVER);
+    try {
+      return call.run();
+    } finally {
+      driverConnection.setAutosave(autosave);
+    }
+  }
+
+  private <R> R runNested(RequestHeader header, Work<FencedSession, R> work) {
+    return runWithoutAutosave(() -> runWithCatalog(header, work));
+  }
+
   /**
    * Tries the cached catalog, then the one that the transaction sees, and then the current one.
    * Only a transaction with an old snapshot needs the last, which takes a second connection.
    */
-  private <R> R runNested(RequestHeader header, Work<FencedSession, R> work) {
+  private <R> R runWithCatalog(RequestHeader header, Work<FencedSession, R> work) {
     Catalog catalog = table.findCachedCatalog().orElse(null);
     for (int attemptCount = 1; ; attemptCount++) {
       try {

@@ -31,7 +31,7 @@ final class StatementTagger {
         SqlLexer.splitStatements(sql, standardConformingStrings)) {
       addProperties(statement.tokens(), properties);
       if (!text.isEmpty() && properties.contains(Property.MAY_WRITE)) {
-        // With preferQueryMode=simple, each statement is its own transaction.
+        // The driver may send a long string in several transactions.
         properties.add(Property.MAY_COMMIT_PARTLY);
       }
       int offset = findCommentOffset(statement);

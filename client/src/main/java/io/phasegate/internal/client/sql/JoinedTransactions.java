@@ -53,14 +53,24 @@ public final class JoinedTransactions {
         .orElseGet(() -> committer.writeRows(mutations));
   }
 
+  public static boolean isJoinable(Connection connection) {
+    return findConnectionTransaction(connection).isPresent();
+  }
+
   private static SqlTransaction getTransaction(Connection connection) {
+    return findConnectionTransaction(connection)
+        .orElseThrow(
+            () ->
+                new PhasegateException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "connection must come from Phasegate.getDataSource, and have autoCommit=false"));
+  }
+
+  private static Optional<SqlTransaction> findConnectionTransaction(Connection connection) {
     try {
-      if (!connection.isWrapperFor(FencedConnection.class) || connection.getAutoCommit()) {
-        throw new PhasegateException(
-            ErrorCode.INVALID_ARGUMENT,
-            "connection must come from Phasegate.getDataSource, and have autoCommit=false");
-      }
-      return connection.unwrap(FencedConnection.class).getTransaction();
+      return connection.isWrapperFor(FencedConnection.class) && !connection.getAutoCommit()
+          ? Optional.of(connection.unwrap(FencedConnection.class).getTransaction())
+          : Optional.empty();
     } catch (SQLException e) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT, "connection is not usable: " + e.getMessage());

@@ -137,6 +137,15 @@ BEGIN
   INSERT INTO phasegate.changed_rows VALUES (change_id::bigint, row_count, format_name, row_key);
 END $$;
 
+-- For a check that must see every commit, also those after the transaction's first statement.
+CREATE FUNCTION phasegate.require_read_committed(operation text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('transaction_isolation') <> 'read committed' THEN
+    RAISE '% needs transaction_isolation=read committed, not %',
+      operation, current_setting('transaction_isolation');
+  END IF;
+END $$;
+
 -- The settings that a call of the library changes inside an application's transaction.
 CREATE FUNCTION phasegate.list_call_settings() RETURNS text[] LANGUAGE sql IMMUTABLE AS $$
   SELECT ARRAY['extra_float_digits', 'IntervalStyle', 'bytea_output', 'plan_cache_mode',
@@ -270,9 +279,7 @@ END $$;
 -- Lets the transaction write enforced tables, and returns the argument of is_invalidated.
 CREATE FUNCTION phasegate.start_edit(versions text) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
-  IF current_setting('transaction_isolation') <> 'read committed' THEN
-    RAISE 'start_edit needs transaction_isolation=read committed, which sees the current fence';
-  END IF;
+  PERFORM phasegate.require_read_committed('start_edit');
   PERFORM set_config('phasegate.versions', versions, true),
     set_config('phasegate.commit_check', 'pending', true),
     set_config('phasegate.autocommit_header', 'edit', true);
