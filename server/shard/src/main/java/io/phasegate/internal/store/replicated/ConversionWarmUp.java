@@ -46,6 +46,7 @@ final class ConversionWarmUp {
   static final int BATCH_COUNT = 300;
 
   static final int RECORD_COUNT = 64;
+  static final int STAGED_COPY_COUNT = BATCH_COUNT / RECORD_COUNT + 1;
 
   private static final String FORMAT = "warm-up";
   private static final List<Integer> VERSIONS = List.of(1, 2);
@@ -75,11 +76,16 @@ final class ConversionWarmUp {
     return IntStream.rangeClosed(1, BATCH_COUNT)
             .map(epoch -> convertBatch(epoch, 1 + epoch % 2))
             .sum()
-        + stageRecords();
+        + IntStream.range(0, STAGED_COPY_COUNT).map(unused -> stageRecords()).sum();
   }
 
-  /** Stages each record in a batch of its own. Requires that version 1 is the write version. */
+  /**
+   * Replaces the staged copy, with one batch for each record. Requires that version 1 is the write
+   * version.
+   */
   private int stageRecords() {
+    applyCommand(
+        StoreMethods.SET_STAGING, SetStagingRequest.newBuilder().setFormat(FORMAT).build());
     StagingTarget target =
         StagingTarget.newBuilder()
             .setSourceVersion(1)

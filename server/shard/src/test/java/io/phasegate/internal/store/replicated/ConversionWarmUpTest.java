@@ -24,7 +24,7 @@ class ConversionWarmUpTest {
     assertThat(convertedCount)
         .isEqualTo(
             ConversionWarmUp.BATCH_COUNT * (ConversionWarmUp.RECORD_COUNT - 1)
-                + ConversionWarmUp.RECORD_COUNT);
+                + ConversionWarmUp.STAGED_COPY_COUNT * ConversionWarmUp.RECORD_COUNT);
     assertThat(disk.exists(directory)).isFalse();
   }
 }

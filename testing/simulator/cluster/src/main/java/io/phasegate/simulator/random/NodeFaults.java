@@ -62,8 +62,10 @@ final class NodeFaults {
         });
   }
 
+  /** Makes every write fail. Sometimes too little space for a staged copy remains afterwards. */
   void fillDisk(SimulatedNode node) {
     SimulatedDisk disk = node.getDisk();
+    disk.setUsableBytes(run.drawBoolean(0.5) ? 0 : Long.MAX_VALUE);
     disk.setFull(true);
     active.addHostFault(node.getId(), () -> disk.setFull(false));
   }
