@@ -13,6 +13,7 @@ import io.phasegate.internal.rpc.RpcHandlers;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -46,9 +47,36 @@ final class ClientConnection extends Connection {
       RpcHandlers pushHandlers,
       AdmissionControl admissionControl) {
     super(
-        channel, pushHandlers, admissionControl, channel.eventLoop(), () -> LocalIdentity.UNKNOWN);
+        channel,
+        pushHandlers,
+        admissionControl,
+        channel.eventLoop(),
+        channel.eventLoop(),
+        () -> LocalIdentity.UNKNOWN);
     this.address = address;
     getCloseReason().thenAccept(this::failPendingCalls);
+  }
+
+  /**
+   * Runs {@code task} once a whole {@code interval} has passed with no call, unless closed before.
+   */
+  void runWhenIdle(Duration interval, Runnable task) {
+    int startCallId = lastCallId;
+    channel
+        .eventLoop()
+        .schedule(
+            () -> {
+              if (!channel.isOpen()) {
+                return;
+              }
+              if (lastCallId == startCallId && pendingCalls.isEmpty()) {
+                task.run();
+              } else {
+                runWhenIdle(interval, task);
+              }
+            },
+            interval.toNanos(),
+            TimeUnit.NANOSECONDS);
   }
 
   boolean wasEstablished() {

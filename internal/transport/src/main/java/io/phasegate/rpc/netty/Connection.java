@@ -6,7 +6,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -40,9 +42,12 @@ class Connection extends ByteToMessageDecoder implements Peer {
   private final RpcHandlers handlers;
   private final AdmissionControl admissionControl;
   private final Executor backgroundExecutor;
+  private final EventLoop bulkEventLoop;
   private final ReadThrottle readThrottle;
   private final PeerIdentityCheck identityCheck;
   private final CompletableFuture<String> closeReason = new CompletableFuture<>();
+  private boolean hasReceivedFrame;
+  private boolean changingEventLoop;
   private volatile Set<Role> roles;
   private volatile @Nullable String localCloseReason;
 
@@ -51,7 +56,9 @@ class Connection extends ByteToMessageDecoder implements Peer {
       RpcHandlers handlers,
       AdmissionControl admissionControl,
       Executor backgroundExecutor,
+      EventLoop bulkEventLoop,
       Supplier<LocalIdentity> localIdentity) {
+    this.bulkEventLoop = bulkEventLoop;
     this.identityCheck = new PeerIdentityCheck(localIdentity);
     this.channel = channel;
     this.backgroundExecutor = backgroundExecutor;
@@ -86,6 +93,7 @@ class Connection extends ByteToMessageDecoder implements Peer {
   private void decodeFrames(ByteBuf input) {
     try {
       while (localCloseReason == null
+          && !changingEventLoop
           && readThrottle.isReading()
           && input.readableBytes() >= Frame.HEADER_BYTES) {
         Frame.Header header = Frame.Header.parse(input);
@@ -101,9 +109,15 @@ class Connection extends ByteToMessageDecoder implements Peer {
           handleRequest(header, body);
         } else if (header.type() == Frame.HELLO) {
           identityCheck.readHello(body);
+          if (header.methodId() == Frame.BULK_HELLO_ID
+              && !hasReceivedFrame
+              && !bulkEventLoop.inEventLoop()) {
+            moveToBulkEventLoop();
+          }
         } else {
           handleResponse(header, body);
         }
+        hasReceivedFrame = true;
       }
     } catch (PhasegateException e) {
       LOGGER.warn(
@@ -111,6 +125,27 @@ class Connection extends ByteToMessageDecoder implements Peer {
       writer.writeFrame(new Frame(Frame.FAILURE, 0, e.getFailure()), Frame.NO_CALL_ID);
       writer.flush();
       closeWithError(e);
+    }
+  }
+
+  /** Precedes the first request, so no task of this connection remains on the former loop. */
+  private void moveToBulkEventLoop() {
+    changingEventLoop = true;
+    channel
+        .deregister()
+        .addListener(
+            unused ->
+                bulkEventLoop
+                    .register(channel)
+                    .addListener((ChannelFutureListener) this::resumeDecoding));
+  }
+
+  private void resumeDecoding(ChannelFuture registration) {
+    changingEventLoop = false;
+    if (registration.isSuccess()) {
+      decodeFrames(internalBuffer());
+    } else {
+      channel.unsafe().closeForcibly();
     }
   }
 
@@ -242,8 +277,10 @@ class Connection extends ByteToMessageDecoder implements Peer {
 
   @Override
   public void channelUnregistered(ChannelHandlerContext context) {
-    closeReason.complete(
-        Objects.requireNonNullElse(localCloseReason, "closed by the remote process"));
+    if (!changingEventLoop) {
+      closeReason.complete(
+          Objects.requireNonNullElse(localCloseReason, "closed by the remote process"));
+    }
   }
 
   final CompletableFuture<String> getCloseReason() {

@@ -18,6 +18,9 @@ final class Frame {
   /** The call ID of a one-way message, and of a failure that ends the connection. */
   static final int NO_CALL_ID = 0;
 
+  /** The method ID of the hello of a connection that has only background calls. */
+  static final int BULK_HELLO_ID = 1;
+
   static final int HEADER_BYTES = 12;
 
   private final byte type;

@@ -64,6 +64,11 @@ public final class NettyTransport implements Transport {
   private static final boolean EPOLL = Epoll.isAvailable();
 
   private final EventLoopGroup eventLoops;
+
+  /** Serves the connections of background calls, whose large frames would delay other requests. */
+  private final EventLoopGroup bulkEventLoops;
+
+  private final boolean opensBulkConnections;
   private final List<EventLoop> loopsByIndex;
   private final IoThreadSelector threadSelector;
   private final BackgroundResolverGroup resolvers = new BackgroundResolverGroup();
@@ -84,7 +89,13 @@ public final class NettyTransport implements Transport {
 
   /** Creates a transport whose {@code threadCount} I/O threads start on first use. */
   public NettyTransport(int threadCount, @Nullable TlsCredentials credentials) {
-    this(threadCount, credentials, BatchPolicy.NONE, List.of(), LocalIdentity.UNKNOWN);
+    this(
+        threadCount,
+        credentials,
+        BatchPolicy.NONE,
+        List.of(),
+        LocalIdentity.UNKNOWN,
+        /* opensBulkConnections= */ true);
   }
 
   private NettyTransport(
@@ -92,7 +103,9 @@ public final class NettyTransport implements Transport {
       @Nullable TlsCredentials credentials,
       BatchPolicy batchPolicy,
       List<List<Address>> affinityGroups,
-      LocalIdentity identity) {
+      LocalIdentity identity,
+      boolean opensBulkConnections) {
+    this.opensBulkConnections = opensBulkConnections;
     this.identity = identity;
     this.credentials = credentials;
     this.eventLoops =
@@ -102,11 +115,17 @@ public final class NettyTransport implements Transport {
             EPOLL
                 ? EpollIoHandler.newFactory(0, () -> new CoalescingSelectStrategy(batchPolicy))
                 : NioIoHandler.newFactory());
+    this.bulkEventLoops =
+        new MultiThreadIoEventLoopGroup(
+            1,
+            new DefaultThreadFactory("phasegate-bulk-io", true),
+            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     this.loopsByIndex = Stream.generate(eventLoops::next).limit(threadCount).toList();
     this.threadSelector = new IoThreadSelector(threadCount, affinityGroups);
     if (IdleScheduling.ENABLED) {
       // An I/O thread that a background thread started would inherit its policy.
       loopsByIndex.forEach(loop -> loop.execute(() -> {}));
+      bulkEventLoops.execute(() -> {});
     }
   }
 
@@ -118,7 +137,8 @@ public final class NettyTransport implements Transport {
         tlsDirectory == null ? null : TlsCredentials.load(tlsDirectory, role),
         role == Role.APPLICATION ? BatchPolicy.fromConfig(cluster.relay()) : BatchPolicy.NONE,
         role == Role.APPLICATION ? cluster.listQuorumGroups() : List.of(),
-        LocalIdentity.fromConfig(cluster));
+        LocalIdentity.fromConfig(cluster),
+        /* opensBulkConnections= */ true);
   }
 
   /** Creates a transport that accepts connections as a node, and connects as an application. */
@@ -132,7 +152,9 @@ public final class NettyTransport implements Transport {
                 .withClientCertificate(TlsCredentials.load(tlsDirectory, Role.APPLICATION)),
         BatchPolicy.fromConfig(cluster.relay()),
         List.of(),
-        LocalIdentity.fromConfig(cluster));
+        LocalIdentity.fromConfig(cluster),
+        // A relay exists to bound the connections of each store node.
+        /* opensBulkConnections= */ false);
   }
 
   /** Returns whether the current thread serves sockets, and so must not block. */
@@ -143,7 +165,13 @@ public final class NettyTransport implements Transport {
   @Override
   public RpcChannel openChannel(Address address, RpcHandlers pushHandlers) {
     return new ReconnectingChannel(
-        this, loopsByIndex.get(threadSelector.selectThreadIndex(address)), address, pushHandlers);
+        this,
+        loopsByIndex.get(threadSelector.selectThreadIndex(address)),
+        address,
+        pushHandlers,
+        opensBulkConnections
+            ? new ReconnectingChannel(this, bulkEventLoops.next(), address)
+            : null);
   }
 
   @Override
@@ -167,7 +195,12 @@ public final class NettyTransport implements Transport {
               .pipeline()
               .addLast(
                   new Connection(
-                      channel, handlers, admissionControl, backgroundExecutors, this::getIdentity));
+                      channel,
+                      handlers,
+                      admissionControl,
+                      backgroundExecutors,
+                      bulkEventLoops.next(),
+                      this::getIdentity));
         });
   }
 
@@ -317,7 +350,7 @@ public final class NettyTransport implements Transport {
 
   private void awaitOutsideEventLoop(Future<?> future) {
     for (EventExecutor eventLoop : eventLoops) {
-      if (eventLoop.inEventLoop()) {
+      if (eventLoop.inEventLoop() || bulkEventLoops.next().inEventLoop()) {
         return;
       }
     }
@@ -328,6 +361,8 @@ public final class NettyTransport implements Transport {
   public void close() {
     resolvers.close();
     backgroundExecutors.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    awaitOutsideEventLoop(
+        bulkEventLoops.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
     awaitOutsideEventLoop(
         eventLoops.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
   }

@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.internal.protocol.Limits;
+import io.phasegate.internal.rpc.Priority;
 import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.internal.rpc.RpcHandlers;
 import io.phasegate.internal.rpc.RpcMethod;
@@ -27,18 +28,44 @@ final class ReconnectingChannel implements RpcChannel {
   /** The bound of the random delay after an attempt that timed out, as all do in a partition. */
   private static final long MAX_RECONNECT_DELAY_NANOS = 1_000_000_000;
 
+  private static final Duration BULK_IDLE_TIMEOUT = Duration.ofSeconds(30);
+
   private final NettyTransport transport;
   private final EventLoop eventLoop;
   private final Address address;
   private final RpcHandlers pushHandlers;
+  private final @Nullable RpcChannel bulkChannel;
+  private final boolean isBulk;
   private final List<Runnable> disconnectListeners = new CopyOnWriteArrayList<>();
   private @Nullable ClientConnection connection;
   private String failureReason = "";
   private long nextConnectNanos = System.nanoTime();
   private boolean closed;
 
+  /** Creates a channel for background calls, which disconnects while it is idle. */
+  ReconnectingChannel(NettyTransport transport, EventLoop bulkEventLoop, Address address) {
+    this(transport, bulkEventLoop, address, new RpcHandlers(), null, /* isBulk= */ true);
+  }
+
+  /** Creates a channel that passes background calls to {@code bulkChannel}, if there is one. */
   ReconnectingChannel(
-      NettyTransport transport, EventLoop eventLoop, Address address, RpcHandlers pushHandlers) {
+      NettyTransport transport,
+      EventLoop eventLoop,
+      Address address,
+      RpcHandlers pushHandlers,
+      @Nullable RpcChannel bulkChannel) {
+    this(transport, eventLoop, address, pushHandlers, bulkChannel, /* isBulk= */ false);
+  }
+
+  private ReconnectingChannel(
+      NettyTransport transport,
+      EventLoop eventLoop,
+      Address address,
+      RpcHandlers pushHandlers,
+      @Nullable RpcChannel bulkChannel,
+      boolean isBulk) {
+    this.bulkChannel = bulkChannel;
+    this.isBulk = isBulk;
     this.transport = transport;
     this.eventLoop = eventLoop;
     this.address = address;
@@ -48,6 +75,9 @@ final class ReconnectingChannel implements RpcChannel {
   @Override
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       RpcMethod<Q, R> method, Q request, Duration timeout) {
+    if (bulkChannel != null && method.priority() == Priority.BACKGROUND) {
+      return bulkChannel.call(method, request, timeout);
+    }
     try {
       Limits.checkSize("frameBytes", request.getSerializedSize(), Limits.MAX_FRAME_BYTES);
     } catch (PhasegateException e) {
@@ -118,13 +148,24 @@ final class ReconnectingChannel implements RpcChannel {
         new ClientConnection(channel, address, pushHandlers, new AdmissionControl());
     channel.pipeline().addLast(created);
     created.writer.writeFrame(
-        new Frame(Frame.HELLO, 0, transport.getIdentity().cluster()), Frame.NO_CALL_ID);
+        new Frame(Frame.HELLO, isBulk ? Frame.BULK_HELLO_ID : 0, transport.getIdentity().cluster()),
+        Frame.NO_CALL_ID);
     connection = created;
+    if (isBulk) {
+      created.runWhenIdle(
+          BULK_IDLE_TIMEOUT,
+          () -> {
+            connection = null;
+            channel.close();
+          });
+    }
     channel
         .closeFuture()
         .addListener(
             unused -> {
-              connection = null;
+              if (created.equals(connection)) {
+                connection = null;
+              }
               if (created.wasEstablished() && !closed) {
                 disconnectListeners.forEach(Runnable::run);
               }
@@ -145,6 +186,9 @@ final class ReconnectingChannel implements RpcChannel {
 
   @Override
   public void close() {
+    if (bulkChannel != null) {
+      bulkChannel.close();
+    }
     NettyTransport.submitTask(
         eventLoop,
         () -> {

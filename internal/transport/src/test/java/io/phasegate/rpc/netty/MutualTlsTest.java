@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +74,41 @@ class MutualTlsTest extends TransportFixture {
     assertFailure(
         callMethod(createRoleTransport(Role.APPLICATION).openChannel(address), ECHO),
         ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void backgroundCallsUseNeitherEndsForegroundIoThread() {
+    RpcMethod<StringValue, StringValue> blocking = createMethod(2, Priority.CONTROL, Role.NODE);
+    RpcMethod<StringValue, StringValue> background =
+        createMethod(3, Priority.BACKGROUND, Role.NODE);
+    CompletableFuture<StringValue> received = new CompletableFuture<>();
+    CompletableFuture<StringValue> release = new CompletableFuture<>();
+    handlers.register(
+        blocking,
+        (peer, request) -> {
+          received.complete(request);
+          return CompletableFuture.completedFuture(release.join());
+        });
+    handlers.register(background, (peer, request) -> CompletableFuture.completedFuture(request));
+    RpcChannel channel = createRoleTransport(Role.NODE).openChannel(nodeAddress);
+    StringValue batch = StringValue.of("x".repeat(1 << 20));
+    assertThat(Stream.generate(() -> channel.call(background, batch, TIMEOUT)).limit(8).toList())
+        .allSatisfy(call -> assertThat(call).succeedsWithin(TIMEOUT).isEqualTo(batch));
+    assertFailure(
+        callMethod(createRoleTransport(Role.APPLICATION).openChannel(nodeAddress), background),
+        ErrorCode.PERMISSION_DENIED);
+
+    CompletableFuture<StringValue> blockedCall = callMethod(channel, blocking);
+    try {
+      assertThat(received).succeedsWithin(TIMEOUT);
+      channel.execute(release::join);
+      assertThat(channel.call(background, batch, TIMEOUT)).succeedsWithin(TIMEOUT).isEqualTo(batch);
+    } finally {
+      release.complete(batch);
+    }
+    assertThat(blockedCall).succeedsWithin(TIMEOUT);
+    channel.close();
+    assertFailure(callMethod(channel, background), ErrorCode.UNAVAILABLE);
   }
 
   @Test
