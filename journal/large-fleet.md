@@ -26,6 +26,8 @@ Under the same faults, each of nine kinds of cut between members blocked a step 
 - **Adoption.** Some process is always paused, so Confirm and Adopt each took a whole pause. Confirm must wait. Adopt only avoids retries.
 - **The evidence window** grew above 4,500 members, to limit the leader's reports per second. It is now always 900 ms, and the leader instead
   delays a check while over 256 reports are outstanding. The cost: a leader that needs over 900 ms for one round makes no forward step.
+  `barrier-latency-19700` has not passed since. At a load average above 100 on 32 cores, one run completed no step: the leader reached its limit
+  of 20,000 open files, and leadership then changed repeatedly. Another had not registered its sessions after 200 s. No run had an idle machine.
 - **Status** had one blocker for each host and unreachable node, by arithmetic about 80,000 under a zone partition. The harness reads it ten
   times a second. It now lists 256 links.
 
