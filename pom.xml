@@ -42,6 +42,7 @@
     <module>testing/consumers/spring-boot</module>
     <module>testing/consumers/old-protobuf</module>
     <module>cli</module>
+    <module>testing/architecture</module>
     <module>testing/harness/audit</module>
   </modules>
 

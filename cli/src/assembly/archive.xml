@@ -20,7 +20,7 @@
         <!-- The docs link to these. -->
         <include>journal/**</include>
         <include>**/src/main/protobuf/phasegate/**</include>
-        <include>spi/src/main/java/io/phasegate/internal/spi/**</include>
+        <include>spi/src/main/java/io/phasegate/core/store/**</include>
         <include>examples/*/src/**</include>
         <include>examples/marketplace/target/releases/*.jar</include>
       </includes>

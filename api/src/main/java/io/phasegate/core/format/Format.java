@@ -1,6 +1,7 @@
 package io.phasegate.core.format;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.core.Internal;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.protocol.NotationDifference;
@@ -117,6 +118,7 @@ public final class Format<T> {
     return versionNumbers.get(getNewestIndex());
   }
 
+  @Internal
   public FormatCapability getCapability() {
     return capability;
   }
@@ -126,6 +128,7 @@ public final class Format<T> {
    * may have fields that {@code T} lacks. Otherwise the write may skip the read, on condition that
    * the stored record carries no residual: a newer build can add one in any state.
    */
+  @Internal
   public boolean isReadRequired(FormatState state) {
     return upConversions.stream()
         .anyMatch(
@@ -133,6 +136,7 @@ public final class Format<T> {
   }
 
   /** Returns the record in the newest version, with the residuals of newer versions merged in. */
+  @Internal
   @SuppressWarnings("unchecked") // The last conversion or codec yields T.
   public T decode(Envelope envelope) {
     int storedIndex = getIndex(envelope.getVersion(), ErrorCode.UNREADABLE_VERSION);
@@ -154,6 +158,7 @@ public final class Format<T> {
    * @param previous the record being replaced, of which the result keeps every field that {@code T}
    *     cannot represent; null if there is none
    */
+  @Internal
   public Envelope encode(T value, FormatState state, @Nullable Envelope previous) {
     int writeIndex = getIndex(state.getWriteVersion(), ErrorCode.NOT_ADMITTED);
     Residuals residuals =
@@ -184,6 +189,7 @@ public final class Format<T> {
    * the result has the lowest version that can represent it as its {@code min_version}, and is
    * stored in no lower one.
    */
+  @Internal
   public Envelope encodeMessage(T value, FormatState state) {
     try {
       return encode(value, state, null);
@@ -249,6 +255,7 @@ public final class Format<T> {
    * Returns a digest of the fields of {@code record} that {@code T} cannot represent. Records with
    * equal digests are interchangeable as the {@code previous} argument of {@link #encode}.
    */
+  @Internal
   public ByteString computeHiddenFieldsDigest(Envelope record, FormatState state) {
     return extractHiddenFields(record, state).computeDigest(getNewestVersion());
   }
@@ -258,6 +265,7 @@ public final class Format<T> {
    * removes the residuals of contracted versions. Fails if decoding loses data of the payload. A
    * message is converted no lower than to its {@code min_version}.
    */
+  @Internal
   public Envelope convert(Envelope envelope, FormatState state) {
     int minVersion = envelope.getMinVersion();
     return minVersion <= getOldestLiveVersion(state)
@@ -295,6 +303,7 @@ public final class Format<T> {
    * in place of computing the residual of a version that is not live in {@code contractedState}, it
    * only checks that the converter back to that version does not throw.
    */
+  @Internal
   public Envelope convertForStaging(Envelope envelope, FormatState contractedState) {
     int storedIndex = getIndex(envelope.getVersion(), ErrorCode.UNREADABLE_VERSION);
     int writeIndex = getIndex(contractedState.getWriteVersion(), ErrorCode.NOT_ADMITTED);

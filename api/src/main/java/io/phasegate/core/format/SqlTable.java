@@ -1,5 +1,6 @@
 package io.phasegate.core.format;
 
+import io.phasegate.core.Internal;
 import io.phasegate.internal.spi.SqlTableRules;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.VersionLayout;
@@ -59,6 +60,7 @@ public final class SqlTable {
     return SqlTableRules.getUsedVersion(capability);
   }
 
+  @Internal
   public FormatCapability getCapability() {
     return capability;
   }

@@ -1,6 +1,7 @@
 package io.phasegate.membership;
 
 import com.google.protobuf.MessageLite;
+import io.phasegate.core.Internal;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
@@ -40,10 +41,12 @@ public final class TrackingTransport extends ForwardingTransport {
             : new PeerChecker(directLinks);
   }
 
+  @Internal
   public PeerChecker getPeerChecker() {
     return peerChecker;
   }
 
+  @Internal
   @Override
   public RpcChannel openChannel(Address address, RpcHandlers pushHandlers) {
     RpcChannel channel = delegate.openChannel(address, pushHandlers);
@@ -67,6 +70,7 @@ public final class TrackingTransport extends ForwardingTransport {
       this.channel = channel;
     }
 
+    @Internal
     @Override
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
         RpcMethod<Q, R> method, Q request, Duration timeout) {
@@ -74,6 +78,7 @@ public final class TrackingTransport extends ForwardingTransport {
       return channel.call(method, request, timeout);
     }
 
+    @Internal
     @Override
     public <Q extends MessageLite> void send(RpcMethod<Q, ?> method, Q message) {
       recordUse();

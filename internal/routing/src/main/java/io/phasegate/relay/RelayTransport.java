@@ -1,6 +1,7 @@
 package io.phasegate.relay;
 
 import com.google.protobuf.MessageLite;
+import io.phasegate.core.Internal;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
@@ -129,6 +130,7 @@ public final class RelayTransport extends ForwardingTransport implements RoutedL
     return relays;
   }
 
+  @Internal
   @Override
   public RpcChannel openChannel(Address address, RpcHandlers pushHandlers) {
     NodeRoute route = routesByAddress.get(address);
@@ -141,6 +143,7 @@ public final class RelayTransport extends ForwardingTransport implements RoutedL
     return routesByAddress.containsKey(address);
   }
 
+  @Internal
   @Override
   public List<String> checkLinks(
       Environment environment,
@@ -182,6 +185,7 @@ public final class RelayTransport extends ForwardingTransport implements RoutedL
       this.route = route;
     }
 
+    @Internal
     @Override
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
         RpcMethod<Q, R> method, Q request, Duration timeout) {
@@ -192,6 +196,7 @@ public final class RelayTransport extends ForwardingTransport implements RoutedL
       return route.call(method, request, timeout);
     }
 
+    @Internal
     @Override
     public <Q extends MessageLite> void send(RpcMethod<Q, ?> method, Q message) {
       call(method, message, ONE_WAY_TIMEOUT);

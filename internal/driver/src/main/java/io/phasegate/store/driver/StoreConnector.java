@@ -1,5 +1,6 @@
 package io.phasegate.store.driver;
 
+import io.phasegate.core.Internal;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.StoreConfig;
@@ -33,12 +34,14 @@ public final class StoreConnector {
   }
 
   /** Opens the stores over {@code channelPool}, which closes with them. */
+  @Internal
   public static Stores openStores(
       ClusterConfig cluster, Environment environment, ChannelPool channelPool) {
     return openStores(cluster, environment, channelPool, /* dataSource= */ null);
   }
 
   /** With a {@code dataSource}, the stores in the table's database open no connections. */
+  @Internal
   public static Stores openStores(
       ClusterConfig cluster,
       Environment environment,

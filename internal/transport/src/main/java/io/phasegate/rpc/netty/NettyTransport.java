@@ -27,6 +27,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
 import io.netty.util.concurrent.Future;
 import io.netty.util.internal.ThreadExecutorMap;
+import io.phasegate.core.Internal;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
@@ -88,6 +89,7 @@ public final class NettyTransport implements Transport {
   }
 
   /** Creates a transport whose {@code threadCount} I/O threads start on first use. */
+  @Internal
   public NettyTransport(int threadCount, @Nullable TlsCredentials credentials) {
     this(
         threadCount,
@@ -162,6 +164,7 @@ public final class NettyTransport implements Transport {
     return ThreadExecutorMap.currentExecutor() != null;
   }
 
+  @Internal
   @Override
   public RpcChannel openChannel(Address address, RpcHandlers pushHandlers) {
     return new ReconnectingChannel(
@@ -174,6 +177,7 @@ public final class NettyTransport implements Transport {
             : null);
   }
 
+  @Internal
   @Override
   public Listener listen(Address address, RpcHandlers handlers) {
     AdmissionControl admissionControl = new AdmissionControl();
@@ -204,6 +208,7 @@ public final class NettyTransport implements Transport {
         });
   }
 
+  @Internal
   @Override
   public Listener listenForProbes(Address address, long sessionId) {
     return ProbeListener.reserveClosedPort(
@@ -216,6 +221,7 @@ public final class NettyTransport implements Transport {
                     .addListener(ChannelFutureListener.CLOSE)));
   }
 
+  @Internal
   @Override
   public CompletableFuture<ProbeResult> probe(Address address, Duration timeout) {
     CompletableFuture<ProbeResult> result = new CompletableFuture<>();
@@ -244,6 +250,7 @@ public final class NettyTransport implements Transport {
     return result;
   }
 
+  @Internal
   @Override
   public void setIdentity(LocalIdentity identity) {
     this.identity = identity;
