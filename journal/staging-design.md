@@ -77,7 +77,6 @@ bytes to a third, but adds a native library to every application. The effect on 
 
 ## Not built
 
-- Writing staged pages outside the log. They are written twice on each replica.
-- Keeping the copy current. What is written in the old version after the freeze, for example in a revert window of a day, is converted in place after the switch.
-- A check of free disk space, in `plan` or on the node. `minStagedRecordCount` turns staging off.
 - Staging in a chain, and of records that carry residuals.
+
+[A later entry](attachments.md) moves the pages out of the log, keeps the copy current and checks the disk space.
