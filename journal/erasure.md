@@ -53,9 +53,34 @@ such bytes: after old code cleared an address and later stored another, the merg
 So a write now clears each candidate source of its record, and runs `up` and the merge. If both leave null, the residual names that source.
 Old code removes the fields when the source is null and each of its texts occurs less often than before, which excludes a move. It
 renews those counts in each write, and they are keyed by hashes, so the residual holds no copy of a shared text. The sources have
-their own field, because an earlier build would take them for list dependencies. A candidate costs one conversion, and a merge if it passes. The time was not measured.
+their own field, because an earlier build would take them for list dependencies. A candidate costs one conversion, and a merge if it passes.
+
+## Collections, merge functions and higher versions
+
+| Case | Rule | Rejected by reasoning |
+|---|---|---|
+| A source within an element | All elements share two trials, in which alternate ones are cleared. The source's path names the list's key, which the old codec may lack | A trial for each element is quadratic. One trial for all would erase the street of an element that falls back on another's address |
+| A merge function | The trial runs it with and without the fields, and requires equal results | Checking only the cleared path loses a value that the function moves to another field |
+| A residual two or more versions above | Each downward conversion extends the dependencies to its target, with the same trials. An upward one drops them and renews the counts | Trials on the composed converters need the residual's codec, which the build that rolls back may lack |
+
+The tests found a loss in the merge itself. A list without a key in the old version differs as a whole, so an edited year conflicted
+together with the parts of an unedited split name, and "Mary", "Smith" became "Mary Smith", "". The merge now retries such fields by element.
+
+`ErasureBenchmark`, microseconds of CPU time for a write of the new build, in three runs of all variants side by side at a load average near 120:
+
+| Residual | Without null sources | Null sources outside collections | All rules | Old build's write, before and after | Bytes, before and after |
+|---|---|---|---|---|---|
+| An added field | 9-14 | 10-14 | 13-14 | under 1.1 | 228 |
+| A date and a street | 5-14 | 79-145 | 109-145 | 0.6-0.7, 7-9 | 297, 381 |
+| The same, two versions above | 6-9 | 56-76 | 95-116 | 0.6, 7-8 | 297, 465 |
+| A street in each of 3 elements | 15-16 | 15-17 | 253-302 | 8-11, 17-18 | 524, 836 |
+| In each of 1,000 | 2,600-3,100 | 2,800-3,200 | 50,000-53,000 | 1,300-1,400, 4,100-4,600 | 102,914 and 207,514 |
+
+The cost is linear but high. It is probably the merge of each trial, which has conflicts by construction; no profile was taken. A write after the
+switch pays it too, because its simulated rollback must know the record's size.
 
 ## Not covered
 
-Further digits of a number that is overwritten, such as by 0, which no rule can tell from an edit; null sources within a list or map; merge
-functions; renamed lists; and a residual that is two versions above the writer's. They stay until a merge or a purge.
+Further digits of a number that is overwritten, such as by 0, which no rule can tell from an edit; sources without a text, number, time or UUID, whose
+move no count would show; renamed lists and objects; and parts of an opaque value or of a list that is stored whole, which old code cannot decode.
+They stay until a merge or a purge.

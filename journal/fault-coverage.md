@@ -11,7 +11,7 @@ every test of a class. Tests marked **new** were missing.
 | A4 | StoredValueTest.refusesToWriteValueThatDoesNotDecode; `bytea`: ColumnTypeTest.returnsWrittenValueOrRefusesIt |
 | A5 | ExtendedFingerprintTest.* |
 | A6 | CacheBindingTest.hitsEqualMissesOfEachDerivingBuild; **new** .derivedEntryOfOldBuildGivesNoPlaceholderAfterContract |
-| A7 | ConverterAdmissionTest.buildsWithDifferentChainsAreRefusedTogether, ErasedFieldTest.*, ErasureTest.*; **new** .givesNoHiddenFieldOfAnErasedObjectToItsSuccessor |
+| A7 | ConverterAdmissionTest.buildsWithDifferentChainsAreRefusedTogether, ErasedFieldTest.*, NestedErasureTest.*, ErasureTest.*; **new** .givesNoHiddenFieldOfAnErasedObjectToItsSuccessor |
 | B1 | ColumnMappingTest.keepsValuesAndConstraintsOfOldColumnsUntilContract, .refusesContractWithNameOfDependentObject |
 | B2 | TriggerTest.firesTriggersOfEachWriteAndNoneForConversion |
 | B3 | ColumnTypeTest.*, AdoptionTest.refusesMappingThatDoesNotMatchTable, PostgresChangeTest.predictsRowsThatNewColumnOrConstraintRefuses |

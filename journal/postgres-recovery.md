@@ -55,8 +55,8 @@ A message of 0.1.0 has no sequence, and nothing links it to a lost delivery. Onl
 
 **A crash starts a generation.** A snapshot from after the last heartbeat has the same files as a crash at that time, so its revisions and
 outbox sequences repeated, and later follow-ups would vanish as duplicates. Only a clean stop now keeps the generation: a later run serves only after
-a heartbeat, so a copy from that stop is exact or is found. The reset time of `pg_stat_bgwriter` tells the two apart. The cache is kept,
-because later writes have higher revisions and so keep P5, and a cold cache after each crash could overload the database.
+a heartbeat, so a copy from that stop is exact or is found. The reset time of `pg_stat_bgwriter` tells the two apart. At first the cache was kept,
+to spare the database a cold start, but it then returned rows that the snapshot lacked, and a message of 0.1.0 could run its steps again. A crash now counts as a restore.
 
 **A failover keeps the cache only if every standby was synchronous.** `synchronous_standby_names` alone also passed the promotion of an asynchronous
 standby beside a synchronous one.
@@ -68,7 +68,5 @@ applications vouch for it was rejected: an idle or new process knows nothing of 
 
 ## Not covered
 
-- After a snapshot from after the last heartbeat, the cache can hold lost rows: less than a second of writes, or more if the leader alone was cut off from the server.
 - An asynchronous old primary that a new leader reaches before the new generation is committed. The new primary has then accepted no write.
-- A message that 0.1.0 enqueued and that had no delivery in such a snapshot of a queue that is restored without its table.
 - The throughput of enqueues that assign sequences was not measured.

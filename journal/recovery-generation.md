@@ -35,6 +35,20 @@ ID's commands began: in an intact log, never below a sequence that was seen unde
 A review found that the usual procedure, which stops every node, escaped this, because only the leader's memory had the positions. The leader now logs
 the changed ones every 10 s, and a new writer at once. They travel beside an existing command, which an earlier coordinator applies without effect.
 
+## Counters that need no generation
+
+A rewind of the whole cluster repeated message IDs, which outside systems remember as idempotency keys. And before the poll, a restored table's follow-ups
+and a restored queue's messages vanished.
+
+| Counter | Now | Rejected by reasoning |
+|---|---|---|
+| A producer's sequence | Starts at a random multiple of 2^16, which gives 47 bits. Two processes that a restored shard gave one producer ID no longer collide either | A separate nonce needs a column, and leaves that collision |
+| The built-in outbox | Its producer ID includes 62 random bits of the leader's process. The queue keeps one record for each shard and such process, forever | A nonce from the relay changes the ID of an entry that the backup holds. One from each client makes the history grow with the clients |
+| PostgreSQL's outbox | Resumes at a random offset below 2^47 in its generation | Not needed before the poll, since a started server serves nothing |
+| A partition's sequence | Jumps to 128 for each millisecond of the wall clock when the leader's process changes | A random jump: settled ranges cover the gaps, so a new sequence must be above the lost ones, and only a clock or a witness can order them |
+
+The clock only shortens the list of what can fail before the poll. No promise after `trust-disk` or a restart depends on it.
+
 ## Wrong guesses
 
 - That only counters in stores mattered. Members remember round and link check IDs, and cache replicas start numbers, all derived from the coordinator's term count. Shards remember
@@ -51,8 +65,9 @@ an empty coordinator, under one running application. After each: 0 stale reads, 
 
 ## Open
 
-- Replicas that are all restored without `trust-disk` serve until the next poll. Closing
-  that would make every restart wait for the coordinator. So the runbook still requires `trust-disk`.
-- If the coordinator, all shards and the cache return to a state from before an earlier recovery, nothing remembers that generation, and it is used again.
+- Until the next poll, replicas that are all restored without `trust-disk` have an old fence, repeat revisions and undercount deliveries. Their disks equal
+  those of a restart byte for byte, so only a witness outside them can tell, and waiting for one would make a restart depend on the coordinator.
+  Revisions could jump by the clock too, but the poll finds a restore by them. So the runbook still requires `trust-disk`.
+- If the coordinator, all shards and the cache return to a state from before an earlier recovery, nothing remembers that generation, and it is used again. Message IDs are not.
 - The coordinator assumes that at most 4,096 leader changes are lost per skipped generation.
 - A recovered queue shard never deletes the records of its earlier producers, at most a million.

@@ -20,8 +20,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -227,7 +230,7 @@ class PostgresRecoveryTest {
   }
 
   @Test
-  void keepsCacheAndRepeatsNoCounterAfterCrash() throws Exception {
+  void keepsRowsAndRepeatsNoCounterAfterCrash() throws Exception {
     try (Phasegate client = connectClient()) {
       writeAndCacheRow(client, "first");
       waitForHeartbeat();
@@ -238,8 +241,33 @@ class PostgresRecoveryTest {
       assertThat(writeAndCacheRow(client, "second"))
           .isGreaterThan(Generations.getSequenceFloor(Generations.getFirstEpoch(1)));
       handleMessage(client, "after");
-      assertThat(client.getState().getCacheKeyEpoch()).isZero();
+      assertThat(client.getState().getCacheKeyEpoch()).isGreaterThan(Generations.getFirstEpoch(1));
     }
+  }
+
+  @Test
+  void repeatsNoMessageIdAfterRewindOfDatabaseAndCoordinator() throws Exception {
+    connectClient().close();
+    waitForHeartbeat();
+    cluster.nodes.stopNodes();
+    Path backup = cluster.server.createBackup(directory);
+    Path nodeBackup = directory.resolve("node-backup");
+    copyDirectory(cluster.nodes.config.dataDirectory(), nodeBackup);
+    List<String> messageIds = new ArrayList<>();
+
+    for (int rewindCount = 0; rewindCount < 2; rewindCount++) {
+      cluster.server.restoreBackup(copyDirectory(backup, directory.resolve("copy" + rewindCount)));
+      new SystemDisk().deleteRecursively(cluster.nodes.config.dataDirectory());
+      copyDirectory(nodeBackup, cluster.nodes.config.dataDirectory());
+      cluster.nodes.startNode("coordinator-1");
+      cluster.nodes.startNode("cache-1");
+      try (Phasegate client = connectClient()) {
+        messageIds.addAll(handleMessage(client, "key"));
+      }
+      cluster.nodes.stopNodes();
+    }
+
+    assertThat(messageIds).hasSize(4).doesNotHaveDuplicates();
   }
 
   @Test
@@ -317,8 +345,16 @@ class PostgresRecoveryTest {
     return revision;
   }
 
-  /** Waits until a message's follow-up has written the row {@code key}. */
-  private static void handleMessage(Phasegate client, String key) throws Exception {
+  private static Path copyDirectory(Path source, Path target) throws Exception {
+    assertThat(
+            new ProcessBuilder("cp", "-a", source.toString(), target.toString()).start().waitFor())
+        .isZero();
+    return target;
+  }
+
+  /** Waits until a message's follow-up has written the row {@code key}, and returns both IDs. */
+  private static Set<String> handleMessage(Phasegate client, String key) throws Exception {
+    Set<String> messageIds = ConcurrentHashMap.newKeySet();
     Table<Account> table = client.getTable(ACCOUNTS);
     Queue<Account> queue = client.getQueue(ACCOUNTS, "jobs");
     queue.enqueue(new Account("start")).getOrThrow();
@@ -329,6 +365,7 @@ class PostgresRecoveryTest {
                 message.runOnce(
                     key,
                     transaction -> {
+                      messageIds.add(message.getId());
                       if (message.getValue().email().equals("start")) {
                         transaction.enqueue(queue, new Account("follow-up"));
                       } else {
@@ -339,6 +376,7 @@ class PostgresRecoveryTest {
       TestCluster.waitUntil(
           () -> table.get(key).getOrThrow().equals(Optional.of(new Account("follow-up"))));
     }
+    return messageIds;
   }
 
   private void waitForHeartbeat() throws Exception {

@@ -64,9 +64,21 @@ sealed interface CollectionShape extends Shape {
       @Nullable Supplier<StructShape.Field> key,
       Function<List<Object>, Object> factory)
       implements CollectionShape {
+    /** Starts a path segment that names the key of the list's elements. */
+    static final String KEY_PREFIX = "#key=";
+
     @Override
     public boolean isKeyed() {
       return key != null;
+    }
+
+    /** Returns this shape with the key that {@code segment} names, or null if it names none. */
+    @Nullable ListShape findKeyedShape(String segment) {
+      StructShape.Field field =
+          segment.startsWith(KEY_PREFIX) && element instanceof StructShape struct
+              ? struct.findField(segment.substring(KEY_PREFIX.length()))
+              : null;
+      return field == null ? null : new ListShape(codec, element, () -> field, factory);
     }
 
     @Override

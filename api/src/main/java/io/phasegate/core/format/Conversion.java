@@ -7,6 +7,7 @@ import io.phasegate.internal.protocol.ResidualField;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One direction between two adjacent versions. */
@@ -122,6 +123,28 @@ record Conversion(
     return forward.merge == null
         ? new ResidualMerge(this, sourceValue, converted).restoreFields(fields)
         : restoreAllFields(converted, fields);
+  }
+
+  /**
+   * Returns whether a merge function has another result without the {@code erased} ones of {@code
+   * fields}. Unlike the built-in merge, it can restore a value anywhere.
+   */
+  boolean isUsedByMergeFunction(
+      Object sourceValue, List<ResidualField> fields, Predicate<ResidualField> erased)
+      throws IOException {
+    if (forward.merge == null) {
+      return false;
+    }
+    ResidualData whole = ResidualData.newBuilder().addAllFields(fields).build();
+    ResidualData reduced =
+        ResidualData.newBuilder()
+            .addAllFields(fields.stream().filter(erased.negate()).toList())
+            .build();
+    return !FieldDiff.findDifferences(
+            target.shape(),
+            convertAndMerge(sourceValue, whole),
+            convertAndMerge(sourceValue, reduced))
+        .isEmpty();
   }
 
   /** Returns what {@code targetValue} lacks of {@code sourceValue}. */

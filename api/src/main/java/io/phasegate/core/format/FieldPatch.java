@@ -31,6 +31,12 @@ final class FieldPatch {
       return first.hasValue() ? decodeValue(declaredShape, first) : null;
     }
     Shape shape = value == null ? declaredShape : declaredShape.resolveShape(value);
+    if (shape instanceof CollectionShape.ListShape list) {
+      Shape keyed = list.findKeyedShape(first.getPath(depth));
+      if (keyed != null) {
+        return patchValue(keyed, value, fields, depth + 1);
+      }
+    }
     Map<String, List<ResidualField>> children = new LinkedHashMap<>();
     for (ResidualField field : fields) {
       children.computeIfAbsent(field.getPath(depth), segment -> new ArrayList<>()).add(field);

@@ -7,7 +7,9 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +86,37 @@ final class ResidualMerge {
         discarded.addAll(
             conflict.sourcePaths().isEmpty()
                 ? restoreValidSubset(conflict.fields())
-                : conflict.fields());
+                : restoreWithinElements(conflict));
+      }
+    }
+    return discarded;
+  }
+
+  /**
+   * A source list without a key differs as a whole, so one edit in it conflicts with unrelated
+   * fields, such as the parts of a split name. Returns the fields that stay discarded.
+   */
+  private List<ResidualField> restoreWithinElements(Conflict conflict) throws IOException {
+    ValueNode source = new ValueNode(sourceShape, sourceValue);
+    if (conflict.sourcePaths().stream()
+        .map(source::findNode)
+        .noneMatch(
+            node ->
+                node != null
+                    && node.getShape() instanceof CollectionShape list
+                    && !list.isKeyed())) {
+      return conflict.fields();
+    }
+    Map<List<String>, List<ResidualField>> fieldsByParent = new LinkedHashMap<>();
+    for (ResidualField field : conflict.fields()) {
+      List<String> parentPath =
+          field.getPathList().subList(0, Math.max(0, field.getPathCount() - 1));
+      fieldsByParent.computeIfAbsent(parentPath, unused -> new ArrayList<>()).add(field);
+    }
+    List<ResidualField> discarded = new ArrayList<>();
+    for (List<ResidualField> siblings : fieldsByParent.values()) {
+      if (siblings.size() == 1 || tryRestore(siblings, Evidence.UNCHANGED_SOURCE) != null) {
+        discarded.addAll(restoreValidSubset(siblings));
       }
     }
     return discarded;
@@ -221,11 +253,11 @@ final class ResidualMerge {
     return paths;
   }
 
-  private static boolean isCovered(List<String> path, Set<List<String>> subtrees) {
+  static boolean isCovered(List<String> path, Set<List<String>> subtrees) {
     return listPrefixes(path).stream().anyMatch(subtrees::contains);
   }
 
-  private static List<List<String>> listPrefixes(List<String> path) {
+  static List<List<String>> listPrefixes(List<String> path) {
     return IntStream.rangeClosed(0, path.size())
         .mapToObj(length -> path.subList(0, length))
         .toList();

@@ -18,6 +18,11 @@ final class Residuals {
   static final int ENCODING_VERSION = 1;
   private static final int DIGEST_BYTES = 16;
 
+  private interface Update {
+    /** {@code payloadVersion} is 0 for the version to which the residual's own was converted. */
+    ResidualData updateData(ResidualData data, int payloadVersion) throws IOException;
+  }
+
   private final List<Residual> residuals = new ArrayList<>();
   private final int oldestLiveVersion;
 
@@ -91,18 +96,45 @@ final class Residuals {
     if (isLive(conversion.source())) {
       replaceResidual(conversion, conversion.computeResidual(sourceValue, targetValue));
     }
+    if (conversion.isUpward()) {
+      removeErasedFields(conversion.target(), targetValue);
+    } else {
+      int version = conversion.source().number();
+      updateHigherResiduals(
+          version,
+          (data, payloadVersion) ->
+              new IndirectDependencies(
+                      conversion, sourceValue, targetValue, parseData(findResidual(version)))
+                  .extendDependencies(data, payloadVersion));
+    }
   }
 
-  /** Applies the erasures in {@code written} to the residual of a version that this build lacks. */
-  void removeErasedFields(Version newest, Object written) throws IOException {
+  /** Applies the erasures in {@code written} to the residuals of versions above {@code version}. */
+  void removeErasedFields(Version version, Object written) throws IOException {
+    updateHigherResiduals(
+        version.number(),
+        (data, payloadVersion) -> {
+          ResidualData remaining =
+              SourceDependencies.removeErasedFields(
+                  NullableSources.removeErasedFields(
+                      data, payloadVersion, new ValueNode(version.shape(), written)),
+                  payloadVersion,
+                  ValueTexts.listTexts(version.shape(), written));
+          return remaining.getFieldsCount() == data.getFieldsCount()
+              ? remaining
+              : SourceDependencies.removeUnusedDependencies(remaining);
+        });
+  }
+
+  private void updateHigherResiduals(int version, Update update) throws IOException {
     for (int index = residuals.size() - 1; index >= 0; index--) {
       Residual residual = residuals.get(index);
-      if (residual.getHasDependencies() && residual.getConvertedVersion() == newest.number()) {
+      if (residual.getHasDependencies() && residual.getConvertedVersion() >= version) {
+        int payloadVersion = residual.getConvertedVersion() == version ? 0 : version;
         ResidualData data =
-            SourceDependencies.removeErasedFields(
-                NullableSources.removeErasedFields(
-                    parseData(residual), new ValueNode(newest.shape(), written)),
-                ValueTexts.listTexts(newest.shape(), written));
+            update.updateData(
+                IndirectDependencies.removeLowerVersions(parseData(residual), payloadVersion),
+                payloadVersion);
         if (data.getFieldsCount() == 0) {
           residuals.remove(index);
         } else {

@@ -38,7 +38,7 @@ final class SharedCollections {
       ValueNode collection = older.findNode(path);
       if (collection != null
           && listSharedSegments(collection, newer.findNode(path)).containsAll(entry.getValue())
-          && isEmptyAfterClearing(down, loss.targetValue(), path, collection)) {
+          && isEmptyAfterClearing(down, older, path)) {
         dependencies.add(SourceDependency.newBuilder().addAllPath(path).build());
       }
     }
@@ -78,18 +78,10 @@ final class SharedCollections {
   }
 
   /** Returns false if the up converter adds elements, whose hidden fields a merge would keep. */
-  private static boolean isEmptyAfterClearing(
-      Conversion down, Object payload, List<String> path, ValueNode collection) throws IOException {
-    CollectionShape shape = (CollectionShape) collection.getShape();
-    ResidualField clearing =
-        ResidualField.newBuilder()
-            .addAllPath(path)
-            .setValue(shape.codec().encode(shape.fromEntries(new LinkedHashMap<>())))
-            .build();
-    Object cleared = FieldPatch.applyFields(down.target().shape(), payload, List.of(clearing));
-    ValueNode result =
-        new ValueNode(down.source().shape(), down.convertBackward(cleared)).findNode(path);
-    return result == null
-        || ((CollectionShape) result.getShape()).toEntries(result.getValue()).isEmpty();
+  static boolean isEmptyAfterClearing(Conversion down, ValueNode payload, List<String> path)
+      throws IOException {
+    return new ValueNode(
+            down.source().shape(), down.convertBackward(payload.clearParts(List.of(path))))
+        .isCleared(path);
   }
 }

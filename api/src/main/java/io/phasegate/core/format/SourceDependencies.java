@@ -3,7 +3,6 @@ package io.phasegate.core.format;
 import io.phasegate.internal.protocol.ResidualData;
 import io.phasegate.internal.protocol.ResidualField;
 import io.phasegate.internal.protocol.SourceDependency;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,42 +17,40 @@ import java.util.regex.Pattern;
 final class SourceDependencies {
   private static final Pattern KEY_SEPARATOR = Pattern.compile("[,;|\\s]+");
 
-  private interface Finder {
-    List<SourceDependency> findDependencies(Conversion down, Conversion.Loss loss)
-        throws IOException;
-  }
-
   private SourceDependencies() {}
 
-  /** A merge function can restore any field, so its residuals have no dependencies. */
   static List<SourceDependency> findDependencies(Conversion conversion, Conversion.Loss loss) {
-    if (conversion.isUpward() || conversion.backward().merge != null) {
+    if (conversion.isUpward()) {
       return List.of();
     }
-    List<SourceDependency> dependencies = new ArrayList<>();
-    for (Finder finder :
-        List.<Finder>of(TextCopies::findDependencies, SharedCollections::findDependencies)) {
-      try {
-        dependencies.addAll(finder.findDependencies(conversion, loss));
-      } catch (CheckedFunction.ImpurityException e) {
-        throw e;
-      } catch (IOException | RuntimeException | AssertionError | StackOverflowError rejected) {
-        // A trial value need not be valid data. The fields then stay until a merge.
-      }
-    }
+    List<SourceDependency> dependencies =
+        new ArrayList<>(
+            Trial.runOrElse(() -> TextCopies.findDependencies(conversion, loss), List.of()));
+    dependencies.addAll(
+        Trial.runOrElse(() -> SharedCollections.findDependencies(conversion, loss), List.of()));
     return dependencies;
+  }
+
+  /** {@code payloadVersion} is 0 for the version to which the residual's own was converted. */
+  static boolean holdsForVersion(SourceDependency dependency, int payloadVersion) {
+    int minVersion = dependency.getMinPayloadVersion();
+    return payloadVersion == 0 || (minVersion > 0 && minVersion <= payloadVersion);
   }
 
   /**
    * Returns {@code data} without the texts and elements that occur nowhere in {@code writtenTexts}.
    * One that the write only moved still occurs.
    */
-  static ResidualData removeErasedFields(ResidualData data, List<String> writtenTexts) {
+  static ResidualData removeErasedFields(
+      ResidualData data, int payloadVersion, List<String> writtenTexts) {
     String writtenText = String.join("\n", writtenTexts);
     Set<List<String>> erasedPaths = new HashSet<>();
     Set<Integer> erasedGroups = new HashSet<>();
     Set<String> segments = null;
     for (SourceDependency dependency : data.getDependenciesList()) {
+      if (!holdsForVersion(dependency, payloadVersion)) {
+        continue;
+      }
       if (!dependency.hasText()) {
         segments = segments == null ? listKeySegments(writtenTexts) : segments;
         erasedPaths.addAll(listErasedElementFields(data, dependency.getPathList(), segments));
@@ -62,14 +59,11 @@ final class SourceDependencies {
         erasedGroups.add(dependency.getGroup());
       }
     }
-    ResidualData.Builder result = data.toBuilder().clearFields().clearDependencies();
+    ResidualData.Builder result = data.toBuilder().clearFields();
     Set<List<String>> siblingPaths = new HashSet<>();
     for (SourceDependency dependency : data.getDependenciesList()) {
       if (dependency.hasText() && erasedGroups.contains(dependency.getGroup())) {
         siblingPaths.add(dependency.getPathList());
-      }
-      if (!erasedPaths.contains(dependency.getPathList())) {
-        result.addDependencies(dependency);
       }
     }
     for (ResidualField field : data.getFieldsList()) {
@@ -80,13 +74,32 @@ final class SourceDependencies {
     return result.build();
   }
 
+  /** Removes the dependencies and sources of removed fields, which hold texts and their hashes. */
+  static ResidualData removeUnusedDependencies(ResidualData data) {
+    Set<List<String>> paths = new HashSet<>();
+    data.getFieldsList()
+        .forEach(field -> paths.addAll(ResidualMerge.listPrefixes(field.getPathList())));
+    return data.toBuilder()
+        .clearDependencies()
+        .addAllDependencies(
+            data.getDependenciesList().stream()
+                .filter(dependency -> paths.contains(dependency.getPathList()))
+                .toList())
+        .clearNullableSources()
+        .addAllNullableSources(
+            data.getNullableSourcesList().stream()
+                .filter(source -> paths.contains(source.getPathList()))
+                .toList())
+        .build();
+  }
+
   /** Without the erased part of its text, the merge could take {@code field} for unedited. */
   private static ResidualField markEdited(ResidualField field) {
     return field.toBuilder().setRoundTripChecksum(field.getRoundTripChecksum() + 1).build();
   }
 
   /** Returns the path segments of all elements whose key is one of {@code texts} or within one. */
-  private static Set<String> listKeySegments(List<String> texts) {
+  static Set<String> listKeySegments(List<String> texts) {
     Set<String> keys = new HashSet<>(texts);
     texts.forEach(text -> KEY_SEPARATOR.splitAsStream(text).forEach(keys::add));
     Set<String> segments = new HashSet<>(keys);
@@ -94,7 +107,7 @@ final class SourceDependencies {
     return segments;
   }
 
-  private static List<List<String>> listErasedElementFields(
+  static List<List<String>> listErasedElementFields(
       ResidualData data, List<String> collectionPath, Set<String> segments) {
     int depth = collectionPath.size();
     return data.getFieldsList().stream()
@@ -107,7 +120,7 @@ final class SourceDependencies {
         .toList();
   }
 
-  static boolean isWithin(ResidualField field, List<String> path) {
+  private static boolean isWithin(ResidualField field, List<String> path) {
     return field.getPathCount() >= path.size()
         && field.getPathList().subList(0, path.size()).equals(path);
   }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -119,7 +120,48 @@ final class TextCopies {
         groups.add(createGroup(text, indexes));
       }
     }
-    return listDependencies(groups);
+    return listDependencies(
+        down.backward().merge == null ? groups : listDiscardedGroups(groups, loss));
+  }
+
+  /** Omits the texts that a merge function uses after their erasure. Elements share one trial. */
+  private List<Group> listDiscardedGroups(List<Group> groups, Conversion.Loss loss) {
+    Map<List<String>, List<Group>> groupsByName = new LinkedHashMap<>();
+    for (Group group : groups) {
+      ResidualField first = group.fields().get(0).field();
+      List<String> name =
+          first.getPathList().subList(getParentPath(first).size(), first.getPathCount());
+      groupsByName.computeIfAbsent(name, unused -> new ArrayList<>()).add(group);
+    }
+    // If an empty text is invalid, old code can only replace it.
+    return groupsByName.values().stream()
+        .filter(
+            batch ->
+                !Trial.runOrElse(() -> isUsedAfterReplacement(batch, "deleted", loss), true)
+                    && !Trial.runOrElse(() -> isUsedAfterReplacement(batch, "", loss), false))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private boolean isUsedAfterReplacement(
+      List<Group> groups, String replacement, Conversion.Loss loss) throws IOException {
+    Map<List<String>, ResidualField> changes = new LinkedHashMap<>();
+    for (Group group : groups) {
+      for (TextField field : group.fields()) {
+        if (!field.text().isEmpty()) {
+          changes.put(
+              field.field().getPathList(),
+              field.field().toBuilder()
+                  .setValue(field.shape().codec().encode(replacement))
+                  .build());
+        }
+      }
+    }
+    return down.reverse()
+        .isUsedByMergeFunction(
+            convertPatched(loss.sourceValue(), List.copyOf(changes.values())),
+            loss.fields(),
+            field -> changes.containsKey(field.getPathList()));
   }
 
   /** Includes the empty fields that the up converter fills from {@code text}. */

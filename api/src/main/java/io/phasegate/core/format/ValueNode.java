@@ -1,5 +1,9 @@
 package io.phasegate.core.format;
 
+import io.phasegate.internal.protocol.ResidualField;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +42,31 @@ final class ValueNode {
     return node;
   }
 
+  /** Returns whether the part is null, absent or an empty collection. */
+  boolean isCleared(List<String> path) {
+    ValueNode node = findNode(path);
+    if (node != null && node.shape instanceof CollectionShape.MapShape) {
+      return ((Map<?, ?>) node.value).isEmpty();
+    }
+    return node == null
+        || (node.shape instanceof CollectionShape.ListShape
+            && CollectionShape.ListShape.getElements(node.value).isEmpty());
+  }
+
+  /** Returns a copy of the value in which each of {@code paths} {@link #isCleared}. */
+  Object clearParts(Collection<List<String>> paths) throws IOException {
+    List<ResidualField> changes = new ArrayList<>();
+    for (List<String> path : paths) {
+      ResidualField.Builder change = ResidualField.newBuilder().addAllPath(path);
+      ValueNode node = findNode(path);
+      if (node != null && node.shape instanceof CollectionShape collection) {
+        change.setValue(collection.codec().encode(collection.fromEntries(new HashMap<>())));
+      }
+      changes.add(change.build());
+    }
+    return FieldPatch.applyFields(shape, value, changes);
+  }
+
   private Optional<ValueNode> createChild(String segment) {
     Shape resolved = shape.resolveShape(value);
     if (resolved instanceof StructShape struct) {
@@ -46,6 +75,11 @@ final class ValueNode {
           ? Optional.empty()
           : Optional.ofNullable(field.getter().apply(value))
               .map(child -> new ValueNode(field.shape(), child));
+    }
+    if (resolved instanceof CollectionShape.ListShape list
+        && segment.startsWith(CollectionShape.ListShape.KEY_PREFIX)) {
+      return Optional.ofNullable(list.findKeyedShape(segment))
+          .map(keyed -> new ValueNode(keyed, value));
     }
     if (resolved instanceof CollectionShape collection && collection.isKeyed()) {
       if (entries == null) {

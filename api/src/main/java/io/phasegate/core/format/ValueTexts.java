@@ -1,11 +1,13 @@
 package io.phasegate.core.format;
 
+import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the strings, numbers and map keys of a value, at any depth. */
+/** Lists the strings, numbers, times, UUIDs and map keys of a value, at any depth. */
 final class ValueTexts {
   private final List<String> texts = new ArrayList<>();
 
@@ -37,7 +39,10 @@ final class ValueTexts {
       }
     } else if (value instanceof List<?> untypedElements) {
       untypedElements.forEach(element -> collectTexts(shape, element));
-    } else if (value instanceof String || value instanceof Number) {
+    } else if (value instanceof String
+        || value instanceof Number
+        || value instanceof TemporalAccessor
+        || value instanceof UUID) {
       texts.add(value.toString());
     }
   }

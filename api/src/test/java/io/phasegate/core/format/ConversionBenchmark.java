@@ -3,7 +3,6 @@ package io.phasegate.core.format;
 import io.phasegate.protocol.Envelope;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,8 +108,12 @@ public final class ConversionBenchmark {
     measureOperation(index -> format.convert(newRecords.get(index), States.EXPANDED));
   }
 
-  /** Prints the fastest round, since compilation and other processes only add time. */
   private static void measureOperation(IntFunction<Object> operation) {
+    measureOperation(RECORD_COUNT, operation);
+  }
+
+  /** Prints the fastest round, since compilation and other processes only add time. */
+  static void measureOperation(int batchSize, IntFunction<Object> operation) {
     double minNanos = Double.MAX_VALUE;
     for (int round = 0; round < ROUND_COUNT; round++) {
       long startNanos = THREADS.getCurrentThreadCpuTime();
@@ -118,8 +121,10 @@ public final class ConversionBenchmark {
 
       for (;
           THREADS.getCurrentThreadCpuTime() - startNanos < ROUND_NANOS;
-          recordCount += RECORD_COUNT) {
-        Arrays.setAll(RESULTS, operation);
+          recordCount += batchSize) {
+        for (int index = 0; index < batchSize; index++) {
+          RESULTS[index] = operation.apply(index);
+        }
       }
       minNanos =
           Math.min(

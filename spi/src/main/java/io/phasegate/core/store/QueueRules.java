@@ -39,7 +39,7 @@ public final class QueueRules {
   public static final int MAX_AWAIT_MILLIS = 10_000;
   public static final long MAX_DELAY_MILLIS = Duration.ofDays(3_650).toMillis();
 
-  /** Bounds the deduplication history of an assigned producer. */
+  /** Bounds the deduplication history of an assigned producer, which starts at any multiple. */
   public static final int MAX_MESSAGES_PER_PRODUCER = 1 << 16;
 
   /** The reason of a dead letter whose last delivery ended without a settlement. */
@@ -52,9 +52,7 @@ public final class QueueRules {
   /** Returns the text form of a message ID, which is unique in the store. */
   public static String formatMessageId(int shard, ProducerId producer, long producerSequence) {
     String source =
-        producer.hasOutboxShard()
-            ? "o" + producer.getOutboxShard()
-            : "p" + producer.getAssignedId();
+        producer.hasOutboxId() ? "o" + producer.getOutboxId() : "p" + producer.getAssignedId();
     return shard + "-" + source + "-" + producerSequence;
   }
 
@@ -164,13 +162,17 @@ public final class QueueRules {
     checkName("queue", request.getPartition().getQueue());
     checkDelay(request.getDelayMillis());
     checkRange("messageCount", request.getEnvelopesCount(), 1, MAX_ENQUEUE_COUNT);
-    long sequenceLimit =
-        request.getProducer().hasOutboxShard() ? Long.MAX_VALUE : MAX_MESSAGES_PER_PRODUCER;
+    long firstSequence = request.getFirstProducerSequence();
     checkRange(
-        "firstProducerSequence",
-        request.getFirstProducerSequence(),
-        0,
-        sequenceLimit - request.getEnvelopesCount());
+        "firstProducerSequence", firstSequence, 0, Long.MAX_VALUE - request.getEnvelopesCount());
+    if (!request.getProducer().hasOutboxId()) {
+      long start = firstSequence - firstSequence % MAX_MESSAGES_PER_PRODUCER;
+      checkRange(
+          "firstProducerSequence",
+          firstSequence,
+          start,
+          start + MAX_MESSAGES_PER_PRODUCER - request.getEnvelopesCount());
+    }
     long batchBytes = 0;
     for (Envelope envelope : request.getEnvelopesList()) {
       Limits.checkEnvelope(envelope);

@@ -1,6 +1,7 @@
 package io.phasegate.internal.spi;
 
 import io.phasegate.internal.protocol.Limits;
+import java.time.Instant;
 
 /**
  * Each recovery from older state starts a generation. Its epochs, revisions and sequences are above
@@ -11,6 +12,13 @@ public final class Generations {
   private static final int SEQUENCE_BITS = 48;
   private static final int DELIVERY_COUNT_BITS = 16;
   private static final long MAX_GENERATION = (Long.MAX_VALUE >> SEQUENCE_BITS) - 1;
+
+  /** A counter may start this far into its generation, which leaves it as many values. */
+  public static final long MAX_SEQUENCE_OFFSET = 1L << (SEQUENCE_BITS - 1);
+
+  private static final long OFFSET_START_MILLIS =
+      Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+  private static final long SEQUENCES_PER_MILLISECOND = 128;
 
   private Generations() {}
 
@@ -32,6 +40,13 @@ public final class Generations {
   /** Returns whether a recovered shard has raised {@code deliveryCount} to its floor. */
   public static boolean isAboveLostDeliveries(int deliveryCount) {
     return deliveryCount >> DELIVERY_COUNT_BITS > 0;
+  }
+
+  /** Returns an offset within a generation that rises with {@code wallClockMillis} until 2059. */
+  public static long getSequenceOffset(long wallClockMillis) {
+    long elapsedMillis = Math.max(wallClockMillis, OFFSET_START_MILLIS) - OFFSET_START_MILLIS;
+    return Math.min(elapsedMillis, MAX_SEQUENCE_OFFSET / SEQUENCES_PER_MILLISECOND)
+        * SEQUENCES_PER_MILLISECOND;
   }
 
   /** Returns a number above every revision and sequence of a generation before {@code epoch}'s. */

@@ -134,6 +134,15 @@ final class DatabaseRecovery {
       long sequenceFloor = Generations.getSequenceFloor(request.getFence().getEpoch());
       pipeline.addStatement(
           Sql.of("SELECT phasegate.raise_counters($1, $2)", kind.name(), sequenceFloor));
+      if (kind == StoreKind.TABLE) {
+        // A rewind of the whole cluster repeats the generation, but must not repeat a message ID.
+        pipeline.addStatement(
+            Sql.of(
+                "UPDATE phasegate.outbox_counter SET last_sequence = greatest(last_sequence, $1)",
+                sequenceFloor
+                    + Math.floorMod(
+                        environment.nextRandomLong(), Generations.MAX_SEQUENCE_OFFSET)));
+      }
       if (kind == StoreKind.QUEUE
           && snapshot.stored().suspension() == Heartbeat.Suspension.DATA_LOSS) {
         Producers.exhaustUnsequencedMessages(pipeline, request.getFence());

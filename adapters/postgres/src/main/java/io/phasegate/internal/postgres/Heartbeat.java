@@ -11,10 +11,7 @@ record Heartbeat(long count, ServerRun run, Suspension suspension, long recovery
   /** Why a store waits for a new generation. */
   enum Suspension {
     NONE,
-    /**
-     * The server has every heartbeat. But an old primary may still answer reads, or the server may
-     * have started from a snapshot that followed the last heartbeat.
-     */
+    /** The server has every write, but an old primary may still answer reads. */
     FAILOVER,
     DATA_LOSS
   }
@@ -71,7 +68,7 @@ record Heartbeat(long count, ServerRun run, Suspension suspension, long recovery
     }
     if (run.timeline().equals(currentRun.timeline())) {
       // A snapshot of a running server has the same files as a crash at that time.
-      return followsCleanStop ? Suspension.NONE : Suspension.FAILOVER;
+      return followsCleanStop ? Suspension.NONE : Suspension.DATA_LOSS;
     }
     return run.synchronous() ? Suspension.FAILOVER : Suspension.DATA_LOSS;
   }

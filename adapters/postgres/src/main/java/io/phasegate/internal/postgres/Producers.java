@@ -49,7 +49,7 @@ final class Producers {
     Pipeline pipeline = session.pipeline();
     long producerId = encodeId(request.getProducer());
     long firstSequence = request.getFirstProducerSequence();
-    if (request.getProducer().hasOutboxShard()) {
+    if (request.getProducer().hasOutboxId()) {
       pipeline.addStatement(
           Sql.of(
               "INSERT INTO phasegate.producers (id) VALUES ($1) ON CONFLICT DO NOTHING",
@@ -160,13 +160,14 @@ final class Producers {
 
   static ProducerId decodeId(long id) {
     return id < 0
-        ? ProducerId.newBuilder().setOutboxShard((int) ~id).build()
+        ? ProducerId.newBuilder().setOutboxId(~id).build()
         : ProducerId.newBuilder().setAssignedId(id).build();
   }
 
   private static long encodeId(ProducerId producer) {
-    if (producer.hasOutboxShard()) {
-      return ~Integer.toUnsignedLong(producer.getOutboxShard());
+    if (producer.hasOutboxId()) {
+      QueueRules.checkRange("outboxId", producer.getOutboxId(), 0, Long.MAX_VALUE);
+      return ~producer.getOutboxId();
     }
     QueueRules.checkRange("producerId", producer.getAssignedId(), 0, Long.MAX_VALUE);
     return producer.getAssignedId();

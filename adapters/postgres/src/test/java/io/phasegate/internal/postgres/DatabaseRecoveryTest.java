@@ -69,6 +69,7 @@ class DatabaseRecoveryTest extends TableFixture {
     RecoveryState state = pollStore(getStore());
 
     assertThat(state.getSuspended()).isTrue();
+    assertThat(state.getIntact()).as("the cache may keep the lost row").isFalse();
     resumeStore(getStore(), state);
     assertThat(commitRow(NEXT_EPOCH))
         .isGreaterThan(Math.max(lostRevision, Generations.getSequenceFloor(NEXT_EPOCH)));

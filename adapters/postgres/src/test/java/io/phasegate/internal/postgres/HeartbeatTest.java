@@ -51,6 +51,18 @@ class HeartbeatTest {
   }
 
   @Test
+  void takesCrashForSnapshotFromAfterLastHeartbeat() {
+    Heartbeat stored = new Heartbeat(7, FIRST_RUN, Suspension.NONE, 0);
+    ServerRun secondRun = new ServerRun("second", "original", "1", true);
+
+    assertThat(
+            stored
+                .createSuccessor(secondRun, /* followsCleanStop= */ false, stored, 5)
+                .suspension())
+        .isEqualTo(Suspension.DATA_LOSS);
+  }
+
+  @Test
   void keepsDataLossThroughLaterFailover() {
     Heartbeat stored = new Heartbeat(7, FIRST_RUN, Suspension.DATA_LOSS, 3);
 

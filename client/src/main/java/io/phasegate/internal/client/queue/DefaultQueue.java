@@ -72,7 +72,8 @@ final class DefaultQueue<T> extends Queue<T> {
                 OutboxRelay relay =
                     new OutboxRelay(client.getRunner(), client.getStores(), /* shard= */ 0);
                 return transaction.addMessage(
-                    message::encodeMessage, sequence -> relay.relayFollowUp(sequence, message));
+                    message::encodeMessage,
+                    sequence -> relay.relayFollowUp(/* writerId= */ 0, sequence, message));
               } catch (PhasegateException e) {
                 return WriteResult.fromError(e);
               }

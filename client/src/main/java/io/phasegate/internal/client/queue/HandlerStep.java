@@ -98,8 +98,7 @@ final class HandlerStep<R> {
               }
               locks.releaseAfterCommit(mutations);
               return response.getOutcome() == CommitResponse.Outcome.COMMITTED
-                  ? relayFollowUps(transaction, response.getFirstOutboxSequence())
-                      .thenApply(unused -> Optional.of(result))
+                  ? relayFollowUps(transaction, response).thenApply(unused -> Optional.of(result))
                   : CompletableFuture.completedFuture(decodeStoredResult(response));
             });
   }
@@ -169,12 +168,15 @@ final class HandlerStep<R> {
   }
 
   private CompletableFuture<Void> relayFollowUps(
-      DefaultTransaction transaction, long firstSequence) {
+      DefaultTransaction transaction, CommitResponse response) {
     List<CompletableFuture<?>> relays = new ArrayList<>();
     for (FollowUp<?> followUp : transaction.getFollowUps()) {
       relays.add(
           new OutboxRelay(runner, client.getStores(), shard)
-              .relayFollowUp(firstSequence + relays.size(), followUp));
+              .relayFollowUp(
+                  response.getOutboxWriterId(),
+                  response.getFirstOutboxSequence() + relays.size(),
+                  followUp));
     }
     return runner.completeOnApplicationThread(Futures.whenAllComplete(relays));
   }

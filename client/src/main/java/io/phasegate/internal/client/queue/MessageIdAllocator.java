@@ -1,6 +1,7 @@
 package io.phasegate.internal.client.queue;
 
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.QueueRules;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.internal.spi.Generations;
 import io.phasegate.protocol.OpenProducerRequest;
@@ -27,6 +28,7 @@ final class MessageIdAllocator {
   private final QueueStore store;
   private @Nullable CompletableFuture<ProducerId> producer;
   private int shard;
+  private long startSequence;
   private long nextSequence;
   private long openedNanos;
   private long openedGeneration;
@@ -54,13 +56,15 @@ final class MessageIdAllocator {
         // A shard that was recovered from older state may not know the producer.
         || generation > openedGeneration
         || producer.isCompletedExceptionally()
-        || nextSequence >= MESSAGES_PER_PRODUCER
+        || nextSequence - startSequence >= MESSAGES_PER_PRODUCER
         || nowNanos - openedNanos > MAX_PRODUCER_AGE.toNanos()) {
       shard = (shard + 1) % store.getShardCount();
       producer =
           store.openProducer(
               OpenProducerRequest.newBuilder().setHeader(header).setShard(shard).build());
-      nextSequence = 0;
+      // A restored shard can assign a producer ID again, so the sequences make message IDs unique.
+      startSequence = (environment.nextRandomLong() >>> 1) & -QueueRules.MAX_MESSAGES_PER_PRODUCER;
+      nextSequence = startSequence;
       openedNanos = nowNanos;
       openedGeneration = generation;
     }

@@ -22,7 +22,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Moves the outbox entries of one table shard to the queue. An entry's message ID derives from its
- * shard and sequence, so it is enqueued once however many processes relay it. Not for applications.
+ * shard, writer and sequence, so it is enqueued once however many processes relay it. Not for
+ * applications.
  */
 public final class OutboxRelay {
   private static final int PAGE_ENTRY_COUNT = 256;
@@ -53,15 +54,15 @@ public final class OutboxRelay {
    * Relays an entry that this process has committed. Never fails, because the store maintenance
    * relays each entry that remains in the outbox.
    */
-  CompletableFuture<?> relayFollowUp(long sequence, FollowUp<?> followUp) {
+  CompletableFuture<?> relayFollowUp(long writerId, long sequence, FollowUp<?> followUp) {
     return runner
-        .run(attempt -> enqueueEntry(attempt, sequence, followUp.encodeMessage(attempt)))
+        .run(attempt -> enqueueEntry(attempt, writerId, sequence, followUp.encodeMessage(attempt)))
         .thenCompose(unused -> removeEntry(followUp.queue().getFormat().getName(), sequence))
         .exceptionally(error -> Empty.getDefaultInstance());
   }
 
   private CompletableFuture<Empty> enqueueEntry(
-      Attempt attempt, long sequence, OutboxMessage message) {
+      Attempt attempt, long writerId, long sequence, OutboxMessage message) {
     return queue.enqueueMessages(
         EnqueueRequest.newBuilder()
             .setHeader(attempt.header())
@@ -70,7 +71,7 @@ public final class OutboxRelay {
                     .setShard(shard % queue.getShardCount())
                     .setFormat(message.getFormat())
                     .setQueue(message.getQueue()))
-            .setProducer(ProducerId.newBuilder().setOutboxShard(shard))
+            .setProducer(ProducerId.newBuilder().setOutboxId(writerId + shard))
             .setFirstProducerSequence(sequence)
             .addEnvelopes(message.getEnvelope())
             .setDelayMillis(message.getDelayMillis())
@@ -132,7 +133,7 @@ public final class OutboxRelay {
             isRelayable(
                     message.getEnvelope(),
                     attempt.getFormatState(message.getFormat()).getWriteVersion())
-                ? enqueueEntry(attempt, entry.getSequence(), message)
+                ? enqueueEntry(attempt, entry.getWriterId(), entry.getSequence(), message)
                     .thenCompose(unused -> removeEntry(message.getFormat(), entry.getSequence()))
                 : CompletableFuture.completedFuture(Empty.getDefaultInstance()));
   }

@@ -138,7 +138,7 @@ public abstract class QueueConformance extends FencedStoreConformance {
   void ignoresRepeatedMessageIdsEvenAfterAcknowledgement() {
     raiseFence(1, 1, 1);
     for (ProducerId producer :
-        List.of(openProducer(), ProducerId.newBuilder().setOutboxShard(0).build())) {
+        List.of(openProducer(), ProducerId.newBuilder().setOutboxId(0).build())) {
       sendEnqueue(createEnqueue(producer, 2, "2", "3"));
       settleMessages(Action.ACKNOWLEDGE, receiveMessages(createReceive(1)));
 

@@ -110,7 +110,7 @@ final class Partition {
       state.clearRemoved();
     }
     int messageCount = (int) (range.end() - range.start());
-    long firstSequence = transaction.getNextValue(state.getLastSequence());
+    long firstSequence = transaction.getNextSparseValue(state.getLastSequence());
     // Every read precedes the payloads, because a read makes the transaction index its mutations.
     for (int index = 0; index < messageCount; index++) {
       unsettled.addSequence(firstSequence + index);

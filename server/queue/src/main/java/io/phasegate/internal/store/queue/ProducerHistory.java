@@ -41,7 +41,7 @@ final class ProducerHistory {
       ShardTransaction transaction, ProducerId producer, SequenceRange range) {
     byte[] key = createKey(producer);
     Optional<ProducerSequences> stored = transaction.findMessage(key, ProducerSequences.parser());
-    if (stored.isEmpty() && !producer.hasOutboxShard()) {
+    if (stored.isEmpty() && !producer.hasOutboxId()) {
       throw new PhasegateException(
           ErrorCode.HISTORY_EXPIRED,
           "producerId=%d is not among the shard's latest producerCount=%d"
@@ -59,7 +59,7 @@ final class ProducerHistory {
   }
 
   private static byte[] createKey(ProducerId producer) {
-    long id = producer.hasOutboxShard() ? producer.getOutboxShard() : producer.getAssignedId();
+    long id = producer.hasOutboxId() ? producer.getOutboxId() : producer.getAssignedId();
     byte[] source = {(byte) producer.getSourceCase().getNumber()};
     return Keys.createKey(QueueKeys.PRODUCER, source, Keys.encodeLong(id));
   }

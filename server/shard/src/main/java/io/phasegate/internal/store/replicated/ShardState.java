@@ -1,7 +1,9 @@
 package io.phasegate.internal.store.replicated;
 
 import io.phasegate.internal.consensus.protocol.Attachment;
+import io.phasegate.internal.spi.Generations;
 import io.phasegate.internal.store.driver.Messages;
+import io.phasegate.internal.store.replicated.protocol.ShardCommand;
 import io.phasegate.internal.store.replicated.protocol.ShardProgress;
 import io.phasegate.internal.store.replicated.storage.KeyValueStorage;
 import io.phasegate.internal.store.replicated.storage.Mutation;
@@ -23,6 +25,9 @@ final class ShardState {
   static final int LAYOUT_VERSION = 4;
 
   private static final int MIN_LAYOUT_VERSION = 2;
+
+  /** The replay of an earlier layout's command must assign the sequences that it had. */
+  private static final int FIRST_LAYOUT_WITH_WRITER = 4;
 
   private static final byte[] CONTROL_KEY = Keys.createKey(Keys.CONTROL);
   private static final byte[] PROGRESS_KEY = Keys.createKey(Keys.PROGRESS);
@@ -138,7 +143,20 @@ final class ShardState {
   }
 
   /** Notes which process has proposed the command that is applied next. */
-  void recordWriter(long nextWriterId) {
+  void recordWriter(ShardCommand command) {
+    long nextWriterId = command.getMonotonicTime().getClockId();
+    if (nextWriterId != progress.getWriterId()
+        && command.getLayoutVersion() >= FIRST_LAYOUT_WITH_WRITER) {
+      long offset =
+          progress.getCommandSequence() == 0
+              ? 0
+              : Generations.getSequenceOffset(command.getWallClockMillis());
+      progress =
+          progress.toBuilder()
+              .setWriterId(nextWriterId)
+              .setSequenceOffset(Math.max(progress.getSequenceOffset(), offset))
+              .build();
+    }
     if (nextWriterId != writerId) {
       writerId = nextWriterId;
       writerStartSequence = progress.getCommandSequence();

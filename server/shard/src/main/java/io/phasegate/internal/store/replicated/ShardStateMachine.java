@@ -145,6 +145,7 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
       throw new IllegalStateException(
           "the entry at index=" + index + " has unknown methodId=" + command.getMethodId());
     }
+    state.recordWriter(command);
     ShardTransaction transaction = beginTransaction(command.getWallClockMillis());
     transaction.setMonotonicTime(command.getMonotonicTime());
     CompletableFuture<MessageLite> result;
@@ -161,7 +162,6 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
       result = CompletableFuture.failedFuture(e);
       transaction = beginTransaction(command.getWallClockMillis());
     }
-    state.recordWriter(command.getMonotonicTime().getClockId());
     transaction.commit(index, entryCommandCount);
     return result;
   }

@@ -65,6 +65,22 @@ public final class ShardTransaction {
     return Math.max(lastValue, getSequenceFloor()) + 1;
   }
 
+  /**
+   * Like {@link #getNextValue}, but jumps by the wall clock after each change of the leader's
+   * process. So it is also above the values of a loss that the coordinator has not yet found.
+   */
+  public long getNextSparseValue(long lastValue) {
+    return getNextValue(
+        Math.max(lastValue, getSequenceFloor() + state.getProgress().getSequenceOffset()));
+  }
+
+  /**
+   * Returns the random ID of the process that proposed this write, or 0 if an earlier release did.
+   */
+  public long getWriterId() {
+    return state.getProgress().getWriterId();
+  }
+
   /** Returns 0, or a number between the sequences from before and after the latest recovery. */
   public long getSequenceFloor() {
     return getControl().getSequenceFloor();

@@ -26,7 +26,9 @@ final class Outbox {
     for (OutboxMessage message : messages) {
       String format = message.getFormat();
       getEntries(transaction, format)
-          .addEntry(sequence, message.toBuilder().clearEnvelope().build());
+          .addEntry(
+              sequence,
+              message.toBuilder().clearEnvelope().setWriterId(getWriterId(transaction)).build());
       transaction
           .getRecords()
           .insert(
@@ -39,6 +41,11 @@ final class Outbox {
     }
     transaction.putLong(LAST_SEQUENCE_KEY, sequence - 1);
     return firstSequence;
+  }
+
+  /** A restored shard repeats sequences until it is found, but no process outlives a restore. */
+  static long getWriterId(ShardTransaction transaction) {
+    return transaction.getWriterId() >>> 2;
   }
 
   static ListOutboxResponse listEntries(ShardTransaction transaction, ListOutboxRequest request) {
@@ -69,7 +76,8 @@ final class Outbox {
       response.addEntries(
           OutboxEntry.newBuilder()
               .setSequence(entry.getKey())
-              .setMessage(entry.getValue().toBuilder().setEnvelope(envelope)));
+              .setWriterId(entry.getValue().getWriterId())
+              .setMessage(entry.getValue().toBuilder().clearWriterId().setEnvelope(envelope)));
       remainingBytes -= envelope.getSerializedSize();
       if (remainingBytes <= 0) {
         break;

@@ -79,8 +79,9 @@ final class RowWrites {
       Inbox.addMarker(transaction, request.getMarker(), request.getInvalidationsList());
     }
     if (request.getOutboxMessagesCount() > 0) {
-      response.setFirstOutboxSequence(
-          Outbox.addMessages(transaction, request.getOutboxMessagesList()));
+      response
+          .setOutboxWriterId(Outbox.getWriterId(transaction))
+          .setFirstOutboxSequence(Outbox.addMessages(transaction, request.getOutboxMessagesList()));
     }
     return response
         .setOutcome(CommitResponse.Outcome.COMMITTED)

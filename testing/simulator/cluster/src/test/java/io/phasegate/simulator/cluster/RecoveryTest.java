@@ -16,8 +16,11 @@ import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedDisk;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -206,6 +209,79 @@ class RecoveryTest extends RecoveryFixture {
     assertThat(Generations.getGeneration(getFenceEpoch())).isPositive();
     checkMessages(worker);
     checkCachedRows(worker);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"table", "queue"})
+  void losesNoLaterMessageWhileNoCoordinatorCanFindTheRestore(String group) {
+    checkMessages(worker);
+    Map<String, SimulatedDisk> images = createAllImages(group);
+    checkMessages(worker);
+    cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
+
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image.createImage()));
+      // Until the worker forgets its lost history position, the shards refuse its writes.
+      simulation.runFor(Duration.ofSeconds(15));
+
+      checkMessages(worker);
+    }
+    assertThat(Generations.getGeneration(getFenceEpoch())).isZero();
+  }
+
+  @Test
+  void repeatsNoMessageIdAfterRewindOfWholeClusterAndKeepsTheStoredOnes() {
+    Set<String> storedIds = new HashSet<>();
+    worker.enqueuePayments(List.of(PAYMENT));
+    sendFollowUp(worker);
+    worker.enqueuePayments(List.of(PAYMENT));
+    worker.stop();
+    Map<String, SimulatedDisk> images = new TreeMap<>();
+    List.of("table", "queue", "coordinator")
+        .forEach(group -> images.putAll(createAllImages(group)));
+    long imageNanos = simulation.getNowNanos();
+    List<String> laterIds = new ArrayList<>();
+
+    for (int rewindCount = 0; rewindCount < 3; rewindCount++) {
+      cluster.getNodes().forEach(node -> node.getProcess().kill());
+      for (SimulatedNode node : cluster.getNodes()) {
+        node.restart(images.getOrDefault(node.getId(), node.getDisk()).createImage());
+      }
+      shiftWallClocks(Duration.ofNanos(imageNanos - simulation.getNowNanos()));
+      awaitRecovery();
+      Worker<Payment> restarted = new Worker<>(DUAL_BUILD);
+      storedIds.add(receiveReceiptId(restarted));
+      storedIds.add(sendFollowUp(restarted));
+      laterIds.add(receiveReceiptId(restarted));
+      restarted.enqueuePayments(List.of(PAYMENT));
+      laterIds.add(sendFollowUp(restarted));
+      restarted.stop();
+    }
+
+    assertThat(storedIds).hasSize(2).doesNotContainAnyElementsOf(laterIds);
+    assertThat(laterIds).doesNotHaveDuplicates();
+  }
+
+  /** Returns the ID of the payment whose step has sent a receipt. */
+  private static String sendFollowUp(Worker<Payment> sender) {
+    return sender
+        .handleNextMessage(
+            sender.payments,
+            OPTIONS,
+            message ->
+                message.runOnceAsync(
+                    "alice",
+                    transaction -> {
+                      transaction.enqueue(sender.receipts, PAYMENT);
+                      return CompletableFuture.allOf();
+                    }))
+        .getId();
+  }
+
+  private static String receiveReceiptId(Worker<Payment> receiver) {
+    return receiver
+        .handleNextMessage(receiver.receipts, OPTIONS, QueueFixture::acknowledgeMessage)
+        .getId();
   }
 
   @Test
