@@ -70,6 +70,7 @@ final class PriceTraffic implements AutoCloseable {
             connection.prepareStatement("SELECT sku, price, body FROM listings WHERE id = ?");
         PreparedStatement update =
             connection.prepareStatement("UPDATE listings SET price = price + 0.01 WHERE id = ?")) {
+      connection.setAutoCommit(false);
       long scheduledNanos = System.nanoTime();
       while (!closed) {
         scheduledNanos +=

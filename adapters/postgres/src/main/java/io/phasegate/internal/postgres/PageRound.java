@@ -8,12 +8,13 @@ import java.util.List;
 /**
  * The pages that the workers of one call visit, for the row check or the backfill of a change.
  *
- * @param slices the ranges of each worker; empty if the stage has visited every page
+ * @param slices each is the work of one worker; empty if the stage has visited every page
  * @param keyColumns the primary key, by which a failure names its row
  */
 record PageRound(
     StoredColumnChange change,
     List<List<PageRange>> slices,
+    int workerCount,
     int percentDone,
     Pacing pacing,
     List<String> keyColumns) {
@@ -26,6 +27,7 @@ record PageRound(
    */
   private static final int MAX_SLICE_PAGE_COUNT = 1024;
 
+  private static final int MAX_SLICES_PER_WORKER = 8;
   private static final int ASSUMED_ROWS_PER_PAGE = 50;
   private static final int MIN_ROWS_PER_WORKER_SECOND = 20_000;
 
@@ -127,10 +129,11 @@ record PageRound(
         change,
         splitRanges(
             ranges,
-            workerCount,
+            workerCount * MAX_SLICES_PER_WORKER,
             Math.min(
                 maxSlicePageCount,
                 Math.max(BATCH_PAGE_COUNT, (pageCount + workerCount - 1) / workerCount))),
+        workerCount,
         percentDone.get(0),
         pacing,
         keyColumns);

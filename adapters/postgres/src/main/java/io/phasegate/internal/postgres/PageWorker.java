@@ -2,11 +2,12 @@ package io.phasegate.internal.postgres;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
-/** Checks or converts one slice of a {@link PageRound} inside the server. */
+/** Checks or converts slices of a {@link PageRound} inside the server. */
 record PageWorker(Pipeline pipeline, PageRound round) {
   /**
    * A pass updates a share of each page. Pruning then frees the space in which the next pass makes
@@ -15,12 +16,33 @@ record PageWorker(Pipeline pipeline, PageRound round) {
   private static final int PASS_COUNT = 6;
 
   /** Far below deadlock_timeout, so that a deadlock never aborts the application's transaction. */
-  private static final String ROW_LOCK_TIMEOUT = "5ms";
+  private static final String ROW_LOCK_TIMEOUT = "20ms";
+
+  /**
+   * For a statement that waits only for other workers, which extend the table or record progress.
+   */
+  private static final String WORKER_LOCK_TIMEOUT = "500ms";
+
+  /** A worker takes no further slice after this, so that a new budget takes effect. */
+  private static final Duration ROUND_DURATION = Duration.ofSeconds(1);
 
   private static final Duration LOCKED_ROW_DELAY = Duration.ofMillis(20);
 
   /** Returns how many milliseconds the replicas are behind afterwards. */
-  int visitSlice(List<PageRound.PageRange> slice) throws SQLException {
+  int visitSlices(Deque<List<PageRound.PageRange>> sharedSlices) throws SQLException {
+    long startNanos = System.nanoTime();
+    List<PageRound.PageRange> slice = sharedSlices.poll();
+    while (slice != null) {
+      visitSlice(slice);
+      slice =
+          System.nanoTime() - startNanos < ROUND_DURATION.toNanos() ? sharedSlices.poll() : null;
+    }
+    return pipeline
+        .commitQuery(RecordConversion.REPLICATION_LAG_QUERY, result -> result.getInt(1))
+        .get(0);
+  }
+
+  private void visitSlice(List<PageRound.PageRange> slice) throws SQLException {
     boolean converts = round.change().stage() == StoredColumnChange.Stage.BACKFILL;
     for (int pass = converts ? 0 : PASS_COUNT - 1; pass < PASS_COUNT; pass++) {
       for (PageRound.PageRange range : slice) {
@@ -30,9 +52,6 @@ record PageWorker(Pipeline pipeline, PageRound round) {
             round.pacing().getDelayNanos(System.nanoTime() - startNanos, rowCount));
       }
     }
-    return pipeline
-        .commitQuery(RecordConversion.REPLICATION_LAG_QUERY, row -> row.getInt(1))
-        .get(0);
   }
 
   private long checkRange(PageRound.PageRange range) throws SQLException {
@@ -56,7 +75,7 @@ record PageWorker(Pipeline pipeline, PageRound round) {
             createUnconvertedCondition(range), Sql.formatInteger(PASS_COUNT), pass);
     Sql leaf = range.leaf().quoteTableName();
     try {
-      return commitUpdate(range, pass, condition, Sql.of("'{}'::int8multirange"));
+      return commitUpdate(range, pass, ROW_LOCK_TIMEOUT, condition, Sql.of("'{}'::int8multirange"));
     } catch (SQLException e) {
       if (!SqlErrors.isLockTimeout(e)) {
         throw e;
@@ -67,6 +86,7 @@ record PageWorker(Pipeline pipeline, PageRound round) {
         commitUpdate(
             range,
             pass,
+            WORKER_LOCK_TIMEOUT,
             Sql.of(
                 "ctid = ANY(ARRAY(SELECT ctid FROM $1 WHERE $2 FOR NO KEY UPDATE SKIP LOCKED))",
                 leaf,
@@ -88,7 +108,8 @@ record PageWorker(Pipeline pipeline, PageRound round) {
    * The last pass converts every remaining row, and records that in the same transaction. So a
    * crash that loses asynchronous commits also loses their progress.
    */
-  private long commitUpdate(PageRound.PageRange range, int pass, Sql condition, Sql unfinishedPages)
+  private long commitUpdate(
+      PageRound.PageRange range, int pass, String lockTimeout, Sql condition, Sql unfinishedPages)
       throws SQLException {
     StoredColumnChange change = round.change();
     Sql assignments = Sql.ofVerbatim(change.plan().formatAssignments());
@@ -99,7 +120,7 @@ record PageWorker(Pipeline pipeline, PageRound round) {
               pipeline.addStatement(
                   Sql.of(
                       "SELECT set_config('synchronous_commit', 'off', true), set_config('row_security', 'off', true), set_config('lock_timeout', $1, true)",
-                      ROW_LOCK_TIMEOUT));
+                      lockTimeout));
               // After the stage, a former leader's statement could overwrite a NULL that a new
               // build wrote.
               List<Long> rowCounts =
@@ -112,7 +133,7 @@ record PageWorker(Pipeline pipeline, PageRound round) {
                           change.createCurrentCondition()),
                       row -> row.getLong(1));
               if (pass == PASS_COUNT - 1) {
-                pipeline.addSetting("lock_timeout", "50ms");
+                pipeline.addSetting("lock_timeout", WORKER_LOCK_TIMEOUT);
                 addProgress(range, unfinishedPages);
               }
               return rowCounts;

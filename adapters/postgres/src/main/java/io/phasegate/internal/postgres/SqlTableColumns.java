@@ -14,10 +14,13 @@ import io.phasegate.protocol.VersionLayout;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.stream.IntStream;
 
 /**
  * The store's calls on the columns of SQL tables. They follow the database's own fence, and so also
@@ -58,13 +61,14 @@ record SqlTableColumns(Database database) {
 
   /** Returns the highest replication lag that a worker saw. */
   private CompletableFuture<Integer> visitPages(PageRound round) {
-    return round.slices().stream()
-        .map(
-            slice ->
+    Deque<List<PageRound.PageRange>> slices = new ConcurrentLinkedDeque<>(round.slices());
+    return IntStream.range(0, Math.min(round.workerCount(), round.slices().size()))
+        .mapToObj(
+            index ->
                 submitCall(
                     connection ->
                         new PageWorker(new Pipeline(connection, List.of()), round)
-                            .visitSlice(slice)))
+                            .visitSlices(slices)))
         .reduce(
             CompletableFuture.completedFuture(0),
             (first, second) -> first.thenCombine(second, Math::max));

@@ -2,7 +2,11 @@ package io.phasegate.internal.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.phasegate.harness.servers.PgBouncer;
+import io.phasegate.protocol.StoreKind;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -88,6 +92,43 @@ class ColumnBackfillTest extends SqlTableFixture {
     executeSql(movingStatement);
     finishChange();
     assertThat(countUnconvertedRows()).isZero();
+  }
+
+  @Test
+  void changesColumnsThroughPoolerAsOrdinaryRole() throws Exception {
+    assumeTrue(
+        PgBouncer.findExecutable().isPresent() || "true".equals(System.getenv("CI")),
+        PgBouncer.INSTALL_HINT);
+    executeSql(
+        """
+    CREATE ROLE shop;
+    GRANT CREATE ON DATABASE postgres TO shop;
+    GRANT ALL ON SCHEMA public TO shop;
+    ALTER TABLE items OWNER TO shop;
+    ALTER ROLE phasegate SET role = shop
+    """);
+    try (PgBouncer pooler = new PgBouncer(directory, POSTGRES.database.server)) {
+      POSTGRES.table.close();
+      POSTGRES.table =
+          (PostgresTable)
+              POSTGRES.database.openStore(
+                  StoreKind.TABLE,
+                  JsonNodeFactory.instance.objectNode().put("url", pooler.getUri()));
+      applyChange(
+          columns ->
+              columns
+                  .renameColumn("title", "name")
+                  .addColumn("size", "int NOT NULL", "length(title)"));
+      executeAs(2, "INSERT INTO items (id, name, size) VALUES (0, 'a', 1)");
+      assertThat(countUnconvertedRows()).isZero();
+      contractOldestVersion();
+      assertThat(
+              executeSql(
+                  "SELECT DISTINCT tableowner FROM pg_tables WHERE schemaname = 'phasegate'"))
+          .containsExactly("shop");
+    } finally {
+      executeSql("SET ROLE NONE; ALTER ROLE phasegate RESET role");
+    }
   }
 
   @Test
