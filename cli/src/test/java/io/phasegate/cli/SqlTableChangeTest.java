@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -243,16 +244,31 @@ class SqlTableChangeTest {
     Path backup = cluster.server.createBackup(directory);
     applyBuild(NewestBuild.PRODUCTS);
 
-    cluster.server.restoreBackup(backup);
-    TestCluster.waitUntil(
-        () ->
-            !cluster
-                .executeSql(
-                    "SELECT 1 FROM phasegate.heartbeats WHERE store = 'TABLE' AND suspension = 'NONE' AND recovery_id <> 0")
-                .isEmpty());
+    try (Phasegate client = cluster.connectSqlBuild(NewestBuild.PRODUCTS)) {
+      cluster.server.restoreBackup(backup);
+      List<String> firstResult =
+          executeUntilAccepted(client, "SELECT DISTINCT model = cents::text FROM products");
 
-    assertThat(cluster.executeSql("SELECT DISTINCT model = cents::text FROM products"))
-        .containsExactly("t");
+      assertThat(firstResult).containsExactly("t");
+      assertThat(
+              executeUntilAccepted(
+                  client, "UPDATE products SET cents = 5 WHERE id = 1 RETURNING price"))
+          .containsExactly("0.05");
+    }
+  }
+
+  private static List<String> executeUntilAccepted(Phasegate client, String sql) {
+    return await()
+        .atMost(TestCluster.TIMEOUT)
+        .pollInterval(Duration.ofMillis(5))
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .until(
+            () -> {
+              try (Connection connection = client.getDataSource().getConnection()) {
+                return PostgresCluster.executeSql(connection, sql);
+              }
+            },
+            rows -> !rows.isEmpty());
   }
 
   private void applyBuild(SqlTable table) throws IOException {

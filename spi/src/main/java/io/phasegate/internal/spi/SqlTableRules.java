@@ -47,6 +47,17 @@ public final class SqlTableRules {
     return state.getFormatsOrDefault(format, FormatState.getDefaultInstance()).getSqlTable();
   }
 
+  /** Throws UNAVAILABLE while a query could read columns that a restore has left unfilled. */
+  public static void checkColumnsVerified(FleetState state) {
+    for (String table : state.getUnverifiedSqlTablesList()) {
+      if (state.containsFormats(table)) {
+        throw new PhasegateException(
+            ErrorCode.UNAVAILABLE,
+            "the database was restored, and the columns of table=" + table + " are not ready");
+      }
+    }
+  }
+
   /** Returns whether the type of a column can change at any moment. */
   public static boolean hasPendingWidening(FleetState state) {
     return state.getWideningEpoch() > 0

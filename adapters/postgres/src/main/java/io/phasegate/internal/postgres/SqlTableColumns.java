@@ -45,7 +45,10 @@ record SqlTableColumns(Database database) {
     SqlTableSnapshot snapshot = SqlTableSnapshot.load(pipeline, request.getFormat());
     response
         .setFenceEpoch(snapshot.fence().getEpoch())
-        .addAllReadyChanges(snapshot.listReadyChanges());
+        .addAllReadyChanges(snapshot.listReadyChanges())
+        .setLiveVersionsReady(
+            snapshot.areVersionsReady(
+                Catalog.getLiveVersions(snapshot.fence(), request.getFormat())));
     Optional<ColumnStep> step = snapshot.findNextStep(request.getMaxVersion());
     if (step.isEmpty()) {
       return Optional.empty();

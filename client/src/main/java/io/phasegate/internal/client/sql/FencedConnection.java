@@ -8,6 +8,7 @@ import io.phasegate.core.store.SqlSession.TaggedSql;
 import io.phasegate.internal.client.operation.Attempt;
 import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.internal.client.table.RowCommitter;
+import io.phasegate.internal.spi.SqlTableRules;
 import io.phasegate.protocol.RequestHeader;
 import java.lang.reflect.Method;
 import java.sql.Connection;
@@ -53,7 +54,11 @@ public final class FencedConnection extends JdbcProxy<Connection> {
 
   private Attempt getAdmittedAttempt() throws SQLException {
     try {
-      return runner.runBlocking(attempt -> attempt);
+      return runner.runBlocking(
+          attempt -> {
+            SqlTableRules.checkColumnsVerified(attempt.state());
+            return attempt;
+          });
     } catch (PhasegateException e) {
       throw SqlTransaction.createRefusal(e);
     }

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -224,19 +225,27 @@ final class SqlTableDriver {
             .filter(change -> !change.getColumnsReady())
             .map(Change::getTargetVersion)
             .toList();
+    ColumnsReady liveProof =
+        ColumnsReady.newBuilder().setFormat(table).setFenceEpoch(response.getFenceEpoch()).build();
+    boolean needsLiveProof =
+        response.getLiveVersionsReady()
+            && term.getState()
+                .getSteps()
+                .getCommittedState()
+                .getUnverifiedSqlTablesList()
+                .contains(table);
     return CompletableFuture.allOf(
-        response.getReadyChangesList().stream()
-            .filter(ready -> unreadyVersions.contains(ready.getVersion()))
-            .map(
-                ready ->
-                    term.appendCommand(
-                        LogCommand.newBuilder()
-                            .setColumnsReady(
-                                ColumnsReady.newBuilder()
-                                    .setFormat(table)
-                                    .setVersion(ready.getVersion())
-                                    .setStartEpoch(ready.getStartEpoch())
-                                    .setFenceEpoch(response.getFenceEpoch()))))
+        Stream.concat(
+                needsLiveProof ? Stream.of(liveProof) : Stream.empty(),
+                response.getReadyChangesList().stream()
+                    .filter(ready -> unreadyVersions.contains(ready.getVersion()))
+                    .map(
+                        ready ->
+                            liveProof.toBuilder()
+                                .setVersion(ready.getVersion())
+                                .setStartEpoch(ready.getStartEpoch())
+                                .build()))
+            .map(proof -> term.appendCommand(LogCommand.newBuilder().setColumnsReady(proof)))
             .toArray(CompletableFuture<?>[]::new));
   }
 

@@ -33,6 +33,15 @@ record RecoveryCommands(
     }
     FleetState.Builder state = steps.getCommittedState().toBuilder();
     state.setCacheSuspended(state.getCacheSuspended() || command.getIncludesTableShard());
+    if (command.getIncludesTableShard()) {
+      state
+          .clearUnverifiedSqlTables()
+          .addAllUnverifiedSqlTables(
+              state.getFormatsMap().keySet().stream()
+                  .filter(format -> state.getFormatsOrThrow(format).getColumnChangesCount() > 0)
+                  .sorted()
+                  .toList());
+    }
     state.clearRecoveryIds().putAllRecoveryIds(command.getRecoveryIdsMap());
     beginGeneration(state, generation + 1, "a shard", timeMillis);
   }

@@ -8,6 +8,7 @@ import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.internal.spi.Generations;
 import io.phasegate.internal.spi.SqlTableRules;
 import io.phasegate.protocol.ColumnChange;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.VersionLayout;
@@ -126,6 +127,14 @@ public record SqlTableChanges(
         != Generations.getGeneration(steps.getCommittedEpoch())) {
       return;
     }
+    List<String> unverifiedTables =
+        new ArrayList<>(steps.getCommittedState().getUnverifiedSqlTablesList());
+    if (ready.getVersion() == 0 && unverifiedTables.remove(ready.getFormat())) {
+      commitState(
+          steps.getCommittedState().toBuilder()
+              .clearUnverifiedSqlTables()
+              .addAllUnverifiedSqlTables(unverifiedTables));
+    }
     for (Change change : changes.listUnfinishedChanges(ready.getFormat())) {
       if (change.getTargetVersion() == ready.getVersion()
           && SqlTableRules.findChange(steps.getFormatState(ready.getFormat()), ready.getVersion())
@@ -154,14 +163,18 @@ public record SqlTableChanges(
             .clearColumnChanges()
             .addAllColumnChanges(attempts)
             .build();
-    steps.commitState(
+    commitState(
         steps.getCommittedState().toBuilder()
             .putFormats(table, format)
             .setWideningEpoch(
                 attempts.stream()
                     .filter(attempt -> attempt.getWidenedColumnsCount() > 0)
                     .mapToLong(ColumnChange::getStartEpoch)
-                    .reduce(steps.getCommittedState().getWideningEpoch(), Math::max)),
-        List.of(Operation.newBuilder().setKind(Operation.Kind.REGISTER).build()));
+                    .reduce(steps.getCommittedState().getWideningEpoch(), Math::max)));
+  }
+
+  private void commitState(FleetState.Builder state) {
+    steps.commitState(
+        state, List.of(Operation.newBuilder().setKind(Operation.Kind.REGISTER).build()));
   }
 }
