@@ -70,8 +70,7 @@ public final class ValueSnapshot<T> {
     if (captured == null) {
       throw Objects.requireNonNull(failure);
     }
-    if (previous == null && state.equals(capturedState)) {
-      return captured;
+    if (state.equals(capturedState)) { return previous == null || isMessage ? captured : format.addHiddenFields(captured, state, previous);
     }
     T value = format.decode(captured);
     return isMessage ? format.encodeMessage(value, state) : format.encode(value, state, previous);

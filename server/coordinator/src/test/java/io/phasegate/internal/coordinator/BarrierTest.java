@@ -215,7 +215,19 @@ class BarrierTest extends FleetFixture {
   }
 
   @Test
-  void contractWaitsForEntriesOnOneCacheReplicaUntilItIsSilent() {
+void contractWaitsForLongCountOfExternalCacheServerWhileItAnswers() {
+  startApplication("web", NEW_BUILD);
+  cache.shardsWithUnfinishedCount.add(0);
+  executeCommand(createStart(FORMAT, 2));
+  simulation.runFor(LONG_WAIT);
+  assertThat(getChangeStatus().getChange().getPhase()).isEqualTo(Phase.MIGRATING);
+
+  cache.unavailableShards.add(0);
+
+  waitForPhase(Phase.STABLE);
+}
+
+@Test void contractWaitsForEntriesOnOneCacheReplicaUntilItIsSilent() {
     startApplication("web", NEW_BUILD);
     cache.recordCounts.put(1, 1L);
     executeCommand(createStart(FORMAT, 2));
