@@ -4,13 +4,17 @@ import io.netty.util.internal.ThreadExecutorMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +34,7 @@ final class ApplicationPool implements Executor {
   private static final long SLOW_TASK_NANOS = 200_000;
   private static final long MAX_QUEUE_DELAY_NANOS = 500_000;
   private static final long MONITOR_INTERVAL_NANOS = 1_000_000;
+  private static final long MAX_START_DELAY_NANOS = 20_000_000;
 
   private record QueuedTask(Runnable task, long submitNanos) {}
 
@@ -53,8 +58,29 @@ final class ApplicationPool implements Executor {
           IDLE_TIMEOUT_SECONDS,
           TimeUnit.SECONDS);
 
+  /** Runs the monitor, and each worker that the pool leaves queued although it has idle threads. */
+  private final ExecutorService fallbackPool =
+      new ThreadPoolExecutor(
+          0,
+          MAX_THREAD_COUNT,
+          IDLE_TIMEOUT_SECONDS,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          task -> configureThread(new Thread(task)));
+
+  private final Executor workerExecutor;
+
   /** Whether a task was submitted in the monitor's current interval. */
   private volatile boolean recentlyUsed;
+
+  ApplicationPool() {
+    this(UnaryOperator.identity());
+  }
+
+  /** Creates a pool that submits its workers through the result of {@code executorDecorator}. */
+  ApplicationPool(UnaryOperator<Executor> executorDecorator) {
+    workerExecutor = executorDecorator.apply(pool);
+  }
 
   @Override
   public void execute(Runnable task) {
@@ -73,7 +99,7 @@ final class ApplicationPool implements Executor {
       recentlyUsed = true;
     }
     if (!monitorRunning.get() && monitorRunning.compareAndSet(false, true)) {
-      trySubmit(this::monitorQueue);
+      trySubmit(fallbackPool, this::monitorQueue);
     }
   }
 
@@ -107,6 +133,7 @@ final class ApplicationPool implements Executor {
         recentlyUsed = false;
         LockSupport.parkNanos(MONITOR_INTERVAL_NANOS);
         addWorkerIfOverdue();
+        restartWorkerIfOverdue();
       }
       monitorRunning.set(false);
     } while (!tasks.isEmpty() && monitorRunning.compareAndSet(false, true));
@@ -122,9 +149,21 @@ final class ApplicationPool implements Executor {
     }
   }
 
-  private boolean trySubmit(Runnable task) {
+  /** No other worker is created until the newest one starts, so a lost wake-up would be final. */
+  private void restartWorkerIfOverdue() {
+    Worker worker = newestWorker.get();
+    if (worker != null
+        && !worker.started
+        && !worker.restarted
+        && System.nanoTime() - worker.creationNanos > MAX_START_DELAY_NANOS
+        && pool.getActiveThreadCount() < PARALLELISM) {
+      worker.restarted = trySubmit(fallbackPool, worker::drainQueue);
+    }
+  }
+
+  private static boolean trySubmit(Executor executor, Runnable task) {
     try {
-      pool.execute(task);
+      executor.execute(task);
       return true;
     } catch (RejectedExecutionException closed) {
       return false;
@@ -133,11 +172,13 @@ final class ApplicationPool implements Executor {
 
   /** Runs tasks until the queue is empty. */
   private final class Worker {
+    private final long creationNanos = System.nanoTime();
     private volatile long taskStartNanos;
     private volatile boolean started;
+    private volatile boolean restarted;
 
     void start() {
-      if (!trySubmit(this::drainQueue)) {
+      if (!trySubmit(workerExecutor, this::drainQueue)) {
         drainQueue();
       }
     }
@@ -177,11 +218,17 @@ final class ApplicationPool implements Executor {
     }
   }
 
+  private Thread configureThread(Thread thread) {
+    thread.setName("phasegate-application");
+    thread.setContextClassLoader(classLoader);
+    thread.setDaemon(true);
+    return thread;
+  }
+
   private final class ApplicationThread extends ForkJoinWorkerThread {
     ApplicationThread(ForkJoinPool owner) {
       super(owner);
-      setName("phasegate-application");
-      setContextClassLoader(classLoader);
+      configureThread(this);
     }
   }
 }

@@ -39,6 +39,18 @@ class ApplicationPoolTest {
   }
 
   @Test
+  void runsTasksWhoseWorkerThePoolNeverStarts() throws Exception {
+    ApplicationPool stalledPool = new ApplicationPool(executor -> worker -> {});
+    for (int index = 0; index < 3; index++) {
+      assertThat(
+              CompletableFuture.supplyAsync(() -> Thread.currentThread().getName(), stalledPool)
+                  .get())
+          .isEqualTo("phasegate-application");
+    }
+    stalledPool.close();
+  }
+
+  @Test
   void givesEachBlockedTaskOfOneBatchAThread() throws Exception {
     int taskCount = 100;
     CountDownLatch startedTasks = new CountDownLatch(taskCount);
