@@ -1,6 +1,5 @@
 package io.phasegate.client;
 
-import io.phasegate.client.Phasegate;
 import com.sun.management.ThreadMXBean;
 import io.phasegate.client.cache.Cache;
 import io.phasegate.core.format.Format;
@@ -14,8 +13,8 @@ import java.util.function.IntFunction;
 
 /**
  * Measures a client's CPU time and allocation for each cache call, on a running cluster. Arguments:
- * {@code CLUSTER_FILE FORMAT old|restructured|extended}. A new build is measured in a rollout,
- * or after the switch if {@code phasegate start FORMAT} has run.
+ * {@code CLUSTER_FILE FORMAT old|restructured|extended}. A new build is measured in a rollout, or
+ * after the switch if {@code phasegate start FORMAT} has run.
  */
 public final class CacheCpuBenchmark {
   record LoginV1(long userId, String name, String token) {}
@@ -38,9 +37,15 @@ public final class CacheCpuBenchmark {
       return;
     }
     String locale = arguments[2].equals("extended") ? "en" : "";
-    measureBuild(clusterFile,
-        oldFormat.addVersion(2, JsonCodec.of(LoginV2.class), CacheCpuBenchmark::splitName,
-            login -> new LoginV1(login.userId(), login.firstName() + " " + login.lastName(), login.token())),
+    measureBuild(
+        clusterFile,
+        oldFormat.addVersion(
+            2,
+            JsonCodec.of(LoginV2.class),
+            CacheCpuBenchmark::splitName,
+            login ->
+                new LoginV1(
+                    login.userId(), login.firstName() + " " + login.lastName(), login.token())),
         key -> new LoginV2(key, "Ada", "User" + key, TOKEN, locale));
   }
 
@@ -49,16 +54,34 @@ public final class CacheCpuBenchmark {
     return new LoginV2(login.userId(), names[0], names[1].strip(), login.token(), "");
   }
 
-  private static <T> void measureBuild(Path clusterFile, Format<T> format, IntFunction<T> valueFactory) {
-    try (Phasegate client = Phasegate.builder().clusterFile(clusterFile).service(format.getName()).buildName(format.toString()).format(format).connect()) {
+  private static <T> void measureBuild(
+      Path clusterFile, Format<T> format, IntFunction<T> valueFactory) {
+    try (Phasegate client =
+        Phasegate.builder()
+            .clusterFile(clusterFile)
+            .service(format.getName())
+            .buildName(format.toString())
+            .format(format)
+            .connect()) {
       Cache<T> cache = client.getCache(format);
       for (int round = 0; round < ROUND_COUNT; round++) {
-        measureCalls("set", key -> cache.setAsync("key-" + key, valueFactory.apply(key)).thenApply(result -> result.getOrThrow()));
-        measureCalls("get", key -> cache.getAsync("key-" + key).thenAccept(result -> {
-          if (!result.getOrThrow().orElseThrow().equals(valueFactory.apply(key))) {
-            throw new AssertionError("key=" + key + " has result=" + result);
-          }
-        }));
+        measureCalls(
+            "set",
+            key ->
+                cache
+                    .setAsync("key-" + key, valueFactory.apply(key))
+                    .thenApply(result -> result.getOrThrow()));
+        measureCalls(
+            "get",
+            key ->
+                cache
+                    .getAsync("key-" + key)
+                    .thenAccept(
+                        result -> {
+                          if (!result.getOrThrow().orElseThrow().equals(valueFactory.apply(key))) {
+                            throw new AssertionError("key=" + key + " has result=" + result);
+                          }
+                        }));
       }
     }
   }
@@ -75,8 +98,11 @@ public final class CacheCpuBenchmark {
       Arrays.setAll(results, index -> call.apply((int) Math.pow(KEY_COUNT, random.nextDouble())));
       CompletableFuture.allOf(results).join();
     }
-    System.out.printf("%s: %.1f us, %d bytes%n", name,
+    System.out.printf(
+        "%s: %.1f us, %d bytes%n",
+        name,
         (Arrays.stream(threads.getThreadCpuTime(threadIds)).sum() - startNanos) / 1e3 / CALL_COUNT,
-        (Arrays.stream(threads.getThreadAllocatedBytes(threadIds)).sum() - startBytes) / CALL_COUNT);
+        (Arrays.stream(threads.getThreadAllocatedBytes(threadIds)).sum() - startBytes)
+            / CALL_COUNT);
   }
 }

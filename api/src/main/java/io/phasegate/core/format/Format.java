@@ -160,18 +160,28 @@ public final class Format<T> {
    */
   @Internal
   public Envelope encode(T value, FormatState state, @Nullable Envelope previous) {
-return encodeWithResiduals(value, state, previous == null ? Residuals.createEmpty(getOldestLiveVersion(state)) : extractHiddenFields(previous, state));
-}
+    return encodeWithResiduals(
+        value,
+        state,
+        previous == null
+            ? Residuals.createEmpty(getOldestLiveVersion(state))
+            : extractHiddenFields(previous, state));
+  }
 
-/** Adds the fields of {@code previous} that {@code T} cannot represent to {@code encoded}, which {@link #encode} returned for {@code state} and no previous record. */
-public Envelope addHiddenFields(Envelope encoded, FormatState state, Envelope previous) {
-  Residuals hiddenFields = extractHiddenFields(previous, state);
-  return hiddenFields.toList().isEmpty() ? encoded : encodeWithResiduals(decode(encoded), state, hiddenFields);
-}
+  /**
+   * Adds the fields of {@code previous} that {@code T} cannot represent to {@code encoded}, which
+   * {@link #encode} returned for {@code state} and no previous record.
+   */
+  public Envelope addHiddenFields(Envelope encoded, FormatState state, Envelope previous) {
+    Residuals hiddenFields = extractHiddenFields(previous, state);
+    return hiddenFields.toList().isEmpty()
+        ? encoded
+        : encodeWithResiduals(decode(encoded), state, hiddenFields);
+  }
 
-private Envelope encodeWithResiduals(T value, FormatState state, Residuals residuals) {
-int writeIndex = getIndex(state.getWriteVersion(), ErrorCode.NOT_ADMITTED);
-Version.Encoded written;
+  private Envelope encodeWithResiduals(T value, FormatState state, Residuals residuals) {
+    int writeIndex = getIndex(state.getWriteVersion(), ErrorCode.NOT_ADMITTED);
+    Version.Encoded written;
     try {
       Objects.requireNonNull(value, "value is null");
       written = versions.get(getNewestIndex()).encodeChecked(value);

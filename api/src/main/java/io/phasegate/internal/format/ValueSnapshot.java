@@ -70,7 +70,10 @@ public final class ValueSnapshot<T> {
     if (captured == null) {
       throw Objects.requireNonNull(failure);
     }
-    if (state.equals(capturedState)) { return previous == null || isMessage ? captured : format.addHiddenFields(captured, state, previous);
+    if (state.equals(capturedState)) {
+      return previous == null || isMessage
+          ? captured
+          : format.addHiddenFields(captured, state, previous);
     }
     T value = format.decode(captured);
     return isMessage ? format.encodeMessage(value, state) : format.encode(value, state, previous);

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,9 @@ final class QuorumWrite {
   private final Backoff backoff;
 
   private int attemptCount = 1;
+
+  /** Present once {@link ContendingWrites} has selected this write. */
+  private @Nullable CompletableFuture<Void> selection;
 
   /**
    * Creates a write that starts with the RESERVE command {@code reservation}.
@@ -70,11 +74,18 @@ final class QuorumWrite {
   /** Completes with the revision that a majority has applied. */
   CompletableFuture<Long> start() {
     WriteProgress.SentWrite sent = progress.lastWrite;
-    return sent != null
-            && progress.lastWriteUndecided
-            && sent.mergeBelowVersion() == reservation.getMergeBelowVersion()
-        ? writeEntry(sent, sent.order())
-        : runRounds();
+    CompletableFuture<Long> result =
+        sent != null
+                && progress.lastWriteUndecided
+                && sent.mergeBelowVersion() == reservation.getMergeBelowVersion()
+            ? writeEntry(sent, sent.order())
+            : runRounds();
+    return result.whenComplete(
+        (revision, error) -> {
+          if (selection != null) {
+            selection.complete(null);
+          }
+        });
   }
 
   private CompletableFuture<Long> runRounds() {
@@ -173,7 +184,8 @@ final class QuorumWrite {
             && ReadRules.isEntry(previous)
             && retryRules.isSuccessor(previous);
     if (mayHaveTakenEffect || isMergeUnsafe(replies, previous)) {
-      return finishOrRetry(Objects.requireNonNull(previous), highestOrder);
+      return finishOrContinue(
+          Objects.requireNonNull(previous), () -> retryReservation(highestOrder));
     }
     if (retryRules.isSuccessorLost(replies, previous)) {
       throw new PhasegateException(
@@ -230,7 +242,8 @@ final class QuorumWrite {
    * Completes if a chosen entry includes this write. Unlike a reservation, that read preempts no
    * writer.
    */
-  private CompletableFuture<Long> finishOrRetry(EntryReply current, WriteOrder highestOrder) {
+  private CompletableFuture<Long> finishOrContinue(
+      EntryReply current, Supplier<CompletableFuture<Long>> continuation) {
     return chosenEntryReader
         .apply(current)
         .exceptionallyCompose(error -> handleFailure(PhasegateException.from(error)))
@@ -239,7 +252,7 @@ final class QuorumWrite {
                 chosen
                     .filter(createRetryRules()::isSuccessor)
                     .map(entry -> CompletableFuture.completedFuture(entry.getRevision()))
-                    .orElseGet(() -> retryReservation(highestOrder)));
+                    .orElseGet(continuation));
   }
 
   static boolean isWriteDecided(Replies replies) {
@@ -266,7 +279,19 @@ final class QuorumWrite {
     if (++attemptCount <= IMMEDIATE_ATTEMPT_COUNT) {
       return runRounds();
     }
-    return backoff.createDelay().thenCompose(unused -> runRounds());
+    EntryReply anyEntry = EntryReply.getDefaultInstance();
+    if (selection == null) {
+      CompletableFuture<Void> completion = new CompletableFuture<>();
+      CompletableFuture<?> otherWrite =
+          group.contendingWrites.selectIfAbsent(reservation.build(), completion);
+      if (otherWrite != null) {
+        progress.priority--;
+        return otherWrite.thenCompose(
+            unused -> finishOrContinue(anyEntry, () -> retryReservation(highestOrder)));
+      }
+      selection = completion;
+    }
+    return backoff.createDelay().thenCompose(unused -> finishOrContinue(anyEntry, this::runRounds));
   }
 
   /** Replicas apply a write independently, so a refusal by some does not exclude an effect. */

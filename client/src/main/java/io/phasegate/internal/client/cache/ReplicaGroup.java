@@ -24,6 +24,7 @@ final class ReplicaGroup {
   final int replicaCount;
   final int quorumSize;
   final MinorityTimer minorityTimer;
+  final ContendingWrites contendingWrites = new ContendingWrites();
 
   private final CacheStore store;
   private final int firstShard;

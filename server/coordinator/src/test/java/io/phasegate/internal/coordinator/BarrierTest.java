@@ -215,19 +215,20 @@ class BarrierTest extends FleetFixture {
   }
 
   @Test
-void contractWaitsForLongCountOfExternalCacheServerWhileItAnswers() {
-  startApplication("web", NEW_BUILD);
-  cache.shardsWithUnfinishedCount.add(0);
-  executeCommand(createStart(FORMAT, 2));
-  simulation.runFor(LONG_WAIT);
-  assertThat(getChangeStatus().getChange().getPhase()).isEqualTo(Phase.MIGRATING);
+  void contractWaitsForLongCountOfExternalCacheServerWhileItAnswers() {
+    startApplication("web", NEW_BUILD);
+    cache.shardsWithUnfinishedCount.add(0);
+    executeCommand(createStart(FORMAT, 2));
+    simulation.runFor(LONG_WAIT);
+    assertThat(getChangeStatus().getChange().getPhase()).isEqualTo(Phase.MIGRATING);
 
-  cache.unavailableShards.add(0);
+    cache.unavailableShards.add(0);
 
-  waitForPhase(Phase.STABLE);
-}
+    waitForPhase(Phase.STABLE);
+  }
 
-@Test void contractWaitsForEntriesOnOneCacheReplicaUntilItIsSilent() {
+  @Test
+  void contractWaitsForEntriesOnOneCacheReplicaUntilItIsSilent() {
     startApplication("web", NEW_BUILD);
     cache.recordCounts.put(1, 1L);
     executeCommand(createStart(FORMAT, 2));

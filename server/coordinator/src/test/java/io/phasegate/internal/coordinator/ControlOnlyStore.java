@@ -33,7 +33,7 @@ final class ControlOnlyStore extends StubStore {
 
   final Set<Integer> shardsWithUnfinishedCount = new HashSet<>();
 
-/** Version to the number of records that shard 0 reports. */
+  /** Version to the number of records that shard 0 reports. */
   final Map<Integer, Long> recordCounts = new HashMap<>();
 
   /** The views of one external server share this set. */
@@ -71,7 +71,10 @@ final class ControlOnlyStore extends StubStore {
   }
 
   @Override
-  public CompletableFuture<VersionCounts> countVersions(CountVersionsRequest request) { if (shardsWithUnfinishedCount.contains(request.getShard())) { return new CompletableFuture<>(); }
+  public CompletableFuture<VersionCounts> countVersions(CountVersionsRequest request) {
+    if (shardsWithUnfinishedCount.contains(request.getShard())) {
+      return new CompletableFuture<>();
+    }
     return updateShard(request.getShard(), UnaryOperator.identity())
         .thenApply(
             control ->

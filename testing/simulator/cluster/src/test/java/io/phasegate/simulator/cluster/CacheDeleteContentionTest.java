@@ -52,7 +52,7 @@ class CacheDeleteContentionTest extends AccountFixture {
     // The first 24 seeds cover each combination of faults and rates.
     return IntStream.concat(
             IntStream.range(0, Integer.getInteger("cacheSeedCount", 24)),
-            IntStream.of(45, 69, 117, 141, 163, 175, 189))
+            IntStream.of(45, 69, 86, 117, 141, 163, 175, 189, 297, 569))
         .distinct();
   }
 
