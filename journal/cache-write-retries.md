@@ -67,7 +67,9 @@ Simulated, on one key with two builds, and 30% of the messages delayed by up to 
 
 A rewrite with the highest priority was a wrong guess: once abandoned, its reservation blocked every writer.
 
-## Still open
+## Left open
+
+[cache-tombstones.md](cache-tombstones.md) resolves both.
 
 A `delete` that contends with a set can make it take effect twice; see [the independent check](independent-check.md). Commit b5eed7e has the failing test.
 
