@@ -56,6 +56,11 @@ The scenarios set `batchInterval` to 20 or 30 ms, because one-core machines satu
 machine's CPU utilization, and a process with few wake-ups does not sleep. The thresholds come from that entry's table and favour spare CPU over latency.
 That table also has a p99 of 90 ms with no interval, so no interval reaches 50 ms at 833 writes a second on such a machine.
 
+On 105 machines, with a maximum of 24 ms, application machines were at 46 to 98% CPU in the baseline, with a median of 64%. The third series had
+a median of 53% and at most 74% with a fixed 20 ms; other code has changed since, so the cause is not isolated. The slowest machine needed 70 s to replace one process,
+against my estimate of 20 s, so a run on 1,000 machines did not fit its time limit and was not started. The interval now continues to 48 ms on a saturated
+machine. That gain is not measured.
+
 ## The final check
 
 | Option | Why not |

@@ -9,7 +9,7 @@ class AdaptiveBatchPolicyTest {
   private long nowNanos;
 
   @ParameterizedTest
-  @CsvSource({"0.2, 1, 0", "0.5, 1, 12000", "1.0, 1, 24000", "1.0, 32, 750"})
+  @CsvSource({"0.2, 1, 0", "0.5, 1, 12000", "0.75, 1, 24000", "1.0, 1, 48000", "1.0, 32, 1500"})
   void intervalDependsOnUtilizationAndProcessorCount(
       double utilization, int processorCount, long expectedMicros) {
     BatchPolicy policy = new AdaptiveBatchPolicy(() -> utilization, processorCount, () -> nowNanos);
