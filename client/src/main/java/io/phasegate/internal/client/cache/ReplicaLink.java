@@ -10,17 +10,19 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FillToken;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a group's batches to one replica. A replica that has been silent for many batches gets only
- * the writes, in full batches for which no call waits. Otherwise it would answer seconds of reads
- * at once when it resumes. Thread-safe.
+ * Sends a group's batches to one replica. A replica that is many batches behind gets only the
+ * writes, in full batches for which no call waits, until it has caught up. Otherwise seconds of
+ * reads would queue on its connection, ahead of the link checks that every step needs. Thread-safe.
  */
 final class ReplicaLink {
-  private static final int MAX_SILENT_BATCH_COUNT = 1024;
+  private static final int MAX_LAG_BATCH_COUNT = 1024;
 
   /** A probe that was lost can take seconds to time out, so the next does not wait for it. */
   private static final long PROBE_INTERVAL_NANOS = 50_000_000;
@@ -29,7 +31,9 @@ final class ReplicaLink {
   private final ReplicaLiveness liveness;
   private final CacheStore store;
   private final int shard;
-  private final AtomicInteger silentBatchCount = new AtomicInteger();
+  private final AtomicLong sentBatchCount = new AtomicLong();
+  private final AtomicLong lastAnsweredBatchNumber = new AtomicLong();
+  private final AtomicBoolean lagging = new AtomicBoolean();
   private final AtomicInteger unansweredBatchCount = new AtomicInteger();
   private volatile FillToken latestToken = FillToken.getDefaultInstance();
   private volatile boolean overdue;
@@ -73,25 +77,25 @@ final class ReplicaLink {
       EntryBatch.Builder batch,
       Consumer<EntryBatchResponse> responseHandler,
       Consumer<PhasegateException> failureHandler) {
-    if (silentBatchCount.get() >= MAX_SILENT_BATCH_COUNT) {
+    if (sentBatchCount.get() - lastAnsweredBatchNumber.get() >= MAX_LAG_BATCH_COUNT) {
+      lagging.set(true);
+    }
+    if (lagging.get()) {
       deferWrites(batch.getCommandsList()).forEach(this::sendDeferredBatch);
       failureHandler.accept(
           PhasegateException.createUnknownOutcome(
               ErrorCode.TIMEOUT,
-              "cache shard="
-                  + shard
-                  + " has answered none of the last batchCount="
-                  + MAX_SILENT_BATCH_COUNT));
+              "cache shard=" + shard + " is behind by batchCount=" + MAX_LAG_BATCH_COUNT));
       return;
     }
     liveness.recordRequest(environment.getMonotonicNanos());
-    silentBatchCount.incrementAndGet();
+    long batchNumber = sentBatchCount.incrementAndGet();
     unansweredBatchCount.incrementAndGet();
     store
         .runBatch(batch.setShard(shard).build())
         .whenComplete(
             (response, error) -> {
-              recordOutcome(response, error);
+              recordOutcome(batchNumber, response, error);
               if (unansweredBatchCount.decrementAndGet() == 0 && error == null) {
                 setOverdue(false);
               }
@@ -131,7 +135,10 @@ final class ReplicaLink {
   }
 
   private void sendDeferredBatch(EntryBatch batch) {
-    store.runBatch(batch).whenComplete(this::recordOutcome);
+    long batchNumber = sentBatchCount.get();
+    store
+        .runBatch(batch)
+        .whenComplete((response, error) -> recordOutcome(batchNumber, response, error));
   }
 
   /** An external store reports the failure of its connection in each reply. */
@@ -149,14 +156,17 @@ final class ReplicaLink {
     }
   }
 
-  private void recordOutcome(@Nullable EntryBatchResponse response, @Nullable Throwable error) {
+  private void recordOutcome(
+      long batchNumber, @Nullable EntryBatchResponse response, @Nullable Throwable error) {
     updateLiveness(response, error);
     if (response != null && response.hasToken()) {
       latestToken = response.getToken();
     }
     boolean answered = error == null || PhasegateException.from(error).getFailure().hasFence();
 
-    if (answered && silentBatchCount.getAndSet(0) >= MAX_SILENT_BATCH_COUNT) {
+    if (answered
+        && lastAnsweredBatchNumber.accumulateAndGet(batchNumber, Math::max) == sentBatchCount.get()
+        && lagging.getAndSet(false)) {
       sendDeferredBatch(takeDeferredWrites());
     }
   }

@@ -1,0 +1,68 @@
+package io.phasegate.internal.client.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.core.store.CacheStore;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryBatchResponse;
+import io.phasegate.protocol.EntryCommand;
+import io.phasegate.simulator.Simulation;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ReplicaLinkTest {
+  private final Queue<CompletableFuture<EntryBatchResponse>> backlog = new ArrayDeque<>();
+  private final List<EntryCommand> receivedCommands = new ArrayList<>();
+  private final CacheStore store =
+      (CacheStore)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {CacheStore.class},
+              (proxy, method, arguments) -> receiveBatch((EntryBatch) arguments[0]));
+  private final ReplicaLink link =
+      new ReplicaLink(new Simulation(1).startProcess("client"), store, 0);
+
+  @Test
+  void boundsBacklogOfReplicaAtHalfSpeedAndSendsEveryWrite() {
+    for (int index = 0; index < 20_000; index++) {
+      sendBatch(EntryCommand.Kind.READ, EntryCommand.Kind.INVALIDATE);
+      if (index % 2 == 0 && !backlog.isEmpty()) {
+        answerOldestBatch();
+      }
+      assertThat(backlog.size()).isLessThan(1200);
+    }
+    while (!backlog.isEmpty()) {
+      answerOldestBatch();
+    }
+    assertThat(receivedCommands)
+        .filteredOn(command -> command.getKind() == EntryCommand.Kind.INVALIDATE)
+        .hasSize(20_000);
+
+    sendBatch(EntryCommand.Kind.READ);
+    assertThat(backlog).hasSize(1);
+  }
+
+  private void sendBatch(EntryCommand.Kind... kinds) {
+    EntryBatch.Builder batch = EntryBatch.newBuilder();
+    for (EntryCommand.Kind kind : kinds) {
+      batch.addCommands(EntryCommand.newBuilder().setKind(kind));
+    }
+    link.sendBatch(batch, response -> {}, failure -> {});
+  }
+
+  private CompletableFuture<EntryBatchResponse> receiveBatch(EntryBatch batch) {
+    receivedCommands.addAll(batch.getCommandsList());
+    CompletableFuture<EntryBatchResponse> response = new CompletableFuture<>();
+    backlog.add(response);
+    return response;
+  }
+
+  private void answerOldestBatch() {
+    backlog.remove().complete(EntryBatchResponse.getDefaultInstance());
+  }
+}
