@@ -30,7 +30,7 @@ Reading the retry path for other members of the kind found five. They were fixed
 For the last, writing a tombstone and acknowledging was rejected: it destroys an entry that the third replica may still hold.
 
 The timeout had another cause. After 1,024 unanswered batches, a link waited for one probe, whose timeout had grown to 8 s, although the link had healed.
-Probing every 50 ms took that class of seeds from 3 failures in 5 to none in 30. Calls there still take up to 16 s, because every client loses another link each 1.3 s.
+Probing every 50 ms took that class of seeds from 3 failures in 5 to none in 30. Calls there still took up to 16 s until the changes under load, below.
 
 ## Two misses on saturated Redis
 
@@ -53,6 +53,8 @@ With both, the run passed at a load average of 37 to 159, and again on a quiet m
 
 Sharing the settlement alone was a wrong guess for writers. It woke all of them at once, and their reservations starved the rewrite: 4 of 720 seeds timed out.
 After three refusals, one write of each session, key and version now continues, and it reads before it reserves. The others wait for it.
+All of 768 seeds then passed, but the longest write took 19 s, because a rewrite's priority restarted whenever the entry changed. With a priority that rises in every round,
+it takes under 3 s, and under 5 s with lost links.
 
 ## A frozen process
 

@@ -111,7 +111,7 @@ final class EntrySettlement {
     refusedRevision = entry.getRevision();
     CompletableFuture<?> progress =
         unchangedRoundCount % UNCHANGED_ROUNDS_BEFORE_REWRITE == 0
-            ? rewriter.apply(unchangedRoundCount - UNCHANGED_ROUNDS_BEFORE_REWRITE + 1)
+            ? rewriter.apply(roundCount - UNCHANGED_ROUNDS_BEFORE_REWRITE + 1)
             : backoff.createDelay();
     return progress.thenCompose(unused -> readChosenEntry());
   }
