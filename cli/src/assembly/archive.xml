@@ -19,17 +19,27 @@
         <include>examples/monitoring/**</include>
         <!-- The docs link to these. -->
         <include>journal/**</include>
-        <include>**/src/main/protobuf/phasegate/**</include>
+        <include>*/*/src/main/protobuf/phasegate/**</include>
         <include>spi/src/main/java/io/phasegate/core/store/**</include>
         <include>examples/*/src/**</include>
+        <include>examples/spring-shop/**</include>
         <include>examples/marketplace/target/releases/*.jar</include>
       </includes>
+      <excludes>
+        <exclude>examples/spring-shop/deploy</exclude>
+        <exclude>examples/spring-shop/target/**</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <files>
     <file>
       <source>${project.basedir}/../server/node/src/main/resources/io/phasegate/internal/node/jvm.options</source>
       <outputDirectory>lib</outputDirectory>
+    </file>
+    <file>
+      <source>${project.basedir}/../examples/spring-shop/deploy</source>
+      <outputDirectory>examples/spring-shop</outputDirectory>
+      <fileMode>0755</fileMode>
     </file>
   </files>
   <dependencySets>
