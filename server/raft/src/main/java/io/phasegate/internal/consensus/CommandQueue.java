@@ -81,6 +81,10 @@ final class CommandQueue<R> {
     return !pendingBytes.isEmpty();
   }
 
+  boolean isCongested() {
+    return pendingBytes.getByteCount(Priority.FOREGROUND) >= MAX_PENDING_BYTES / 2;
+  }
+
   /** Returns whether the queued commands need an entry now, and are not deferred. */
   boolean isDue() {
     return due;

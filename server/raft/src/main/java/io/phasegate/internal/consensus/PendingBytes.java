@@ -43,6 +43,10 @@ final class PendingBytes {
     total.addAndGet(byteCount);
   }
 
+  long getByteCount(Priority priority) {
+    return requireNonNull(byteCounts.get(priority)).get();
+  }
+
   boolean isEmpty() {
     return byteCounts.values().stream().allMatch(byteCount -> byteCount.get() == 0);
   }

@@ -36,6 +36,9 @@ public interface RaftGroup<R> {
    */
   <T> CompletableFuture<T> readLinearizable(Supplier<T> query);
 
+  /** Returns whether FOREGROUND commands have used half of their limit of pending bytes. */
+  boolean isCongested();
+
   /** Returns the loop that applies entries. Other groups share it, so its tasks must be short. */
   EventLoop getLoop();
 

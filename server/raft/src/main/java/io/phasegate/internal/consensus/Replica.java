@@ -115,6 +115,11 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
   }
 
   @Override
+  public boolean isCongested() {
+    return requests.isCongested();
+  }
+
+  @Override
   public <T> CompletableFuture<T> readLinearizable(Supplier<T> query) {
     int term = servingTerm;
     if (term == 0) {

@@ -73,6 +73,10 @@ final class RequestQueues<R> {
     return commands.hasPendingCommands();
   }
 
+  boolean isCongested() {
+    return commands.isCongested();
+  }
+
   void acceptRequests() {
     refusal = null;
   }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.rpc.Priority;
@@ -24,6 +25,7 @@ import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.CountVersionsRequest;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RecoveryStateRequest;
@@ -234,6 +236,17 @@ public final class ShardOperations {
 
   Map<Integer, ShardStateMachine.CommandHandler> getCommandHandlers() {
     return commandHandlers;
+  }
+
+  /**
+   * Throws OVERLOADED if {@code shard} is close to refusing writes. Otherwise the reads that
+   * precede writes would fill its loop, and their writes would then be refused.
+   */
+  public void checkWriteCapacity(int shard) {
+    if (replicas.apply(shard).group().isCongested()) {
+      throw new PhasegateException(
+          ErrorCode.OVERLOADED, "shard=" + shard + " has too many pending writes");
+    }
   }
 
   /** Runs a linearizable read on {@code shard}, or fails if this node is not its leader. */

@@ -43,14 +43,12 @@ final class TableLogic implements ShardLogic {
         TableMethods.LIST_ROWS, ListRowsRequest::getShard, RowReads::prepareListing);
     operations.addHandler(
         TableMethods.RESERVE_ROW,
-        request ->
-            reservations.reserveRow(
-                request,
-                () ->
-                    operations.runRead(
-                        Sharding.getShard(request.getKey(), shardCount),
-                        request,
-                        RowReads::getRow)));
+        request -> {
+          int shard = Sharding.getShard(request.getKey(), shardCount);
+          operations.checkWriteCapacity(shard);
+          return reservations.reserveRow(
+              request, () -> operations.runRead(shard, request, RowReads::getRow));
+        });
     operations.addHandler(
         TableMethods.RELEASE_ROW,
         request -> {
