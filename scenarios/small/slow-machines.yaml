@@ -1,4 +1,4 @@
-extends: [../slow-machines.yaml, ../common/two-cores.yaml]
+extends: [../common/slow-nodes.yaml, ../common/two-cores.yaml]
 
 benchmark: false
 

@@ -28,6 +28,7 @@ final class SlownessDetector {
   /** A transfer itself delays commands by about this long. */
   private static final Duration MIN_DELAY_EXCESS = Duration.ofMillis(5);
 
+  private static final Duration SEVERE_ROUND_TRIP = Duration.ofMillis(50);
   private static final Duration MIN_RECOVERY_PERIOD = Duration.ofSeconds(5);
   private static final Duration MAX_RECOVERY_PERIOD = Duration.ofSeconds(320);
 
@@ -99,9 +100,7 @@ final class SlownessDetector {
         outlier.isPresent() || peerPings.isEmpty() ? 0 : consecutiveNormalCount + 1;
     everNormal |= consecutiveNormalCount >= 2 * STORE_WINDOW_COUNT;
     if (slowReason == null) {
-      // If the delay has followed the leaderships from a slow peer, their load is its cause.
-      if (outlierScore == requiredWindowCount
-          && 2 * peerPings.stream().filter(NodePing::getSlow).count() < peerPings.size()) {
+      if (outlierScore == requiredWindowCount && permitsAnotherSlowNode(delays, peerPings)) {
         markSlow(nowNanos, outlier.orElseThrow());
       }
     } else if (outlierScore > requiredWindowCount / 2 && outlier.isPresent()) {
@@ -109,6 +108,18 @@ final class SlownessDetector {
     } else if (nowNanos - lastOutlierNanos >= recoveryNanos) {
       slowReason = null;
     }
+  }
+
+  /**
+   * Any delay but a long round trip may have followed the leaderships from a slow peer, whose load
+   * is then its cause.
+   */
+  private static boolean permitsAnotherSlowNode(NodeDelays delays, List<NodePing> peerPings) {
+    long slowPeerCount = peerPings.stream().filter(NodePing::getSlow).count();
+    boolean severe =
+        delays.getRoundTripNanos() >= SEVERE_ROUND_TRIP.toNanos()
+            && describeOutlier(Cause.NETWORK, delays, peerPings).isPresent();
+    return (severe ? slowPeerCount : 2 * slowPeerCount) < peerPings.size();
   }
 
   private void markSlow(long nowNanos, String reason) {
