@@ -6,8 +6,11 @@ CREATE FUNCTION phasegate.check_epoch(epoch bigint, cluster_id bigint) RETURNS v
 LANGUAGE plpgsql AS $$
 DECLARE
   minimum_epoch bigint := coalesce(pg_sequence_last_value('phasegate.table_fence'), 0);
+  unused text;
 BEGIN
-  PERFORM phasegate.check_server(), phasegate.check_serving('TABLE', cluster_id);
+  -- Unlike PERFORM, an assignment starts no executor.
+  unused := phasegate.check_server();
+  unused := phasegate.check_serving('TABLE', cluster_id);
   IF minimum_epoch > epoch THEN
     RAISE 'STALE_EPOCH: epoch=% is below minimumEpoch=%', epoch, minimum_epoch
       USING ERRCODE = 'PG001';
@@ -25,7 +28,6 @@ CREATE FUNCTION phasegate.check_commit(
   epoch bigint, cluster_id bigint, cached_formats text, write_versions text[])
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  -- An assignment is several times faster than PERFORM.
   unused text;
 BEGIN
   IF pg_current_xact_id_if_assigned() IS NULL THEN
@@ -194,6 +196,12 @@ BEGIN
   END LOOP;
   NEW.phasegate_revision := nextval('phasegate.revisions');
   RETURN NEW;
+END $$;
+
+-- As a SQL function in a WHEN condition, its body would be parsed again for each statement.
+CREATE OR REPLACE FUNCTION phasegate.is_replication_worker() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_stat_subscription WHERE pid = pg_backend_pid());
 END $$;
 
 -- Tables that an application declares as a SqlTable
