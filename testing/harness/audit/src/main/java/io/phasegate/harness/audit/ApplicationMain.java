@@ -29,6 +29,7 @@ final class ApplicationMain {
 
   enum Command {
     SEED_REGISTERS,
+    OVERWRITE_REGISTERS,
     START_TRAFFIC,
     STOP_TRAFFIC,
     READ_ALL_ROWS;
@@ -83,6 +84,7 @@ final class ApplicationMain {
       Command command = Command.valueOf(line);
       switch (command) {
         case SEED_REGISTERS -> visitIndexes(workload::seedRegister);
+        case OVERWRITE_REGISTERS -> visitIndexes(workload::overwriteRegister);
         case READ_ALL_ROWS -> visitIndexes(workload::readRows);
         case START_TRAFFIC -> startTraffic();
         case STOP_TRAFFIC -> stopTraffic();

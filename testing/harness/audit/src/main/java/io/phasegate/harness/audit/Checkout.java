@@ -11,7 +11,10 @@ record Checkout(Path directory) {
   }
 
   String readApplicationClassPath() throws IOException {
-    return directory.resolve("testing/harness/audit/target/classes")
+    // Release 0.1.0 has no directory "testing".
+    String module =
+        Files.exists(directory.resolve("testing")) ? "testing/harness/audit" : "harness/audit";
+    return directory.resolve(module + "/target/classes")
         + ":"
         + Files.readString(directory.resolve("cli/target/classpath.txt"));
   }

@@ -2,6 +2,8 @@ package io.phasegate.harness.audit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -110,6 +112,11 @@ final class Cluster {
 
   String runCommand(String... arguments) throws IOException, InterruptedException {
     return ChildProcess.runCommand(directory, createCommand(arguments));
+  }
+
+  JsonNode readStatus() throws IOException, InterruptedException {
+    String output = runCommand("status", "--json");
+    return new ObjectMapper().readTree(output.substring(output.indexOf('{')));
   }
 
   private List<String> createCommand(String... arguments) {

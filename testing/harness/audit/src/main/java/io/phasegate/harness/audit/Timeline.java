@@ -3,7 +3,6 @@ package io.phasegate.harness.audit;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.phasegate.harness.audit.Event.Kind;
 import io.phasegate.harness.audit.Event.Outcome;
 import io.phasegate.harness.audit.Event.Status;
@@ -21,6 +20,8 @@ import java.util.Set;
 final class Timeline {
   private static final String FORMAT = Build.FORMAT_NAME;
   private static final Outcome COMPLETED = Outcome.fromVersion(0);
+  private static final List<String> TABLE_2 = List.of("table-2");
+  private static final List<String> TABLE_3 = List.of("table-3");
 
   /** Longer than the cluster's session timeout. */
   private static final long SILENCE_MILLIS = 7000;
@@ -133,11 +134,15 @@ final class Timeline {
     printProgress("Upgrading again, past a paused old process");
     pauseApplication("old3");
     Event advance = recorder.startEvent(Kind.UNCONFIRMED_ADVANCE, "", "");
-    startChange();
+    stageWithoutOneReplica();
     launchApplication(Build.DUAL, "dual3", cluster.getProxiedClusterFile());
     runApplicationCommand("dual3", ApplicationMain.Command.START_TRAFFIC);
+    printProgress("Overwriting three quarters of the staged rows");
+    runApplicationCommand("old4", ApplicationMain.Command.OVERWRITE_REGISTERS);
     // Once old3 is evicted, only old4 blocks the expand, and a shard admitted that process.
     Thread.sleep(SILENCE_MILLIS);
+    // Only a refresh of the overwritten rows restores this count.
+    waitForStagedRecords(Workload.REGISTER_COUNT / 3);
     finishAdvance(advance, "[1]");
 
     printProgress("Stopping the last old process while an application is partitioned");
@@ -150,6 +155,16 @@ final class Timeline {
     waitForPhase("migrating");
     restartCluster();
     waitForPhase("migrated");
+  }
+
+  /** Makes a replica miss staged pages, and saves its disk once it has fetched them. */
+  private void stageWithoutOneReplica() throws IOException, InterruptedException {
+    printProgress("Staging while table replica 2 is down");
+    cluster.killNodes(TABLE_2);
+    startChange();
+    waitForStagedRecords(Workload.REGISTER_COUNT / 2);
+    cluster.startNodes(TABLE_2);
+    cluster.saveDisks(TABLE_2);
   }
 
   /** Leaves the latest writes on replica 2 only, and lets the two others start first. */
@@ -177,21 +192,27 @@ final class Timeline {
     cluster.runCommand("contract", FORMAT, "--to", "2");
     Thread.sleep(2 * SILENCE_MILLIS);
     finishAdvance(advance, "[1,2]");
+    waitForStagedRecords(Workload.REGISTER_COUNT / 10);
+    printProgress("Killing table replica 3 before the swap");
+    cluster.killNodes(TABLE_3);
     proxy.healPartition();
     waitForPhase("stable");
     Event settled = recorder.startEvent(Kind.SETTLED_VERSION, "", "");
+    cluster.startNodes(TABLE_3);
 
     printProgress("Resuming the old process, and restoring disks from before the first upgrade");
     getApplication("old3").sendSignal("CONT");
     startApplications(Build.NEW, "new1");
     killApplication("dual2");
     restartWithOldDisks();
+    replaceOtherTableDisks();
     getApplication("dual3").waitForSuccess();
     getApplication("old3").waitForSuccess();
 
     printProgress("Draining the queue and reading every row");
     runApplicationCommand("new1", ApplicationMain.Command.STOP_TRAFFIC);
     drainQueue();
+    restartTable();
     runApplicationCommand("new1", ApplicationMain.Command.READ_ALL_ROWS);
     getApplication("new1").waitForSuccess();
     recorder.finishEvent(settled, Outcome.fromVersion(2));
@@ -221,6 +242,26 @@ final class Timeline {
     cluster.startNodes(cluster.listNodes(1));
   }
 
+  /** Afterwards, every table replica has copied the swapped rows from a peer. */
+  private void replaceOtherTableDisks() throws IOException, InterruptedException {
+    printProgress("Restarting table replica 2 with a disk from before the swap, and 3 with none");
+    cluster.killNodes(TABLE_2);
+    cluster.restoreDisks(TABLE_2);
+    cluster.startNodes(TABLE_2);
+    cluster.killNodes(TABLE_3);
+    cluster.eraseDisks(TABLE_3);
+    cluster.startNodes(TABLE_3);
+  }
+
+  /** A running node could still read a wrongly deleted file through its open descriptor. */
+  private void restartTable() throws IOException, InterruptedException {
+    List<String> nodeIds = List.of("table-1", "table-2", "table-3");
+    Event outage = recorder.startEvent(Kind.UNHEALTHY, Event.ALL_PROCESSES, "");
+    cluster.killNodes(nodeIds);
+    cluster.startNodes(nodeIds);
+    recorder.finishEvent(outage, COMPLETED);
+  }
+
   /** The throttle makes the backfill last long enough for faults to interrupt it. */
   private void startChange() throws IOException, InterruptedException {
     cluster.runCommand("start", FORMAT, "--to", "2");
@@ -232,18 +273,31 @@ final class Timeline {
     printProgress("Reached phase=" + phase);
   }
 
+  private void waitForStagedRecords(int minCount) throws IOException, InterruptedException {
+    long waitStartNanos = System.nanoTime();
+    while (true) {
+      long count = cluster.readStatus().findPath("stagedRecordCount").asLong();
+      if (count >= minCount) {
+        printProgress("Reached stagedRecordCount=" + count);
+        return;
+      }
+      if (System.nanoTime() - waitStartNanos > ChildProcess.TIMEOUT.toNanos()) {
+        throw new IOException(
+            "stagedRecordCount=%d is below minCount=%d after timeout=%s"
+                .formatted(count, minCount, ChildProcess.TIMEOUT));
+      }
+    }
+  }
+
   private void finishAdvance(Event advance, String initialVersions)
       throws IOException, InterruptedException {
-    String status = cluster.runCommand("status", "--json");
-    JsonNode state =
-        new ObjectMapper()
-            .readTree(status.substring(status.indexOf('{')))
-            .requiredAt("/committedState/formats/" + FORMAT);
+    JsonNode status = cluster.readStatus();
+    JsonNode state = status.requiredAt("/committedState/formats/" + FORMAT);
     boolean advanced =
         !state.required("liveVersions").toString().equals(initialVersions)
             || state.path("sealed").asBoolean();
     recorder.finishEvent(
-        advance, Outcome.fromStatus(advanced ? Status.OK : Status.REFUSED, status));
+        advance, Outcome.fromStatus(advanced ? Status.OK : Status.REFUSED, status.toString()));
   }
 
   private void connectIncapableBuild(Build build) throws IOException, InterruptedException {

@@ -29,8 +29,8 @@ import java.util.function.Supplier;
  * row or cache-only entry that they overwrite.
  */
 final class Workload<T> {
-  /** Enough for each shard to stage its rows with the default options. */
-  static final int REGISTER_COUNT = 6000;
+  /** Enough for each shard to stage and refresh its rows with the default options. */
+  static final int REGISTER_COUNT = 9000;
 
   static final String CACHE_PREFIX = "cached:";
   private static final int ENTRY_COUNT = 50;
@@ -68,7 +68,7 @@ final class Workload<T> {
   }
 
   void runRandomOperation() {
-    String token = process + "." + tokenCount.incrementAndGet();
+    String token = createToken();
     Value value = new Value(token, token);
     T item = schema.toItem().apply(value);
     String log = chooseKey(Tokens.LOG_PREFIX, Tokens.LOG_COUNT);
@@ -94,11 +94,26 @@ final class Workload<T> {
   /** Writes the register with {@code index} if it is absent. */
   void seedRegister(int index) {
     String key = REGISTER_PREFIX + index;
-    String token = process + "." + key;
     if (recordRead(Kind.REGISTER_READ, key, table::get) instanceof ReadResult.Miss<T>) {
-      T item = schema.toItem().apply(new Value(token, token));
-      recordWrite(Kind.PUT, key, token, () -> table.put(key, item));
+      putRegister(key);
     }
+  }
+
+  /** Writes the register with {@code index}, unless {@code index} is a multiple of 4. */
+  void overwriteRegister(int index) {
+    if (index % 4 != 0) {
+      putRegister(REGISTER_PREFIX + index);
+    }
+  }
+
+  private void putRegister(String key) {
+    String token = createToken();
+    T item = schema.toItem().apply(new Value(token, token));
+    recordWrite(Kind.PUT, key, token, () -> table.put(key, item));
+  }
+
+  private String createToken() {
+    return process + "." + tokenCount.incrementAndGet();
   }
 
   /** Reads the register with {@code index}, and the log with it if there is one. */
