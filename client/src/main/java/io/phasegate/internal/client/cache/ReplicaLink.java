@@ -135,6 +135,7 @@ final class ReplicaLink {
   }
 
   private void sendDeferredBatch(EntryBatch batch) {
+    liveness.recordRequest(environment.getMonotonicNanos());
     long batchNumber = sentBatchCount.get();
     store
         .runBatch(batch)

@@ -8,6 +8,7 @@ import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.simulator.Simulation;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +25,8 @@ class ReplicaLinkTest {
               getClass().getClassLoader(),
               new Class<?>[] {CacheStore.class},
               (proxy, method, arguments) -> receiveBatch((EntryBatch) arguments[0]));
-  private final ReplicaLink link =
-      new ReplicaLink(new Simulation(1).startProcess("client"), store, 0);
+  private final Simulation simulation = new Simulation(1);
+  private final ReplicaLink link = new ReplicaLink(simulation.startProcess("client"), store, 0);
 
   @Test
   void boundsBacklogOfReplicaAtHalfSpeedAndSendsEveryWrite() {
@@ -45,6 +46,22 @@ class ReplicaLinkTest {
 
     sendBatch(EntryCommand.Kind.READ);
     assertThat(backlog).hasSize(1);
+  }
+
+  @Test
+  void detectsLossOfReplicaThatStopsAnsweringWhileItLags() {
+    for (int index = 0; index < 2000; index++) {
+      sendBatch(EntryCommand.Kind.READ);
+    }
+    answerOldestBatch();
+    assertThat(link.isLost()).isFalse();
+
+    for (int index = 0; index < 40; index++) {
+      simulation.runFor(Duration.ofMillis(100));
+      sendBatch(EntryCommand.Kind.READ);
+    }
+
+    assertThat(link.isLost()).isTrue();
   }
 
   private void sendBatch(EntryCommand.Kind... kinds) {
