@@ -72,7 +72,7 @@ class DetectionWindowTest extends FleetFixture {
     simulation.runFor(Duration.ofSeconds(2));
     executeCommand(createStart(FORMAT, 2));
 
-    // Each of the three steps waits for one pause in its Confirm stage and one in its Adopt stage.
+    // Each of the three steps waits for one pause in its Confirm stage.
     assertThat(waitForPhase(Phase.STABLE)).isLessThan(Duration.ofSeconds(15));
   }
 

@@ -310,6 +310,27 @@ class VerdictTest extends FleetFixture {
     simulation.runFor(Duration.ofMillis(100));
 
     assertThat(getStatus().getCommittedState().getEpoch()).isEqualTo(epoch + 1);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(getStatus().getCompletedEpoch()).isEqualTo(epoch + 1);
+  }
+
+  @Test
+  void probeFromBeforeCommitDoesNotCompleteStepWithoutPartitionedSession() {
+    long epoch = getStatus().getCompletedEpoch();
+    applications.get(0).process.pause();
+    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
+    simulation.runFor(Duration.ofMillis(100));
+    applications.get(1).process.pause();
+    simulation.runFor(Duration.ofSeconds(2));
+    simulation.getNetwork().partitionHosts(List.of("web-1"), COORDINATOR_HOSTS);
+    applications.get(1).process.resume();
+    applications.get(0).process.resume();
+    simulation.runFor(SESSION_TIMEOUT.multipliedBy(2));
+
+    assertThat(getStatus().getCommittedState().getEpoch()).isEqualTo(epoch + 1);
+    assertThat(getStatus().getCompletedEpoch()).as("completedEpoch").isEqualTo(epoch);
+    simulation.getNetwork().healPartitions();
+    waitForPhase(Phase.EXPANDED);
   }
 
   @Test

@@ -238,7 +238,11 @@ public final class Barrier {
 
   private Adoption startAdoption(Duration maxWait) {
     return new Adoption(
-        term, connections.getConnections(), timing.sessionTimeout(), maxWait, links::isPaused);
+        term,
+        connections.getConnections(),
+        timing.sessionTimeout(),
+        maxWait,
+        links.createPausePredicate());
   }
 
   /** Returns the command that ends {@code stage}, if its condition holds. */

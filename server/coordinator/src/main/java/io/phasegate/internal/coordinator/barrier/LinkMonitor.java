@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -235,10 +236,16 @@ public final class LinkMonitor {
         .allMatch(server -> server.isConnected(Math.max(minCheckId, minFreshId)));
   }
 
-  /** Returns whether a fresh probe shows that the member is paused, and so not partitioned. */
-  boolean isPaused(long sessionId) {
-    MemberLinks links = linksBySessionId.get(sessionId);
-    return links != null && links.isPaused(getMinFreshId());
+  /**
+   * Returns a predicate of session IDs that holds if a fresh probe, begun after this call, shows
+   * the member as paused. An earlier probe could precede a partition that has already begun.
+   */
+  LongPredicate createPausePredicate() {
+    long minProbeId = getNowId() + 1;
+    return sessionId -> {
+      MemberLinks links = linksBySessionId.get(sessionId);
+      return links != null && links.isPaused(Math.max(minProbeId, getMinFreshId()));
+    };
   }
 
   private long getNowId() {
