@@ -159,6 +159,32 @@ class CacheReplicaLossTest extends AccountFixture {
     assertThat(getEntry(laterReader)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedSetOfOtherBuildRestoresNoDeletedField(boolean deleteMissesReplica) {
+    Cache<AccountV1> oldCache = startCache("old", OLD_BUILD);
+    Application<AccountV2> dual = startApplication("dual", DUAL_BUILD);
+    setEntry(oldCache, new AccountV1(1, "fax"));
+    List<EntryCommand.Kind> receivedKinds = recordCommandKinds(/* shard= */ 2);
+    CompletableFuture<WriteResult> delayedWrite =
+        dual.client.getCache(DUAL_BUILD).setAsync("key", new AccountV2(2, "email"));
+    simulation.runUntil(
+        () -> receivedKinds.contains(EntryCommand.Kind.RESERVE), Duration.ofSeconds(1));
+    dual.process.pause();
+    simulation.runFor(Duration.ofMillis(10));
+    if (deleteMissesReplica) {
+      simulation.getNetwork().dropTraffic("old", "cache-3");
+    }
+    simulation.awaitResult(oldCache.deleteAsync("key")).getOrThrow();
+    simulation.getNetwork().healPartitions();
+    assertThat(delayedWrite).isNotDone();
+
+    dual.process.resume();
+    simulation.awaitResult(delayedWrite).getOrThrow();
+
+    assertThat(getEntry(oldCache)).isIn(Optional.empty(), Optional.of(SECOND));
+  }
+
   @Test
   void doesNotRepeatVisibleSetWhoseSuccessorIsLost() {
     Application<AccountV1> slow = startApplication("slow", OLD_BUILD);
