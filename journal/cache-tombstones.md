@@ -56,6 +56,20 @@ After three refusals, one write of each session, key and version now continues, 
 All of 768 seeds then passed, but the longest write took 19 s, because a rewrite's priority restarted whenever the entry changed. With a priority that rises in every round,
 it takes under 3 s, and under 5 s with lost links.
 
+## Two builds on a slow network
+
+On 105 saturated machines, sets of the new build failed after 17 to 47 s, at round trips of 200 to 900 ms. `CacheSlowNetworkTest` delays each message by up to 450 ms.
+Simulated seconds for a set, over three seeds each. The rows are cumulative, and none had an error:
+
+| Change | Median, one process of each build | Maximum | Median, four of each | Maximum |
+|---|---|---|---|---|
+| The code above | 13 to 29 | 45 | 10 to 20 | 36 |
+| From the first refusal, new writes wait, and the first of them replaces the others | 8 to 24 | 43 | 9 to 25 | 42 |
+| An undecided call waits for the third reply for one more round trip; a writer rewrites the entry that its own reservation blocks; readers join a settlement up to three times | 2.4 to 2.7 | 7.8 | 8 to 16 | 31 |
+| A backoff of up to 4 s instead of 0.5 s | 2.4 to 2.9 | 8.6 | 7 to 11 | 27 |
+
+Many processes of each build still preempt each other, so a larger fleet at such round trips can time out.
+
 ## A frozen process
 
 Two of 15 runs of `small/redis-groups` had a process that never stopped. The first guess was the new settlement code. A heap histogram of the second showed 4,259 tasks in

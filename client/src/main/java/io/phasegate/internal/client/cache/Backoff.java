@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Random delays that separate contending operations, up to half of the time since its creation. */
 final class Backoff {
-  private static final long MAX_DELAY_NANOS = 500_000_000;
+  private static final long MAX_DELAY_NANOS = 4_000_000_000L;
 
   private final Environment environment;
   private final long startNanos;

@@ -29,12 +29,19 @@ final class BatchRound {
     }
   }
 
+  /**
+   * Above this round trip, the replies of healthy replicas differ by more than the timer's wait.
+   */
+  private static final long SLOW_ROUND_TRIP_NANOS = 50_000_000;
+
   final ReplicaGroup group;
 
   /** Completes when every replica has responded or failed. */
   final CompletableFuture<Progress> completion = new CompletableFuture<>();
 
   private final int callCount;
+  private final long startNanos;
+  private volatile long majorityDelayNanos;
 
   /** A bit for each call whose handler has been invoked. */
   private final AtomicLong completedCalls = new AtomicLong();
@@ -48,6 +55,7 @@ final class BatchRound {
   BatchRound(ReplicaGroup group, List<QuorumCall<?>> calls) {
     this.group = group;
     this.calls = calls;
+    this.startNanos = group.environment.getMonotonicNanos();
     this.callCount = calls.size();
     this.progress = new Progress(new EntryBatchResponse[group.replicaCount], 0);
   }
@@ -69,6 +77,7 @@ final class BatchRound {
       group.getLink(replicaIndex).setOverdue(false);
     }
     if (current.responseCount == group.quorumSize) {
+      majorityDelayNanos = group.environment.getMonotonicNanos() - startNanos;
       group.releaseBatch();
     }
     if (current.responseCount == group.replicaCount) {
@@ -99,6 +108,12 @@ final class BatchRound {
 
   private void stopWaiting() {
     Progress current = progress;
+    if (majorityDelayNanos > SLOW_ROUND_TRIP_NANOS
+        && group.environment.getMonotonicNanos() - startNanos < 2 * majorityDelayNanos
+        && streamSilentLinks(current).anyMatch(ReplicaLink::hasAnsweredRecently)) {
+      scheduleEndOfWait();
+      return;
+    }
     streamSilentLinks(current).forEach(link -> link.setOverdue(true));
     if (!completeCalls(current, /* isFinal= */ true)) {
       scheduleEndOfWait();

@@ -253,6 +253,7 @@ public final class CacheQuorum {
             writeFactory,
             lastRevision::incrementAndGet,
             current -> readChosenEntry(attempt, format, key, current),
+            priority -> rewriteEntry(attempt, format, key, priority),
             attempt.getFormatState(format.getName()).getLiveVersions(0))
         .start()
         .thenApply(

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,20 +37,22 @@ final class QuorumWrite {
   private final Function<@Nullable EntryReply, EntryCommand.Builder> writeFactory;
   private final LongSupplier revisionFactory;
   private final Function<EntryReply, CompletableFuture<Optional<EntryReply>>> chosenEntryReader;
+  private final IntFunction<CompletableFuture<?>> rewriter;
   private final int oldestLiveVersion;
   private final WriteProgress progress;
   private final Backoff backoff;
 
   private int attemptCount = 1;
 
-  /** Present once {@link ContendingWrites} has selected this write. */
-  private @Nullable CompletableFuture<Void> selection;
+  /** Whether {@link ContendingWrites} has selected this write. */
+  private boolean selected;
 
   /**
    * Creates a write that starts with the RESERVE command {@code reservation}.
    *
    * @param writeFactory given the entry to merge, if any, creates the DELETE or SET
    * @param chosenEntryReader given a current entry, runs an {@link EntrySettlement}
+   * @param rewriter tries a rewrite with a given priority
    */
   QuorumWrite(
       Environment environment,
@@ -59,7 +62,9 @@ final class QuorumWrite {
       Function<@Nullable EntryReply, EntryCommand.Builder> writeFactory,
       LongSupplier revisionFactory,
       Function<EntryReply, CompletableFuture<Optional<EntryReply>>> chosenEntryReader,
+      IntFunction<CompletableFuture<?>> rewriter,
       int oldestLiveVersion) {
+    this.rewriter = rewriter;
     this.chosenEntryReader = chosenEntryReader;
     this.oldestLiveVersion = oldestLiveVersion;
     this.environment = environment;
@@ -73,6 +78,24 @@ final class QuorumWrite {
 
   /** Completes with the revision that a majority has applied. */
   CompletableFuture<Long> start() {
+    CompletableFuture<Long> shared =
+        progress.minOrder == null
+            ? group.contendingWrites.joinNextWrite(reservation, this::startAsSelected)
+            : null;
+    if (shared == null) {
+      return runWrite();
+    }
+    // The failure of another write, for example of its conversion, does not apply to this one.
+    return shared.exceptionallyCompose(
+        error -> selected ? CompletableFuture.failedFuture(error) : runWrite());
+  }
+
+  private CompletableFuture<Long> startAsSelected() {
+    selected = true;
+    return runWrite();
+  }
+
+  private CompletableFuture<Long> runWrite() {
     WriteProgress.SentWrite sent = progress.lastWrite;
     CompletableFuture<Long> result =
         sent != null
@@ -82,8 +105,8 @@ final class QuorumWrite {
             : runRounds();
     return result.whenComplete(
         (revision, error) -> {
-          if (selection != null) {
-            selection.complete(null);
+          if (selected) {
+            group.contendingWrites.releaseSelection(reservation);
           }
         });
   }
@@ -144,6 +167,7 @@ final class QuorumWrite {
   }
 
   private CompletableFuture<Long> handleReservations(Replies replies) {
+
     boolean isFirstRound = progress.minOrder == null;
     if (progress.minOrder == null) {
       progress.minOrder = ReservationRules.getMinOrder(replies);
@@ -184,8 +208,18 @@ final class QuorumWrite {
             && ReadRules.isEntry(previous)
             && retryRules.isSuccessor(previous);
     if (mayHaveTakenEffect || isMergeUnsafe(replies, previous)) {
-      return finishOrContinue(
-          Objects.requireNonNull(previous), () -> retryReservation(highestOrder));
+      // This reservation refuses the unfinished write, and a settlement's rewrite of lower
+      // priority.
+      CompletableFuture<?> rewrite =
+          selected
+              ? rewriter
+                  .apply(++progress.priority)
+                  .exceptionallyCompose(error -> handleFailure(PhasegateException.from(error)))
+              : CompletableFuture.allOf();
+      return rewrite.thenCompose(
+          unused ->
+              finishOrContinue(
+                  Objects.requireNonNull(previous), () -> retryReservation(highestOrder)));
     }
     if (retryRules.isSuccessorLost(replies, previous)) {
       throw new PhasegateException(
@@ -231,6 +265,7 @@ final class QuorumWrite {
             QuorumWrite::isWriteDecided,
             outcomes -> {
               progress.lastWriteUndecided = false;
+
               return outcomes.hasMajority(EntryReply::getApplied)
                   ? CompletableFuture.completedFuture(write.getRevision())
                   : retryReservation(highestOrder);
@@ -276,20 +311,18 @@ final class QuorumWrite {
     }
     progress.priority++;
     raiseRequestedOrder(highestOrder);
-    if (++attemptCount <= IMMEDIATE_ATTEMPT_COUNT) {
-      return runRounds();
-    }
+    attemptCount++;
     EntryReply anyEntry = EntryReply.getDefaultInstance();
-    if (selection == null) {
-      CompletableFuture<Void> completion = new CompletableFuture<>();
-      CompletableFuture<?> otherWrite =
-          group.contendingWrites.selectIfAbsent(reservation.build(), completion);
+    if (!selected && !isRewrite()) {
+      CompletableFuture<?> otherWrite = group.contendingWrites.selectIfAbsent(reservation);
       if (otherWrite != null) {
-        progress.priority--;
         return otherWrite.thenCompose(
             unused -> finishOrContinue(anyEntry, () -> retryReservation(highestOrder)));
       }
-      selection = completion;
+      selected = true;
+    }
+    if (attemptCount <= IMMEDIATE_ATTEMPT_COUNT) {
+      return runRounds();
     }
     return backoff.createDelay().thenCompose(unused -> finishOrContinue(anyEntry, this::runRounds));
   }

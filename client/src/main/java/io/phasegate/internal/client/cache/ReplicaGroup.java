@@ -23,6 +23,7 @@ final class ReplicaGroup {
 
   final int replicaCount;
   final int quorumSize;
+  final Environment environment;
   final MinorityTimer minorityTimer;
   final ContendingWrites contendingWrites = new ContendingWrites();
 
@@ -36,6 +37,7 @@ final class ReplicaGroup {
 
   ReplicaGroup(
       Environment environment, CacheStore store, MinorityTimer minorityTimer, int groupIndex) {
+    this.environment = environment;
     this.store = store;
     this.minorityTimer = minorityTimer;
     this.replicaCount = store.getReplicaCount();

@@ -12,6 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * hot key repeats its write, and slow replicas get more load the slower they are. Thread-safe.
  */
 final class SharedSettlements {
+  private static final int MAX_JOIN_COUNT = 3;
+
   private final Map<EntryCommand, CompletableFuture<Optional<EntryReply>>> results =
       new ConcurrentHashMap<>();
 
@@ -19,17 +21,21 @@ final class SharedSettlements {
   CompletableFuture<Optional<EntryReply>> readChosenEntry(EntrySettlement settlement) {
     CompletableFuture<Optional<EntryReply>> earlier = results.get(settlement.read);
     if (earlier == null) {
-      return joinOrStart(settlement);
+      return joinOrStart(settlement, 1);
     }
     // The earlier settlement may have found its miss before the caller's operation began.
     return earlier.thenCompose(
         chosen ->
             chosen.filter(settlement::isRecentEnough).isPresent()
                 ? earlier
-                : joinOrStart(settlement));
+                : joinOrStart(settlement, 1));
   }
 
-  private CompletableFuture<Optional<EntryReply>> joinOrStart(EntrySettlement settlement) {
+  private CompletableFuture<Optional<EntryReply>> joinOrStart(
+      EntrySettlement settlement, int joinCount) {
+    if (joinCount > MAX_JOIN_COUNT) {
+      return settlement.readChosenEntry();
+    }
     CompletableFuture<Optional<EntryReply>> result = new CompletableFuture<>();
     CompletableFuture<Optional<EntryReply>> running = results.putIfAbsent(settlement.read, result);
     if (running != null) {
@@ -37,7 +43,7 @@ final class SharedSettlements {
           chosen ->
               chosen.stream().allMatch(settlement::isRecentEnough)
                   ? running
-                  : settlement.readChosenEntry());
+                  : joinOrStart(settlement, joinCount + 1));
     }
     settlement
         .readChosenEntry()

@@ -1,0 +1,72 @@
+package io.phasegate.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.client.cache.Cache;
+import io.phasegate.client.result.WriteResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Two builds write one key many times within each round trip, and neither starves the other. */
+class CacheSlowNetworkTest extends AccountFixture {
+  private static final int WRITE_COUNT = 2400;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("cacheSeedCount", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void acknowledgesEverySetOfBothBuilds(int seed) {
+    Random random = new Random(seed);
+    int clientCount = seed % 2 == 0 ? 1 : 4;
+    Duration maxSimulatedDuration = Duration.ofSeconds(15L * clientCount);
+    List<Cache<AccountV1>> oldCaches =
+        IntStream.range(0, clientCount)
+            .mapToObj(index -> startCache("old-" + index, OLD_BUILD))
+            .toList();
+    List<Cache<AccountV2>> newCaches =
+        IntStream.range(0, clientCount)
+            .mapToObj(index -> startCache("dual-" + index, DUAL_BUILD))
+            .toList();
+    simulation.getNetwork().setFaultRates(0, 0, /* reorderRate= */ 1);
+    simulation.getNetwork().setMaxReorderDelay(Duration.ofMillis(450));
+
+    List<CompletableFuture<?>> operations = new ArrayList<>();
+    for (int id = 0; id < WRITE_COUNT; id++) {
+      Cache<AccountV1> oldCache = oldCaches.get(random.nextInt(clientCount));
+      Cache<AccountV2> newCache = newCaches.get(random.nextInt(clientCount));
+      CompletableFuture<WriteResult> write =
+          id % 2 == 0
+              ? oldCache.setAsync("key", new AccountV1(id, "fax"))
+              : newCache.setAsync("key", new AccountV2(id, "email"));
+      long startNanos = simulation.getNowNanos();
+      operations.add(
+          write.thenAccept(
+              result -> {
+                result.getOrThrow();
+                assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
+                    .isLessThan(maxSimulatedDuration);
+              }));
+      operations.add(
+          (id % 2 == 0 ? newCache : oldCache)
+              .getAsync("key")
+              .thenApply(result -> result.getOrThrow()));
+      simulation.runFor(Duration.ofMillis(random.nextInt(25)));
+    }
+
+    operations.forEach(simulation::awaitResult);
+    assertThat(simulation.awaitResult(oldCaches.get(0).getAsync("key")).getOrThrow())
+        .map(AccountV1::fax)
+        .contains("fax");
+    assertThat(simulation.awaitResult(newCaches.get(0).getAsync("key")).getOrThrow())
+        .map(AccountV2::email)
+        .contains("email");
+  }
+}
