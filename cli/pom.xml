@@ -98,6 +98,19 @@
       <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
+    <!-- Validators that are generated from the OpenAPI schemas of Kubernetes. They need only Gson. -->
+    <dependency>
+      <groupId>io.kubernetes</groupId>
+      <artifactId>client-java-api</artifactId>
+      <version>24.0.0</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>org.awaitility</groupId>
       <artifactId>awaitility</artifactId>

@@ -17,6 +17,8 @@
         <include>docs/**</include>
         <include>scenarios/**</include>
         <include>examples/monitoring/**</include>
+        <include>examples/kubernetes/**</include>
+        <include>deploy/**</include>
         <!-- The docs link to these. -->
         <include>journal/**</include>
         <include>*/*/src/main/protobuf/phasegate/**</include>

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param minBackfillConcurrency the mean number of batches in progress on each shard below which
  *     foreground latency cannot slow a backfill. The default is low, to protect that latency; raise
  *     it when the upgrade time matters more (journal/backfill-scheduling.md)
+ * @param hookKubernetes the orchestrator hook as a Kubernetes API server
  */
 public record CoordinatorConfig(
     List<NodeConfig> nodes,
@@ -20,7 +21,8 @@ public record CoordinatorConfig(
     boolean probeEviction,
     List<String> hookCommand,
     @Nullable String hookUrl,
-    double minBackfillConcurrency) {
+    double minBackfillConcurrency,
+    @Nullable KubernetesConfig hookKubernetes) {
   public static final double DEFAULT_MIN_BACKFILL_CONCURRENCY = 0.02;
   public static final double MAX_BACKFILL_CONCURRENCY = 8;
   public static final Duration DEFAULT_SESSION_TIMEOUT = Duration.ofSeconds(10);
@@ -28,6 +30,16 @@ public record CoordinatorConfig(
   public CoordinatorConfig {
     nodes = List.copyOf(nodes);
     hookCommand = List.copyOf(hookCommand);
+  }
+
+  public CoordinatorConfig(
+      List<NodeConfig> nodes,
+      Duration sessionTimeout,
+      boolean probeEviction,
+      List<String> hookCommand,
+      @Nullable String hookUrl,
+      double minBackfillConcurrency) {
+    this(nodes, sessionTimeout, probeEviction, hookCommand, hookUrl, minBackfillConcurrency, null);
   }
 
   public CoordinatorConfig(List<NodeConfig> nodes, Duration sessionTimeout) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.core.config.KubernetesConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.config.StoreConfig;
@@ -55,6 +56,7 @@ public final class ClusterFile {
                 coordinator.probeEviction(),
                 coordinator.hookCommand(),
                 coordinator.hookUrl(),
+                toSection(coordinator.hookKubernetes()),
                 coordinator.minBackfillConcurrency(),
                 coordinator.nodes()),
             toSection(cluster.stores().get(StoreKind.TABLE)),
@@ -74,6 +76,15 @@ public final class ClusterFile {
             store.replicaCount(),
             (ObjectNode) store.options(),
             store.nodes());
+  }
+
+  private static @Nullable KubernetesSection toSection(@Nullable KubernetesConfig hook) {
+    return hook == null
+        ? null
+        : new KubernetesSection(
+            hook.apiServer(),
+            hook.credentialsDirectory().toAbsolutePath().toString(),
+            hook.namespaces());
   }
 
   private record Document(
@@ -100,7 +111,7 @@ public final class ClusterFile {
           requireNonNullElse(name, "phasegate"),
           resolvePath(file, "dataDirectory", requireNonNullElse(dataDirectory, "data")),
           tlsDirectory == null ? null : resolvePath(file, "tlsDirectory", tlsDirectory),
-          requireSetting("coordinator", coordinator).toConfig(),
+          requireSetting("coordinator", coordinator).toConfig(file),
           stores,
           relay == null ? RelayConfig.NONE : relay.toConfig());
     }
@@ -111,9 +122,10 @@ public final class ClusterFile {
       @Nullable Boolean probeEviction,
       @Nullable List<String> hookCommand,
       @Nullable String hookUrl,
+      @Nullable KubernetesSection hookKubernetes,
       @Nullable Double minBackfillConcurrency,
       @Nullable List<NodeConfig> nodes) {
-    CoordinatorConfig toConfig() {
+    CoordinatorConfig toConfig(Path file) {
       return new CoordinatorConfig(
           getItems("nodes", nodes),
           requireNonNullElse(sessionTimeout, CoordinatorConfig.DEFAULT_SESSION_TIMEOUT),
@@ -121,7 +133,22 @@ public final class ClusterFile {
           getItems("hookCommand", hookCommand),
           hookUrl,
           requireNonNullElse(
-              minBackfillConcurrency, CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY));
+              minBackfillConcurrency, CoordinatorConfig.DEFAULT_MIN_BACKFILL_CONCURRENCY),
+          hookKubernetes == null ? null : hookKubernetes.toConfig(file));
+    }
+  }
+
+  private record KubernetesSection(
+      @Nullable String apiServer,
+      @Nullable String credentialsDirectory,
+      @Nullable List<String> namespaces) {
+    KubernetesConfig toConfig(Path file) {
+      String directorySetting = "hookKubernetes.credentialsDirectory";
+      return new KubernetesConfig(
+          requireSetting("hookKubernetes.apiServer", apiServer),
+          resolvePath(
+              file, directorySetting, requireSetting(directorySetting, credentialsDirectory)),
+          getItems("hookKubernetes.namespaces", namespaces));
     }
   }
 

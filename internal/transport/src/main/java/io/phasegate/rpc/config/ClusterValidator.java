@@ -5,11 +5,13 @@ import static io.phasegate.internal.rpc.config.YamlFiles.requireSetting;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.core.config.KubernetesConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.internal.rpc.Loopback;
 import io.phasegate.protocol.StoreKind;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -46,11 +48,38 @@ final class ClusterValidator {
     checkSetting(
         coordinator.hookCommand().isEmpty() || coordinator.hookUrl() == null,
         "coordinator.hookCommand and coordinator.hookUrl exclude each other");
+    validateKubernetesHook(coordinator);
     cluster.stores().values().forEach(store -> nodes.addAll(store.nodes()));
     nodes.addAll(cluster.relay().nodes());
     validateNodes(nodes, cluster.tlsDirectory() != null);
     cluster.stores().forEach(ClusterValidator::validateStore);
     validateRelay(cluster.relay());
+  }
+
+  /** The first error omits {@code url}, which may hold a password. */
+  private static void validateApiServer(String url) {
+    checkSetting(
+        url.matches("https://[\\w.:\\[\\]-]+/?"),
+        "hookKubernetes.apiServer must be https://HOST or https://HOST:PORT");
+    URI uri = URI.create(url);
+    checkSetting(
+        uri.getHost() != null && uri.getPort() <= 65535,
+        "hookKubernetes.apiServer=" + url + " has an invalid host or port");
+  }
+
+  private static void validateKubernetesHook(CoordinatorConfig coordinator) {
+    KubernetesConfig hook = coordinator.hookKubernetes();
+    if (hook == null) {
+      return;
+    }
+    validateApiServer(hook.apiServer());
+    checkSetting(
+        coordinator.hookCommand().isEmpty() && coordinator.hookUrl() == null,
+        "coordinator.hookKubernetes excludes hookCommand and hookUrl");
+    checkSetting(
+        !hook.namespaces().isEmpty()
+            && hook.namespaces().stream().allMatch(name -> name.matches("[a-z0-9][a-z0-9-]*")),
+        "hookKubernetes.namespaces=" + hook.namespaces() + " must be one or more namespace names");
   }
 
   private static void validateRelay(RelayConfig relay) {

@@ -24,6 +24,7 @@ import java.util.function.Function;
 public final class CoordinatorNode implements NodeService {
   private final Stores stores;
   private final WorkerPool hookPool;
+  private final OrchestratorHook hook;
   private final RaftHost host;
   private final Replica replica;
   private final NodeMember member;
@@ -40,7 +41,7 @@ public final class CoordinatorNode implements NodeService {
         context
             .environment()
             .createWorkerPool("orchestrator-hook", OrchestratorHook.MAX_CONCURRENT_CALLS);
-    OrchestratorHook hook = hookFactory.apply(hookPool);
+    hook = hookFactory.apply(hookPool);
     host = RaftHost.open(context, disk, raftOptions);
     replica =
         new Replica(
@@ -94,7 +95,9 @@ public final class CoordinatorNode implements NodeService {
         stores,
         disk,
         raftOptions,
-        executor -> OrchestratorHook.create(context.cluster().coordinator(), executor),
+        executor ->
+            OrchestratorHook.create(
+                context.cluster().coordinator(), context.environment(), executor),
         termListener);
   }
 
@@ -114,6 +117,7 @@ public final class CoordinatorNode implements NodeService {
   public void close() {
     member.close();
     host.close();
+    hook.close();
     hookPool.close();
     stores.close();
   }

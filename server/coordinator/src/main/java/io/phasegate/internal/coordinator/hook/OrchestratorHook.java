@@ -2,6 +2,8 @@ package io.phasegate.internal.coordinator.hook;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.CoordinatorConfig;
+import io.phasegate.core.config.KubernetesConfig;
+import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.MemberIdentity;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +15,12 @@ public interface OrchestratorHook {
   int MAX_CONCURRENT_CALLS = 8;
 
   /** Returns the hook of {@code config}, which runs its blocking calls on {@code executor}. */
-  static OrchestratorHook create(CoordinatorConfig config, Executor executor) {
+  static OrchestratorHook create(
+      CoordinatorConfig config, Environment environment, Executor executor) {
+    KubernetesConfig kubernetes = config.hookKubernetes();
+    if (kubernetes != null) {
+      return new KubernetesHook(kubernetes, environment, executor);
+    }
     String url = config.hookUrl();
     if (url == null && config.hookCommand().isEmpty()) {
       return identity -> CompletableFuture.completedFuture(false);
@@ -29,4 +36,7 @@ public interface OrchestratorHook {
 
   /** Completes with true only if the member can never run again. A failure excludes nobody. */
   CompletableFuture<Boolean> isTerminated(MemberIdentity identity);
+
+  /** Stops the background work of the hook. */
+  default void close() {}
 }
