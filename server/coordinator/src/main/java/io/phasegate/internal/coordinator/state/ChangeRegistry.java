@@ -4,11 +4,13 @@ import io.phasegate.internal.membership.ChangePhases;
 import io.phasegate.internal.protocol.Change;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.PhaseTransition;
-import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The unfinished changes, and the latest finished ones of each format. Lists are in start order.
@@ -18,6 +20,7 @@ public final class ChangeRegistry {
 
   private final TreeMap<Long, Change> changes = new TreeMap<>();
   private final Map<Long, Change> unfinishedChanges = new TreeMap<>();
+  private final Map<String, Map<Long, Change>> changesByFormat = new HashMap<>();
   private final FleetStepProgress steps;
   private final AuditLog auditLog;
 
@@ -32,7 +35,19 @@ public final class ChangeRegistry {
   }
 
   public List<Change> listChanges(String format) {
-    return selectFormat(changes.values(), format);
+    return List.copyOf(changesByFormat.getOrDefault(format, Map.of()).values());
+  }
+
+  /** Returns the unfinished changes, and the {@code maxFinishedCount} that finished last. */
+  public List<Change> listRecentChanges(int maxFinishedCount) {
+    Stream<Change> finishedChanges =
+        changes.descendingMap().values().stream()
+            .filter(ChangePhases::isFinished)
+            .sorted(Comparator.comparingLong(ChangeRegistry::getLastTransitionEpoch).reversed())
+            .limit(maxFinishedCount);
+    return Stream.concat(finishedChanges, unfinishedChanges.values().stream())
+        .sorted(Comparator.comparingLong(Change::getId))
+        .toList();
   }
 
   public List<Change> listUnfinishedChanges() {
@@ -40,7 +55,7 @@ public final class ChangeRegistry {
   }
 
   public List<Change> listUnfinishedChanges(String format) {
-    return selectFormat(unfinishedChanges.values(), format);
+    return listChanges(format).stream().filter(change -> !ChangePhases.isFinished(change)).toList();
   }
 
   /** Returns the formats that have an unfinished change. */
@@ -77,6 +92,7 @@ public final class ChangeRegistry {
 
   Change putChange(Change change) {
     changes.put(change.getId(), change);
+    getFormatChanges(change.getFormat()).put(change.getId(), change);
     if (ChangePhases.isFinished(change)) {
       unfinishedChanges.remove(change.getId());
     } else {
@@ -100,7 +116,11 @@ public final class ChangeRegistry {
         listChanges(format).stream().filter(ChangePhases::isFinished).toList();
     finishedChanges.stream()
         .limit(Math.max(0, finishedChanges.size() - MAX_FINISHED_COUNT_PER_FORMAT))
-        .forEach(change -> changes.remove(change.getId()));
+        .forEach(
+            change -> {
+              changes.remove(change.getId());
+              getFormatChanges(format).remove(change.getId());
+            });
   }
 
   private Change addTransition(Change.Builder change, Phase phase, long timeMillis) {
@@ -114,7 +134,11 @@ public final class ChangeRegistry {
         .build();
   }
 
-  private static List<Change> selectFormat(Collection<Change> candidates, String format) {
-    return candidates.stream().filter(change -> change.getFormat().equals(format)).toList();
+  private Map<Long, Change> getFormatChanges(String format) {
+    return changesByFormat.computeIfAbsent(format, unused -> new TreeMap<>());
+  }
+
+  private static long getLastTransitionEpoch(Change change) {
+    return change.getTransitions(change.getTransitionsCount() - 1).getEpoch();
   }
 }

@@ -169,7 +169,7 @@ public final class ConverterRules {
   private static Map<Integer, Map<ConverterIdentity, ServiceBuild>> groupIdentities(
       MemberRegistry members, Change change) {
     Map<Integer, Map<ConverterIdentity, ServiceBuild>> groups = new TreeMap<>();
-    for (ServiceBuild build : members.streamBuilds().toList()) {
+    for (ServiceBuild build : members.streamBuilds(change.getFormat()).toList()) {
       for (VersionLayout layout : Builds.listLayouts(build, change.getFormat())) {
         if (layout.hasConverter()
             && layout.getVersion() > change.getFromVersion()

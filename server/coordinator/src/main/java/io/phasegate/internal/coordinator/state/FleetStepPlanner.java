@@ -133,7 +133,7 @@ public final class FleetStepPlanner {
 
   private List<String> listBuildNames(Change change) {
     return members
-        .streamBuilds()
+        .streamBuilds(change.getFormat())
         .filter(
             build ->
                 Builds.findLayout(build, change.getFormat(), change.getTargetVersion()).isPresent())
@@ -153,7 +153,7 @@ public final class FleetStepPlanner {
 
   private Stream<FormatCapability> streamCheckedCapabilities(Change change) {
     return members
-        .streamBuilds()
+        .streamBuilds(change.getFormat())
         .flatMap(build -> build.getCapabilitiesList().stream())
         .filter(
             capability ->
@@ -171,7 +171,7 @@ public final class FleetStepPlanner {
         && countBlockingRecords(change) == 0
         && !hasUncheckedFailure(change)
         && members
-            .streamBuilds()
+            .streamBuilds(change.getFormat())
             .noneMatch(
                 build -> Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion()))
         && findTargetLayout(change).isPresent()
@@ -210,7 +210,7 @@ public final class FleetStepPlanner {
             || change.getRevertWindow().getElapsedMillis()
                 < change.getRevertWindow().getDurationMillis()
             || members
-                .streamBuilds()
+                .streamBuilds(change.getFormat())
                 .anyMatch(
                     build ->
                         Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion())))) {

@@ -5,9 +5,12 @@ import io.phasegate.internal.membership.ReservedServices;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.protocol.MemberKind;
 import io.phasegate.internal.protocol.ServiceBuild;
+import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.MemberIdentity;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +35,10 @@ public final class MemberRegistry {
   private final Map<ServiceBuild, Set<Long>> sessionIdsByBuild = new LinkedHashMap<>();
   private final Map<String, ServiceBuild> rememberedBuilds = new TreeMap<>();
   private final Map<String, ServiceBuild> recordedBuilds = new TreeMap<>();
+
+  /** An index of the three maps of builds. Each change clears it, and the next query fills it. */
+  private final Map<String, List<ServiceBuild>> buildsByFormat = new HashMap<>();
+
   private final Set<String> knownNodeIds;
   private final RecentIds deregisteredIds;
   private final NonMembers nonMembers;
@@ -107,6 +114,20 @@ public final class MemberRegistry {
     return Stream.concat(getRunningBuilds().stream(), getRememberedBuilds().stream());
   }
 
+  /** Returns those of {@link #streamBuilds()} that use {@code format}, in the same order. */
+  Stream<ServiceBuild> streamBuilds(String format) {
+    if (buildsByFormat.isEmpty()) {
+      for (ServiceBuild build : streamBuilds().toList()) {
+        for (FormatCapability capability : build.getCapabilitiesList()) {
+          buildsByFormat
+              .computeIfAbsent(capability.getFormat(), unused -> new ArrayList<>())
+              .add(build);
+        }
+      }
+    }
+    return buildsByFormat.getOrDefault(format, List.of()).stream();
+  }
+
   /** Returns whether the node has ever registered or been evicted. */
   public boolean isNodeKnown(String nodeId) {
     return knownNodeIds.contains(nodeId);
@@ -173,6 +194,7 @@ public final class MemberRegistry {
   }
 
   void removeMember(Member member) {
+    buildsByFormat.clear();
     ServiceBuild build = member.build();
     members.remove(member.getSessionId());
     nodes.remove(member.getSessionId());
@@ -191,11 +213,13 @@ public final class MemberRegistry {
 
   /** Returns whether the service's remembered build changed. */
   boolean rememberBuild(ServiceBuild build) {
+    buildsByFormat.clear();
     return !build.equals(rememberedBuilds.put(build.getService(), build));
   }
 
   /** Replaces the service's recorded and last build, and returns whether either changed. */
   boolean recordBuild(ServiceBuild build) {
+    buildsByFormat.clear();
     ServiceBuild lastBuild = rememberedBuilds.remove(build.getService());
     return !build.equals(recordedBuilds.put(build.getService(), build))
         || (lastBuild != null && !lastBuild.equals(build));
@@ -203,6 +227,7 @@ public final class MemberRegistry {
 
   /** Returns whether {@code service} had a remembered build. */
   boolean forgetService(String service) {
+    buildsByFormat.clear();
     boolean wasRecorded = recordedBuilds.remove(service) != null;
     return rememberedBuilds.remove(service) != null || wasRecorded;
   }
@@ -234,6 +259,7 @@ public final class MemberRegistry {
   }
 
   private Member addMember(MemberIdentity identity, MemberKind kind, ServiceBuild build) {
+    buildsByFormat.clear();
     Set<Long> sessionIds = sessionIdsByBuild.computeIfAbsent(build, key -> new LinkedHashSet<>());
     ServiceBuild sharedBuild =
         sessionIds.stream().findFirst().flatMap(this::findMember).map(Member::build).orElse(build);

@@ -104,7 +104,7 @@ final class Releases {
       RevertWindow window = change.getRevertWindow();
       boolean running =
           members
-              .streamBuilds()
+              .streamBuilds(change.getFormat())
               .noneMatch(
                   build -> Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion()));
       if (running != window.getRunning()) {

@@ -36,6 +36,8 @@ import java.util.stream.Collectors;
 
 /** Describes the fleet, and what each change waits for. */
 public final class StatusReporter {
+  private static final int MAX_FINISHED_CHANGE_COUNT = 64;
+
   private final LeaderTerm term;
   private final CoordinatorState state;
   private final ConfiguredNodes roster;
@@ -81,7 +83,7 @@ public final class StatusReporter {
             .putAllForegroundP99Micros(backfill.getForegroundP99Micros());
     for (Change change :
         format.isEmpty()
-            ? state.getChanges().listChanges()
+            ? state.getChanges().listRecentChanges(MAX_FINISHED_CHANGE_COUNT)
             : state.getChanges().listChanges(format)) {
       if (steps.getCommittedState().containsFormats(change.getFormat())) {
         status.addChanges(describeChange(change, verdictBlockers));
