@@ -22,6 +22,7 @@ import io.phasegate.protocol.RowWrite;
 import io.phasegate.protocol.StoreKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -153,7 +154,14 @@ final class StaleWriter implements LoadGenerator.Sender {
             error -> {
               if (Stream.of(replies).filter(reply -> !reply.isCompletedExceptionally()).count()
                   < cache.getQuorumSize()) {
-                throw PhasegateException.from(error);
+                // The failure of a lost replica must not hide that the write reached the others.
+                throw Stream.of(replies)
+                    .map(reply -> reply.handle((value, failure) -> failure).join())
+                    .filter(Objects::nonNull)
+                    .map(PhasegateException::from)
+                    .filter(failure -> failure.getFailure().hasFence())
+                    .findFirst()
+                    .orElse(PhasegateException.from(error));
               }
               return null;
             });
