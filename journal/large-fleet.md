@@ -73,3 +73,18 @@ machine. That gain is not measured.
 
 An enqueue with an unknown outcome may or may not exist, so scans also list the keys of the messages that traffic added.
 The first local run reported a mismatch in every range: the expected checksum included a field group that the verifying release no longer has.
+
+## 105 machines with the whole timeline
+
+One run of `scale-100.yaml` on 0e2801a1, with one core on every machine ([report](reports/scale-105-staged.json)). No machine had a stale network configuration after the
+partition, the heal or the loss. P1 to P7 held, and the checksums of 200 million rows and 3 million messages matched. **It failed with 8,771 errors.**
+
+| Observation | Cause |
+|---|---|
+| Every printed error is a cache `set` of the new build that took 17 to 47 s, in the rollout | Two builds set the same hot keys with round trips of 200 to 900 ms, and one starved |
+| The rollout took 526 s | Five of 30 application machines were above 90% CPU in the baseline. The slowest took 70 s to replace a process |
+| Baseline p99 of 230 to 380 ms | Probably the same machines, and the batching that follows their load; not separated |
+| The switch delay was 31 s | The coordinator changed its leader at least four times in that minute. At least one change followed a slowness verdict on the one-core leader |
+| Staging ran at 0.2 to 1.2 million rows/s; the wait after the rollout was 90 s | |
+
+The 1,000-machine run was not attempted, because this one had failed.
