@@ -97,6 +97,23 @@ class SqlWritersTest {
   }
 
   @Test
+  void servesNoRowOfDroppedPartition() throws Exception {
+    cluster.executeSql(
+        """
+        DROP TABLE products;
+        CREATE TABLE products (id bigint PRIMARY KEY, title text) PARTITION BY LIST (id);
+        CREATE TABLE second_product PARTITION OF products FOR VALUES IN (2);
+        INSERT INTO products VALUES (2, 'dropped')
+        """);
+    cluster.nodes.runSuccessfully("enforce products");
+    for (int readCount = 0; readCount < 100; readCount++) {
+      assertThat(cache.get("2", () -> Optional.of(new Card("dropped")))).isPresent();
+    }
+    cluster.executeSql("DROP TABLE second_product");
+    assertThat(cache.getIfPresent("2")).isEmpty();
+  }
+
+  @Test
   void commandEditsAtomicallyAndInvalidatesWithoutCoordinator() throws Exception {
     cluster.nodes.stopNode("coordinator-1");
     assertThat(

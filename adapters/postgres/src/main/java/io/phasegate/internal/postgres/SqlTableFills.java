@@ -17,6 +17,8 @@ final class SqlTableFills {
    * Such a row has no revision, so a fill uses the number of transactions that ended before its
    * load. That number is higher for a fill after a commit than for any fill that missed the commit,
    * which is how a reader overrules a cache replica that missed the invalidation.
+   *
+   * <p>A partitioned table is not cached, because no trigger sees the rows of a detached partition.
    */
   static GetRowResponse prepareFill(FencedSession session, GetRowRequest request)
       throws SQLException {
@@ -42,6 +44,7 @@ final class SqlTableFills {
             SELECT pg_snapshot_xmax(snapshot)::text::bigint - (SELECT count(*) FROM pg_snapshot_xip(snapshot)),
               (SELECT count(*) < 2 FROM pg_trigger WHERE tgrelid = $1 AND tgenabled = 'A'
                 AND tgname IN ('phasegate_fence', 'phasegate_write'))
+                OR EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = $1)
             FROM pg_current_snapshot() snapshot
             """,
                     tableId),
