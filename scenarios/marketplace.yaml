@@ -12,9 +12,9 @@ variables:
   messagesPerSecond: 700
 
 topology:
-  table: {shards: 6, jvmOptions: [-Xmx7g]}
-  queue: {shards: 3, jvmOptions: [-Xmx3g]}
-  cache: {jvmOptions: [-Xmx4g, -XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
+  table: {shards: 6, jvmOptions: [-Xmx2g]}
+  queue: {shards: 3, jvmOptions: [-Xmx1g]}
+  cache: {jvmOptions: [-Xmx2g, -XX:MaxDirectMemorySize=5g], options: {maxMebibytes: 4096}}
 
 data:
   records: {listings: 30000000, logins: 5000000, orders: 5000000}
@@ -25,7 +25,7 @@ fleet:
     sessionsPerProcess: 200
     sendingSessionsPerProcess: 50
     warmup: 14s
-    jvmOptions: [-Xmx3g]
+    jvmOptions: [-Xmx1500m]
     traffic:
       - {dataset: listings, operation: cached_read, ratePerSecond: $readsPerSecond}
       - {dataset: logins, operation: cache_read, ratePerSecond: $readsPerSecond}
@@ -41,7 +41,7 @@ fleet:
       - {dataset: orders, operation: consume, ratePerSecond: $messagesPerSecond}
   converter:
     backfillThreadsPerProcess: 12
-    jvmOptions: [-Xmx3g]
+    jvmOptions: [-Xmx1500m]
 
 timeline:
   - load: {release: v1, threads: $bulkThreads, jvmOptions: [-Xmx3g]}
@@ -52,7 +52,9 @@ timeline:
   - stage: change
   - start: {formats: $formats, version: 2}
   - deploy: {release: v1-v2, batchSize: 1}
-  - waitForPhase: {formats: $formats, phase: migrated, timeout: 30m}
+  - during:
+      actions: [waitForPhase: {formats: $formats, phase: migrated, timeout: 30m}]
+      loop: [pairedWindow: {formats: $formats}]
   - contract: {formats: $formats}
   - waitForPhase: {formats: $formats, phase: stable}
   - sleep: $windowDuration

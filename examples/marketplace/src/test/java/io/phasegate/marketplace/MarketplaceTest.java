@@ -104,7 +104,7 @@ class MarketplaceTest {
   @Test
   void findsExactlyTheDamagedRecordsInTwoKeySlices() throws IOException, InterruptedException {
     List<KeySlice> slices = List.of(new KeySlice(0, 2), new KeySlice(1, 2));
-    for (Task task : List.of(new Task.Load(2, 3, 0, 4, 100), new Task.Drain(16, true))) {
+    for (Task task : List.of(new Task.Load(2, 3, 0, 4, 100, false), new Task.Drain(16, true))) {
       for (KeySlice slice : slices) {
         runProcess(slice, task);
       }

@@ -7,7 +7,6 @@ import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.internal.rpc.BackgroundThreadFactory;
 import io.phasegate.internal.rpc.CpuSampler;
-import io.phasegate.internal.rpc.IdleScheduling;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -32,7 +31,6 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   static {
     ClassPreloader.initializeClasses();
-    IdleScheduling.applyToJvmThreads();
   }
 
   private final SecureRandom secureRandom = new SecureRandom();

@@ -32,7 +32,6 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.internal.rpc.BackgroundThreadFactory;
-import io.phasegate.internal.rpc.IdleScheduling;
 import io.phasegate.internal.rpc.Listener;
 import io.phasegate.internal.rpc.LocalIdentity;
 import io.phasegate.internal.rpc.Loopback;
@@ -124,11 +123,6 @@ public final class NettyTransport implements Transport {
             EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     this.loopsByIndex = Stream.generate(eventLoops::next).limit(threadCount).toList();
     this.threadSelector = new IoThreadSelector(threadCount, affinityGroups);
-    if (IdleScheduling.ENABLED) {
-      // An I/O thread that a background thread started would inherit its policy.
-      loopsByIndex.forEach(loop -> loop.execute(() -> {}));
-      bulkEventLoops.execute(() -> {});
-    }
   }
 
   /** Creates a transport with the certificate of {@code role}, if {@code cluster} uses TLS. */

@@ -64,9 +64,8 @@ final class AdaptiveBudget {
     this.minConcurrency = minConcurrency;
   }
 
-  /** See {@link StoreBudget#getShardConcurrency}. */
-  double getShardConcurrency(ShardId shard, double remainingShare) {
-    return getStore(shard.store()).getShardConcurrency(nodeIdsOfShard.apply(shard), remainingShare);
+  double getShardConcurrency(ShardId shard) {
+    return getStore(shard.store()).getShardConcurrency(nodeIdsOfShard.apply(shard));
   }
 
   /** Returns whether every lease that is subject to the budget must end, for a long stop. */
@@ -184,14 +183,16 @@ final class AdaptiveBudget {
   }
 
   /**
-   * Returns the operation types that limit {@code kind}: all but those that another store limits.
+   * Returns the operation types that limit {@code kind}: its own, and those that no other store
+   * limits. A cache's sweep uses no disk, so it delays the cache's own operations first.
    */
   private List<FleetOperation> listOperations(StoreKind kind) {
     List<FleetOperation> selected = new ArrayList<>();
     operations.forEach(
         (name, operation) -> {
-          if (stores.keySet().stream()
-              .noneMatch(other -> other != kind && isLikelyCause(other, name))) {
+          if (isOperationOf(kind, name)
+              || (kind != StoreKind.CACHE
+                  && stores.keySet().stream().noneMatch(other -> isLikelyCause(other, name)))) {
             selected.add(operation);
           }
         });
@@ -199,8 +200,12 @@ final class AdaptiveBudget {
   }
 
   /** The name of an operation on one store starts with that store, as in {@code cache-read}. */
+  private static boolean isOperationOf(StoreKind kind, String operationName) {
+    return operationName.startsWith(kind.name().toLowerCase(Locale.ROOT));
+  }
+
   private boolean isLikelyCause(StoreKind kind, String operationName) {
-    return operationName.startsWith(kind.name().toLowerCase(Locale.ROOT))
+    return isOperationOf(kind, operationName)
         && !getStore(kind).isIdle()
         && getStore(kind).getConcurrency() >= LOW_CONCURRENCY;
   }

@@ -133,7 +133,7 @@ public final class BackfillService implements AutoCloseable {
 
   /** Returns the budget of a backfill that runs inside a store, as a mean number of statements. */
   public double getStoreConcurrency() {
-    return budget.isStopped() ? 0 : budget.getShardConcurrency(DATABASE, 1);
+    return budget.isStopped() ? 0 : budget.getShardConcurrency(DATABASE);
   }
 
   /** Notes that a backfill has run inside a store, whose replicas are {@code lagMillis} behind. */

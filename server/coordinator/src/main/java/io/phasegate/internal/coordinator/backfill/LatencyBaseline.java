@@ -37,7 +37,7 @@ final class LatencyBaseline {
     appendLatestP99(runningMicros, RUNNING_WINDOW_COUNT);
     if (runningMicros.size() == RUNNING_WINDOW_COUNT) {
       // The cause of a high p99 in a long stop may have ended.
-      stoppedMicros = Math.min(stoppedMicros, computeMedian(runningMicros));
+      stoppedMicros = Math.min(stoppedMicros, computeUpperQuartile(runningMicros));
     }
     excess = LatencyWindow.computeExcess(p99Micros, getBaselineMicros());
   }
@@ -61,7 +61,7 @@ final class LatencyBaseline {
   }
 
   long getBaselineMicros() {
-    return Math.max(stoppedMicros, computeMedian(idleMicros));
+    return Math.max(stoppedMicros, computeUpperQuartile(idleMicros));
   }
 
   private void appendLatestP99(Deque<Long> history, int maxLength) {
@@ -71,7 +71,7 @@ final class LatencyBaseline {
     }
   }
 
-  private static long computeMedian(Deque<Long> values) {
-    return values.stream().sorted().skip(values.size() / 2).findFirst().orElse(0L);
+  private static long computeUpperQuartile(Deque<Long> values) {
+    return values.stream().sorted().skip(values.size() * 3L / 4).findFirst().orElse(0L);
   }
 }

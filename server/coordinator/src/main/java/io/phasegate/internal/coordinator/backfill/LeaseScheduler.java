@@ -51,9 +51,6 @@ final class LeaseScheduler {
   /** The shards that may have a range to lease. Groups and their shards are served round robin. */
   private final Map<ShardGroup, Set<ShardJob>> candidates = new LinkedHashMap<>();
 
-  /** The most records that any shard with a lease has left. */
-  private long maxRemainingCount;
-
   /** Shards that the same workers can serve. */
   private record ShardGroup(FormatJob job, StoreKind store) {}
 
@@ -115,11 +112,6 @@ final class LeaseScheduler {
   /** Expires silent leases, offers every available range, and splits ranges for idle workers. */
   void rebalanceLeases(Collection<FormatJob> jobs) {
     returnLeases(lease -> context.getNowNanos() - lease.expiryNanos >= 0);
-    maxRemainingCount =
-        leases.values().stream()
-            .mapToLong(lease -> lease.shard.getRemainingCount())
-            .max()
-            .orElse(0);
     jobs.forEach(job -> job.getShards().forEach(this::addCandidate));
     grantLeases();
     Duration minAge =
@@ -272,9 +264,7 @@ final class LeaseScheduler {
     LeaseTerms.Builder terms =
         LeaseSizing.createTerms(
                 context.getStore(shard.id.store()),
-                getBudget(
-                    shard,
-                    (double) shard.getRemainingCount() / (double) Math.max(1, maxRemainingCount)),
+                getBudget(shard),
                 shardLeaseCounts.getOrDefault(shard.id, 1),
                 leases.size())
             .setEnd(lease.remainingRange.getEnd())
@@ -295,19 +285,18 @@ final class LeaseScheduler {
     return shard.job.getPolicy().unthrottled() || shard.isShortRollback();
   }
 
-  private double getBudget(ShardJob shard, double remainingShare) {
+  private double getBudget(ShardJob shard) {
     if (shard.job.getPolicy().unthrottled()) {
       return AdaptiveBudget.MAX_CONCURRENCY;
     }
     return Math.max(
-        budget.getShardConcurrency(shard.id, shard.job.pass == null ? remainingShare : 1),
+        budget.getShardConcurrency(shard.id),
         shard.isShortRollback() ? SHORT_ROLLBACK_CONCURRENCY : 0);
   }
 
   private int getLeaseLimit(ShardJob shard) {
     return shard.job.isRunnable() && (!budget.isStopped() || isExempt(shard))
-        ? LeaseSizing.getLeaseLimit(
-            context.getStore(shard.id.store()), getBudget(shard, /* remainingShare= */ 1))
+        ? LeaseSizing.getLeaseLimit(context.getStore(shard.id.store()), getBudget(shard))
         : 0;
   }
 

@@ -21,11 +21,18 @@ final class PairedLatency {
 
   private static final int MAX_HARMLESS_COUNT = 3;
 
+  /** At full weight, the lowest of several noisy controllers would fall with no harm at all. */
+  private static final double MAX_FULL_WEIGHT_VARIANCE = 1;
+
+  private static final double VARIANCE_WEIGHT = 0.15;
+
   private final String name;
   private final double targetExcess;
   private final LatencyWindow running = new LatencyWindow();
   private final LatencyWindow stopped = new LatencyWindow();
   private int windowCount;
+  private double previousExcess;
+  private double variance;
   private int harmlessCount = MAX_HARMLESS_COUNT;
   private Budget.@Nullable Signal signal;
 
@@ -54,14 +61,18 @@ final class PairedLatency {
   }
 
   private Budget.Signal compareSlots(long runningMicros, long stoppedMicros) {
-    double excess = LatencyWindow.computeExcess(runningMicros, stoppedMicros);
+    double excess =
+        Math.max(
+            -MAX_EXCESS,
+            Math.min(MAX_EXCESS, LatencyWindow.computeExcess(runningMicros, stoppedMicros)));
+    variance += VARIANCE_WEIGHT * (Math.pow(excess - previousExcess, 2) / 2 - variance);
+    previousExcess = excess;
     harmlessCount = excess < HARMLESS_EXCESS ? Math.min(harmlessCount + 1, MAX_HARMLESS_COUNT) : 0;
-    // A result applies until the next one, so a rare one has less weight in each window.
+    // A result applies until the next one, so its windows share its weight.
+    double weight = Math.min(1, MAX_FULL_WEIGHT_VARIANCE / variance) / windowCount;
     return new Budget.Signal(
         name,
-        (targetExcess * Math.max(1, harmlessCount)
-                - Math.max(-MAX_EXCESS, Math.min(MAX_EXCESS, excess)))
-            / Math.sqrt(windowCount),
+        weight * (targetExcess * Math.max(1, harmlessCount) - excess),
         name
             + " has p99Micros="
             + runningMicros

@@ -16,10 +16,9 @@ final class StoreBudget {
   private static final double MAX_GROWTH = 0.5;
 
   /** The excess over an earlier baseline at which growth ends. */
-  private static final double MAX_GROWTH_EXCESS = 0.8;
+  private static final double MAX_GROWTH_EXCESS = 0.7;
 
   private static final double LASTING_HARM_FACTOR = 0.5;
-  private static final double MIN_SHARD_SHARE = 0.25;
 
   private final double minConcurrency;
   private final Map<String, NodeBudget> nodes = new TreeMap<>();
@@ -39,20 +38,13 @@ final class StoreBudget {
     return budget.getConcurrency();
   }
 
-  /**
-   * Returns the budget of a shard on {@code nodeIds} that has {@code remainingShare} as many
-   * records left as the shard with the most. A store with little work then does not use up the
-   * latency headroom that the largest one needs.
-   */
-  double getShardConcurrency(List<String> nodeIds, double remainingShare) {
+  /** Returns the budget of a shard on {@code nodeIds}. */
+  double getShardConcurrency(List<String> nodeIds) {
     double concurrency = getConcurrency();
-    if (concurrency < AdaptiveBudget.MAX_CONCURRENCY) {
-      concurrency *= Math.min(1, Math.max(MIN_SHARD_SHARE, remainingShare));
-    }
     for (String nodeId : nodeIds) {
       concurrency = Math.min(concurrency, getNode(nodeId).getConcurrency());
     }
-    return Math.max(minConcurrency, concurrency);
+    return concurrency;
   }
 
   NodeBudget getNode(String nodeId) {

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdaptiveBudgetTest {
   private static final int BASELINE_MICROS = 10_000;
@@ -56,8 +58,7 @@ class AdaptiveBudgetTest {
     runBackfill(
         20,
         () -> {
-          assertThat(budget.getShardConcurrency(TABLE, 1))
-              .isGreaterThanOrEqualTo(INITIAL_CONCURRENCY);
+          assertThat(budget.getShardConcurrency(TABLE)).isGreaterThanOrEqualTo(INITIAL_CONCURRENCY);
           createReports("table-write", 10, 10).forEach(budget::recordClientLatency);
         });
 
@@ -189,9 +190,45 @@ class AdaptiveBudgetTest {
   }
 
   @Test
-  void givesASmallerBudgetToAShardWithFewerRecordsLeft() {
-    assertThat(budget.getShardConcurrency(TABLE, 0.5)).isEqualTo(INITIAL_CONCURRENCY / 2);
-    assertThat(budget.getShardConcurrency(TABLE, 0)).isEqualTo(INITIAL_CONCURRENCY / 4);
+  void doesNotSlowTheCacheForTheOperationsOfAnotherStore() {
+    activeStores = List.of(StoreKind.TABLE, StoreKind.CACHE);
+
+    runBackfill(30, () -> reportHarm("queue-enqueue", 1));
+
+    assertThat(getConcurrency(TABLE)).isEqualTo(MIN_CONCURRENCY);
+    assertThat(getConcurrency(CACHE)).isEqualTo(MAX_CONCURRENCY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 70, 1000})
+  void staysHighIfThePercentilesOfSixTypesScatter(int slotSampleCount) {
+    Random random = new Random(1);
+    Runnable reporter =
+        () -> {
+          for (int index = 0; index < 12; index++) {
+            budget.recordClientLatency(
+                LatencyReport.newBuilder()
+                    .setOperation("type-" + index / 2)
+                    .setSlot(
+                        index % 2 == 0 ? LatencyReport.Slot.RUNNING : LatencyReport.Slot.STOPPED)
+                    .addBucketMicros(
+                        (int) (BASELINE_MICROS * Math.exp(0.3 * random.nextGaussian())))
+                    .addBucketCounts(slotSampleCount)
+                    .build());
+          }
+        };
+    activeStores = List.of();
+    runBackfill(120, reporter);
+    activeStores = List.of(StoreKind.TABLE);
+    double[] concurrencySum = {0};
+    runBackfill(
+        600,
+        () -> {
+          concurrencySum[0] += getConcurrency(TABLE);
+          reporter.run();
+        });
+
+    assertThat(concurrencySum[0] / 600).isGreaterThan(4);
   }
 
   @Test
@@ -224,7 +261,7 @@ class AdaptiveBudgetTest {
   }
 
   private double getConcurrency(ShardId shard) {
-    return budget.isStopped() ? 0 : budget.getShardConcurrency(shard, 1);
+    return budget.isStopped() ? 0 : budget.getShardConcurrency(shard);
   }
 
   private void runBackfill(int windowCount, Runnable reporter) {

@@ -133,8 +133,7 @@ class BudgetControlTest {
     double concurrencySum = 0;
     List<LatencyReport.Builder> previousReports = List.of();
     for (int second = -WARM_UP_SECONDS; second < endSecond; second++) {
-      double concurrency =
-          second < 0 || budget.isStopped() ? 0 : budget.getShardConcurrency(SHARD, 1);
+      double concurrency = second < 0 || budget.isStopped() ? 0 : budget.getShardConcurrency(SHARD);
       if (concurrency > 0) {
         budget.recordLease(StoreKind.TABLE, /* isRateLimited= */ false);
       }

@@ -24,6 +24,7 @@ final class DataActions {
       int inFlightMessages,
       int deadLetters,
       Duration delay,
+      boolean individualWrites,
       List<String> datasets,
       List<String> jvmOptions)
       implements Action.WithRelease {
@@ -38,7 +39,13 @@ final class DataActions {
     public void run(Branch branch) throws IOException, InterruptedException {
       branch.printProgress("Loading " + branch.setup.data().records() + " with release " + release);
       Task task =
-          new Task.Load(threads, delayedMessages, inFlightMessages, deadLetters, delay.toMillis());
+          new Task.Load(
+              threads,
+              delayedMessages,
+              inFlightMessages,
+              deadLetters,
+              delay.toMillis(),
+              individualWrites);
       branch
           .getFleet()
           .startProgram("load", new Program(release, task, datasets, jvmOptions))

@@ -4,6 +4,8 @@ import io.phasegate.client.cache.Cache;
 import io.phasegate.client.queue.ConsumerOptions;
 import io.phasegate.client.queue.MessageBatch;
 import io.phasegate.client.queue.Queue;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.client.table.Table;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.core.store.QueueStore;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +41,8 @@ final class LoadTask {
   private static final int MAX_IN_FLIGHT_BYTES = 16 << 20;
   private static final int MAX_MESSAGE_BATCH_SIZE = 2000;
   private static final int MAX_SEND_COUNT = 20;
-  private static final int CACHE_BATCH_SIZE = 256;
+  private static final int WRITES_IN_FLIGHT_PER_THREAD = 256;
+  private static final int DELETED_KEY_INTERVAL = 10;
 
   private final Application application;
   private final Session session;
@@ -59,7 +63,9 @@ final class LoadTask {
       }
       HistoryEntry entry =
           dataset.beginEntry(Operation.LOAD, dataset.getKey(dataset.sliceSize), WriteIds.BULK_LOAD);
-      if (dataset.definition instanceof Dataset.Rows) {
+      if (dataset.definition instanceof Dataset.Rows && task.individualWrites()) {
+        putRows(dataset);
+      } else if (dataset.definition instanceof Dataset.Rows) {
         loadRows(dataset);
       } else if (dataset.definition instanceof Dataset.Messages) {
         loadMessages(dataset);
@@ -115,18 +121,47 @@ final class LoadTask {
 
   private <T> void loadCacheEntries(RecordedDataset<T> dataset) throws InterruptedException {
     Cache<T> cache = session.client().getCache(dataset.definition.format());
-    ParallelRanges.processRanges(
+    writeIndividually(
+        dataset,
         0,
         dataset.sliceSize,
-        CACHE_BATCH_SIZE,
+        (key, value) -> cache.setAsync(dataset.formatKey(key), value));
+  }
+
+  /** Some rows are also deleted and written again, so the final data equals that of a bulk load. */
+  private <T> void putRows(RecordedDataset<T> dataset) throws InterruptedException {
+    Table<T> table = session.client().getTable(dataset.definition.format());
+    writeIndividually(
+        dataset,
+        0,
+        dataset.sliceSize,
+        (key, value) -> {
+          String rowKey = dataset.formatKey(key);
+          CompletableFuture<WriteResult> put = table.putAsync(rowKey, value);
+          return key % DELETED_KEY_INTERVAL != 0
+              ? put
+              : put.thenAccept(WriteResult::getOrThrow)
+                  .thenCompose(unused -> table.deleteAsync(rowKey))
+                  .thenAccept(WriteResult::getOrThrow)
+                  .thenCompose(unused -> table.putAsync(rowKey, value));
+        });
+  }
+
+  private <T> void writeIndividually(
+      RecordedDataset<T> dataset,
+      int firstOrdinal,
+      int endOrdinal,
+      BiFunction<Long, T, CompletableFuture<WriteResult>> writer)
+      throws InterruptedException {
+    ParallelRanges.processRanges(
+        firstOrdinal,
+        endOrdinal,
+        WRITES_IN_FLIGHT_PER_THREAD,
         task.threadCount(),
         (start, end) ->
             dataset
                 .getKeys(start, end)
-                .mapToObj(
-                    key ->
-                        cache.setAsync(
-                            dataset.formatKey(key), dataset.createValue(key, WriteIds.BULK_LOAD)))
+                .mapToObj(key -> writer.apply(key, dataset.createValue(key, WriteIds.BULK_LOAD)))
                 .toList()
                 .forEach(result -> result.join().getOrThrow()));
   }
@@ -148,6 +183,11 @@ final class LoadTask {
       throws InterruptedException {
     Queue<T> queue =
         session.client().getQueue(dataset.definition.format(), dataset.definition.name());
+    if (task.individualWrites()) {
+      writeIndividually(
+          dataset, firstOrdinal, endOrdinal, (key, value) -> queue.enqueueAsync(value, delay));
+      return;
+    }
     // The loaders of all slices tend to queue on the slowest partition.
     int batchBytes =
         Math.min(BATCH_BYTES, MAX_IN_FLIGHT_BYTES / application.spec.data().slice().count());

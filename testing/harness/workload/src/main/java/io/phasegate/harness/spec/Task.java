@@ -24,13 +24,15 @@ public sealed interface Task {
    * @param inFlightMessageCount how many are received with a visibility timeout of {@code
    *     delayMillis} and never acknowledged
    * @param deadLetterCount how many are dead-lettered
+   * @param individualWrites whether to use ordinary puts, deletes and enqueues in place of batches
    */
   record Load(
       int threadCount,
       int delayedMessageCount,
       int inFlightMessageCount,
       int deadLetterCount,
-      long delayMillis)
+      long delayMillis,
+      boolean individualWrites)
       implements Task {}
 
   /**

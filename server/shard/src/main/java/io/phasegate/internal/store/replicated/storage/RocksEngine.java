@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.internal.consensus.SystemDisk;
-import io.phasegate.internal.rpc.IdleScheduling;
 import io.phasegate.internal.runtime.Disk;
 import io.phasegate.protocol.ErrorCode;
 import java.io.IOException;
@@ -18,7 +17,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -48,7 +46,6 @@ public final class RocksEngine implements StorageEngine {
   private static final long MIN_MEMTABLE_BYTES = 12 * MEBIBYTE;
 
   private static final long DELETED_BYTES_PER_SECOND = 256 * MEBIBYTE;
-  private static final Pattern BACKGROUND_THREAD_NAME = Pattern.compile("rocksdb:.*");
 
   static {
     loadNativeLibrary();
@@ -139,19 +136,15 @@ public final class RocksEngine implements StorageEngine {
 
   @Override
   public KeyValueStorage openStorage(Disk disk, Path directory) {
-    KeyValueStorage storage =
-        new RocksStorage(
-            disk,
-            directory,
-            options,
-            flushThreads,
-            compactionExecutor,
-            List.of(
-                new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, defaultFamily),
-                new ColumnFamilyDescriptor("bulk".getBytes(UTF_8), bulkFamily)));
-    // RocksDB starts its flush and compaction threads when it opens a database.
-    IdleScheduling.applyToThreads(BACKGROUND_THREAD_NAME);
-    return storage;
+    return new RocksStorage(
+        disk,
+        directory,
+        options,
+        flushThreads,
+        compactionExecutor,
+        List.of(
+            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, defaultFamily),
+            new ColumnFamilyDescriptor("bulk".getBytes(UTF_8), bulkFamily)));
   }
 
   @Override
