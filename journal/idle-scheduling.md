@@ -51,3 +51,5 @@ None was measured alone.
 A monitor could restore the normal policy of a starved thread, but Linux lets an unprivileged thread leave `SCHED_IDLE` only with a raised `RLIMIT_NICE`. That was not built.
 Single runs of a shortened `marketplace` with idle scheduling, G1, a pre-touched heap and the parallel collector could not be ranked, because the host's load fell throughout the series.
 Their web processes used 5.6 to 6.1 cores each time. The nodes' options are therefore unchanged.
+
+It was [deleted](paired-budget.md) later.
