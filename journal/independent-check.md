@@ -266,3 +266,48 @@ The reading of staging covered its rules, its proofs of zero, the seal, the swap
 | `DurabilityChecker` exempts a message's version between two live ones | Accepted. That version blocks the contract of the one below, and is checked after it |
 | `ChangeAttempt` subtracts a revert window from the switch delay | Accepted, as a hold. Its figures are not comparable with earlier ones |
 | `ErasureTest`, `ErasedFieldTest` | Weaker, and changed by the reviewer: old code no longer removes further digits or an object's hidden fields |
+
+## Repeat after attachments and cache tombstones
+
+A fifth model, which wrote none of the code, extended the audit and reviewed two commits. It then wrote the two fixes below, which nobody else has reviewed.
+
+The audit did stage and swap rows, but no replica was down during the swap, too few rows were overwritten for a refresh, and two replicas kept their own staged files.
+[The timeline](../docs/audit.md) now covers those, with 9,200 rows. A kill in the middle of staging was tried and dropped: despite the throttle, the first
+`status` already showed 3,608 of 4,914 rows staged. `--upgrade-from` had also lost the path of 0.1.0's classes when the modules moved.
+
+The machine had 32 cores and a load average of about 60 to 85. Calls include refused ones.
+
+| Commit | Run | Calls | Result |
+|---|---|---|---|
+| 6ecb6de | Audit; with `--relays` | 84,297; 81,054 | Both passed |
+| 6ecb6de, with a draft of the new timeline | With `--upgrade-from` dc71e2e | 93,604 | **Failed P5** twice, before the upgrade; see below |
+| d496f88, with the new timeline and both fixes | Audit; with `--relays` | 120,880; 116,095 | Both passed |
+| 1cc4558 | With `--upgrade-from` dc71e2e | 115,262 | Passed, which does not cancel the failure above |
+| 1cc4558, changed so that a refresh stores no conversion | Audit | 127,377 | Failed as it must: 4,862 violations of P2 |
+| 1cc4558 | Simulator seeds from 500,000 | | No failure in over 1,000. A timeout of 330 s ended the range of 1,500 |
+
+### Faults found
+
+**Release 0.1.0 restores a deleted field of a cache entry (P5).** A new build's `set` ran for 274 ms. Meanwhile an old build set and deleted the key. Two later reads had the deleted
+value of the old build's field. They ended 11 s before the upgrade began, so only 0.1.0 had run. Its own audit checked only the shared field.
+`delayedSetOfOtherBuildRestoresNoDeletedField` deletes the key between a set's two rounds, and passes on the current code. The checker has no exemption, so this run can fail again.
+
+**A step completed without a session that was cut off before its commit (P6). Fixed.** Since e118c9c, any probe of the last 900 ms exempted a session from Adopt. So a session could pause,
+lose its link and resume before the commit, and the step was still fenced and completed. That is inside the documented window, but contradicts the simulator's rule for completions.
+Only a probe that began after the commit now counts. `VerdictTest` has the case, and now also asserts that a paused session delays the completion by about a second at most.
+`LargeFleetTest` takes 0.5 to 2.6 s a step with 100 machines; 1,000 were not run again.
+
+Confirm is unchanged, so P7 holds. A resumed session retries what the fence refuses. One cost remains, found by reading: a brief pause now ends a process's time to adopt, so its long SQL commit is terminated sooner.
+
+**A cache replica that fell silent while it lagged did not count as lost after 3 s (P8). Fixed.** Since 6ecb6de, a replica can lag although it has just answered, and its deferred batches did not start the silence timer.
+A read that needs its reply would have kept failing. `ReplicaLinkTest` reproduces the wrong verdict; the error in an application was not reproduced. P5 is unaffected, because a deferred invalidation counts as a failure and never toward a majority.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `RelayTransportTest`, the alternate relay at check 402 instead of 3 | Weaker, and accepted. The delay is deliberate and has its own test. It only postpones a pass, and the unreachable node is still asserted |
+| `MarketplaceTest` | Stricter. The earlier counts are now asserted for each host, and the checksums add exactly two findings |
+| `ScenarioHostCommandTest` | Stricter |
+| `ConversionWarmUpTest` | As strict: an exact count of the longer warm-up |
+| `ConversionRecorder` skips refreshes | Accepted. The target counts staging until it first catches up, a shard refreshes only after all its ranges are staged, and the records are omitted with the time. `conversionCpuSeconds` omits their cost, which the docs now say |
