@@ -27,4 +27,5 @@ On one machine, each slow table or queue node was detected after about 1.3 s. In
 ## `overload`
 
 With default converters a put reads its row first. Those reads filled the leader's loop, and their commits were then refused: 4,700 writes a second completed, against about 30,000 in 0.1.0
-with a lossless converter. The contract missed its 10 s. The shard now refuses that read once half of its command limit is pending.
+with a lossless converter. The contract missed its 10 s. The shard now refuses that read once half of its command limit is pending. About 17,000 writes a second then completed,
+and the table's conversion took 33 s instead of 77. The scenario still fails: each step waits about 2.5 s for queued writes, and the seal is one more step.
