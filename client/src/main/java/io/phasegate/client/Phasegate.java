@@ -48,6 +48,7 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.Transport;
@@ -246,6 +247,18 @@ public final class Phasegate implements AutoCloseable {
   /** Returns the adopted state, for diagnostics. Application logic never needs it. */
   public FleetState getState() {
     return session.epochs.getState();
+  }
+
+  /**
+   * Returns whether {@code version} of {@code format}, or a later one, is live, so that no older
+   * build is admitted. It reads only local state, and so suits a feature flag.
+   */
+  public boolean isVersionLive(Format<?> format, int version) {
+    return getState()
+        .getFormatsOrDefault(format.getName(), FormatState.getDefaultInstance())
+        .getLiveVersionsList()
+        .stream()
+        .anyMatch(liveVersion -> liveVersion >= version);
   }
 
   /** Refuses new operations, waits a bounded time for those in flight, and deregisters. */

@@ -84,6 +84,27 @@ class ClientUpgradeTest extends AccountFixture {
   }
 
   @Test
+  void versionIsLiveExactlyWhileOldBuildIsRefused() {
+    Application<AccountV1> old = startApplication("old", OLD_BUILD);
+    cluster.startChange(FORMAT, 2);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(canary.client.isVersionLive(DUAL_BUILD, 2)).isFalse();
+
+    old.stop();
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
+    assertThat(canary.client.isVersionLive(DUAL_BUILD, 2)).isTrue();
+
+    cluster.rollBackChange(FORMAT);
+    cluster.runUntilPhase(FORMAT, Phase.ROLLED_BACK);
+    assertThat(canary.client.isVersionLive(DUAL_BUILD, 2)).isFalse();
+
+    runUpgrade();
+    assertThat(canary.client.isVersionLive(DUAL_BUILD, 1)).isTrue();
+    assertThat(canary.client.isVersionLive(DUAL_BUILD, 2)).isTrue();
+    assertThat(canary.client.isVersionLive(DUAL_BUILD, 3)).isFalse();
+  }
+
+  @Test
   void oldBuildSeesDroppedFieldAfterPutAndRollback() {
     Application<AccountV1> old = startApplication("old", OLD_BUILD);
     old.put("key", new AccountV1(1, "555-0100")).getOrThrow();
