@@ -285,6 +285,7 @@ The machine had 32 cores and a load average of about 60 to 85. Calls include ref
 | 1cc4558 | With `--upgrade-from` dc71e2e | 115,262 | Passed, which does not cancel the failure above |
 | 1cc4558, changed so that a refresh stores no conversion | Audit | 127,377 | Failed as it must: 4,862 violations of P2 |
 | 1cc4558 | Simulator seeds from 500,000 | | No failure in over 1,000. A timeout of 330 s ended the range of 1,500 |
+| f084013 | Audit | 123,345 | Passed |
 
 ### Faults found
 
