@@ -72,3 +72,15 @@ In the first version, samples on a busy machine showed 2 of 8 workers active. Tw
 [Benchmarks](../docs/benchmarks.md#column-changes) has the result. The whole change gains less than the backfill, because its other stages
 take 2.5 to 3.2 s against 1.3 to 1.7 s for hand-written SQL, which has no row check, planning or barrier. Other numbers of passes, and a
 table larger than memory, were not tried.
+
+## Refusals that prevent loss
+
+A review found three losses by reasoning; `ColumnLossTest` covers them.
+
+- A partition attached after the backfill kept its values only in the old columns. The contract now scans for values that `down` does
+  not restore. Converting such rows automatically was rejected, because either column set may be the correct one. The scan's cost is
+  not measured.
+- A lossy `up` was only counted. The row check now refuses it unless the column is declared with `dropColumnAcceptingLoss`, and the
+  contract's scan covers later writes.
+- A trigger cannot distinguish a volatile default from an inserted value, so the planner refuses such a column. The trigger evaluates
+  an altered default, but only for a value that differs from the planned one.

@@ -42,6 +42,14 @@ public final class ColumnChanges {
     return this;
   }
 
+  /**
+   * Like {@link #dropColumn}, but permits the loss of values that {@code down} does not restore.
+   */
+  public ColumnChanges dropColumnAcceptingLoss(String name, String down) {
+    change.addDroppedColumnsBuilder().setName(name).setDown(down).setAcceptsLoss(true);
+    return this;
+  }
+
   /** Changes a column's type in place. PostgreSQL must be able to do so without a rewrite. */
   public ColumnChanges widenColumn(String name, String type) {
     change.addWidenedColumnsBuilder().setName(name).setType(type);

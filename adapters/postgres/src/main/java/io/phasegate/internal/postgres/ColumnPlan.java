@@ -28,8 +28,20 @@ record ColumnPlan(
    * A column that only one of the two versions has.
    *
    * @param value its value from the columns of the other version
+   * @param acceptsLoss whether the contract may drop values that {@code value} does not restore
    */
-  record Column(String name, ColumnDefinition definition, RowExpression value) {
+  record Column(
+      String name, ColumnDefinition definition, RowExpression value, boolean acceptsLoss) {
+    Column(String name, ColumnDefinition definition, RowExpression value) {
+      this(name, definition, value, false);
+    }
+
+    /** Returns the condition that the text of the stored value is not that of {@code expected}. */
+    String formatDiffersFrom(RowExpression expected) {
+      return "%s::text COLLATE \"C\" IS DISTINCT FROM %s::text COLLATE \"C\""
+          .formatted(SqlNames.quoteName(name), expected.toSql());
+    }
+
     RowExpression castValue() {
       return new RowExpression(
           "(CAST(%s AS %s)%s)"

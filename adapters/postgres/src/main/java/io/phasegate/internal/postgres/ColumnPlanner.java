@@ -69,6 +69,11 @@ final class ColumnPlanner {
         ColumnPlan plan = planner.planChange(change);
         for (ColumnPlan.Column column :
             Stream.concat(plan.added().stream(), plan.dropped().stream()).toList()) {
+          if (column.definition().volatileDefault()) {
+            throw createRefusal(
+                "column=%s has the volatile default=%s, which conversion cannot distinguish from an inserted value; drop the default for the change"
+                    .formatted(column.name(), column.definition().defaultValue()));
+          }
           if (column.value().usesAny(generatedColumns)) {
             throw createRefusal(
                 "the expression of column=%s reads one of generatedColumns=%s"
@@ -176,7 +181,8 @@ final class ColumnPlanner {
               definition,
               runTrial(
                   "down of column=" + column.getName(),
-                  () -> scratch.parseExpression(column.getDown(), definition.type()))));
+                  () -> scratch.parseExpression(column.getDown(), definition.type())),
+              column.getAcceptsLoss()));
     }
 
     ObjectCopier copier = new ObjectCopier(change.getVersion(), added, dropped);

@@ -172,7 +172,7 @@ record ColumnStepRunner(
             List.of()));
     Set<List<String>> existingNames = loadObjectNames();
     ColumnDdl ddl = ColumnDdl.load(pipeline, getTable(), plan);
-    addExclusiveLocks(plan);
+    addExclusiveLocks(plan, () -> RowCheck.addContractCondition(pipeline, plan, getTable()));
     addFunctionUpdate(change.withStage(Stage.CONTRACTED));
     addStatements(
         ddl.listContractStatements(
@@ -189,7 +189,15 @@ record ColumnStepRunner(
             .addUpsert(pipeline);
       }
     }
-    return commitStage(change.withStage(Stage.CONTRACTED));
+    try {
+      return commitStage(change.withStage(Stage.CONTRACTED));
+    } catch (SQLException e) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          SqlErrors.findFailedCondition(e)
+              .filter(message -> message.contains(RowCheck.CONTRACT_REFUSAL_PREFIX))
+              .orElseThrow(() -> e));
+    }
   }
 
   /** A widened column stays wide, because it may hold values that the old type refuses. */
@@ -240,8 +248,12 @@ record ColumnStepRunner(
             row -> List.of(TableName.read(row, 1).toString(), row.getString(3))));
   }
 
-  /** Also locks the other tables of the affected foreign keys, so that one timeout covers all. */
   private void addExclusiveLocks(ColumnPlan plan) throws SQLException {
+    addExclusiveLocks(plan, () -> {});
+  }
+
+  /** Also locks the other tables of the affected foreign keys, so that one timeout covers all. */
+  private void addExclusiveLocks(ColumnPlan plan, Runnable addPreconditions) throws SQLException {
     Set<TableName> tables = new LinkedHashSet<>(List.of(getTable()));
     tables.addAll(
         pipeline.commitQuery(
@@ -257,6 +269,7 @@ record ColumnStepRunner(
                 Sql.bindTexts(plan.listChangedColumns())),
             row -> TableName.read(row, 1)));
     addUnchangedCondition();
+    addPreconditions.run();
     TableDdl.addTableLocks(pipeline, tables);
     pipeline.addSetting("statement_timeout", LOCKED_STATEMENT_TIMEOUT);
   }

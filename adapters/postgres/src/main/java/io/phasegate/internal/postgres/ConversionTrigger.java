@@ -35,6 +35,8 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes) {
         writer_version integer;
         previous text[];
         direction text[];
+        current_default text;
+        default_value text;
         ignored text;
       BEGIN
         IF TG_OP = 'DELETE' THEN
@@ -197,20 +199,24 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes) {
   private static String formatInsertConversion(String condition, List<ColumnPlan.Column> columns) {
     StringBuilder code = new StringBuilder("IF " + condition + " THEN\n");
     for (ColumnPlan.Column column : columns) {
-      if (!column.definition().volatileDefault()) {
-        code.append(
-            """
-            IF NEW.%1$s::text IS NOT NULL AND NEW.%1$s::text IS DISTINCT FROM %2$s::text AND NOT %3$s THEN
-              PERFORM phasegate.refuse_inserted_column(TG_RELID, %4$s, %5$s, writer_version);
+      // The default may have been altered since the plan, or be a partition's own.
+      code.append(
+          """
+          IF NEW.%1$s::text IS NOT NULL AND NEW.%1$s::text IS DISTINCT FROM %2$s::text AND NOT %3$s THEN
+            current_default := phasegate.get_column_default(TG_RELID, %4$s);
+            EXECUTE format('SELECT CAST(%%s AS %%s)::text', coalesce(nullif(current_default, ''), 'NULL'), %5$s)
+              INTO default_value;
+            IF NEW.%1$s::text IS DISTINCT FROM default_value THEN
+              PERFORM phasegate.refuse_inserted_column(TG_RELID, %4$s, current_default, writer_version);
             END IF;
-            """
-                .formatted(
-                    SqlNames.quoteName(column.name()),
-                    column.definition().castDefault(),
-                    formatAreCurrent(List.of(column)),
-                    SqlNames.quoteLiteral(column.name()),
-                    SqlNames.quoteLiteral(column.definition().defaultValue())));
-      }
+          END IF;
+          """
+              .formatted(
+                  SqlNames.quoteName(column.name()),
+                  column.definition().castDefault(),
+                  formatAreCurrent(List.of(column)),
+                  SqlNames.quoteLiteral(column.name()),
+                  SqlNames.quoteLiteral(column.definition().type())));
       code.append(formatAssignment(column)).append('\n');
     }
     return code.append("END IF;").toString();

@@ -13,6 +13,8 @@ import java.util.stream.Collectors;
  * write of a row that does not convert fail.
  */
 final class RowCheck {
+  static final String CONTRACT_REFUSAL_PREFIX = "the old columns cannot be dropped: ";
+
   private RowCheck() {}
 
   /**
@@ -28,11 +30,7 @@ final class RowCheck {
                 .map(
                     column ->
                         Sql.ofVerbatim(
-                            "count(*) FILTER (WHERE %s::text IS DISTINCT FROM %s::text)"
-                                .formatted(
-                                    SqlNames.quoteName(column.name()),
-                                    ColumnPlan.substituteValues(column.castValue(), plan.added())
-                                        .toSql()))));
+                            "count(*) FILTER (WHERE " + formatIsLossy(plan, column) + ")")));
     List<Long> rowCounts =
         pipeline
             .commitQuery(
@@ -46,6 +44,46 @@ final class RowCheck {
       }
     }
     return lossyRowCounts;
+  }
+
+  private static String formatIsLossy(ColumnPlan plan, ColumnPlan.Column dropped) {
+    return dropped.formatDiffersFrom(
+        ColumnPlan.substituteValues(dropped.castValue(), plan.added()));
+  }
+
+  /**
+   * Fails the transaction if a dropped column has a value that the remaining columns lack. The lock
+   * blocks no reader or writer, but prevents ATTACH PARTITION until the transaction ends.
+   */
+  static void addContractCondition(Pipeline pipeline, ColumnPlan plan, TableName table) {
+    if (plan.dropped().isEmpty()) {
+      return;
+    }
+    StringBuilder cases = new StringBuilder("CASE");
+    for (ColumnPlan.Column column : plan.dropped()) {
+      cases.append(" WHEN ").append(column.formatDiffersFrom(column.castValue()));
+      if (column.acceptsLoss()) {
+        // The declaration accepts the loss in up, but not a row that was never converted.
+        cases.append(
+            plan.added().stream()
+                .filter(added -> added.value().usesAny(List.of(column.name())))
+                .map(added -> " OR " + added.formatDiffersFrom(added.castValue()))
+                .collect(Collectors.joining("", " AND (false", ")")));
+      }
+      cases.append(" THEN ").append(SqlNames.quoteLiteral(column.name()));
+    }
+    pipeline.addStatement(Sql.of("LOCK $1 IN SHARE UPDATE EXCLUSIVE MODE", table.quoteTableName()));
+    pipeline.addSetting("enable_seqscan", "on");
+    pipeline.addStatement(
+        Sql.of(
+            """
+            SELECT phasegate.require_condition(false, format(
+              '%scolumn=%s of table=%s has a value at ctid=%s that down does not restore; update such rows',
+              $1::text, column_name, leaf, row_id))
+            FROM (SELECT $2, tableoid::regclass, ctid FROM $3 WHERE $2 IS NOT NULL LIMIT 1)
+              lossy_rows(column_name, leaf, row_id)
+            """,
+            CONTRACT_REFUSAL_PREFIX, Sql.ofVerbatim(cases + " END"), table.quoteTableName()));
   }
 
   static Sql createKeyQuery(TableName table) {
@@ -69,12 +107,21 @@ final class RowCheck {
                             old ->
                                 column.value().equals(RowExpression.ofColumn(old.name()))
                                     && column.definition().equals(old.definition())))
+        || plan.dropped().stream().anyMatch(old -> !old.acceptsLoss() && !isRenamed(plan, old))
         || plan.objects().stream().anyMatch(object -> object.kind() == TableObject.Kind.CHECK);
+  }
+
+  private static boolean isRenamed(ColumnPlan plan, ColumnPlan.Column old) {
+    return plan.added().stream()
+        .anyMatch(
+            added ->
+                added.value().equals(RowExpression.ofColumn(old.name()))
+                    && old.value().equals(RowExpression.ofColumn(added.name())));
   }
 
   /**
    * Returns the number of {@code rows}. Throws FAILED_PRECONDITION, or the server's error, if one
-   * of them fails to convert or would violate a check.
+   * of them fails to convert, would violate a check, or would lose a value without acceptsLoss.
    */
   static long checkRows(
       Pipeline pipeline, ColumnPlan plan, TableName table, List<String> keyColumns, Sql rows)
@@ -101,6 +148,17 @@ final class RowCheck {
                 .formatted(
                     ColumnPlan.substituteValues(object.createCondition(), plan.added()).toSql(),
                     SqlNames.quoteLiteral(object.describeObject())));
+      }
+    }
+    for (ColumnPlan.Column column : plan.dropped()) {
+      if (!column.acceptsLoss()) {
+        cases.append(
+            " WHEN %s THEN %s"
+                .formatted(
+                    formatIsLossy(plan, column),
+                    SqlNames.quoteLiteral(
+                        "column=%s is not declared with dropColumnAcceptingLoss, and restoring its value"
+                            .formatted(column.name()))));
       }
     }
     String key =

@@ -209,7 +209,7 @@ class ColumnBackfillTest extends SqlTableFixture {
                     columns ->
                         columns
                             .addColumn("name", "text", "left(title, 2)")
-                            .dropColumn("title", "name")))
+                            .dropColumnAcceptingLoss("title", "name")))
         .hasMessageContaining("could not create unique index \"items_title_key_phasegate_v2\"");
     assertThat(describeTable()).noneMatch(line -> line.contains("phasegate_v2"));
   }

@@ -97,8 +97,8 @@ class ColumnConversionTest extends SqlTableFixture {
         columns ->
             columns
                 .addColumn("name", "text", "first || ' ' || last")
-                .dropColumn("first", "split_part(name, ' ', 1)")
-                .dropColumn("last", "substring(name FROM ' (.*)')"));
+                .dropColumnAcceptingLoss("first", "split_part(name, ' ', 1)")
+                .dropColumnAcceptingLoss("last", "substring(name FROM ' (.*)')"));
 
     assertThat(executeAs(1, "UPDATE items SET first = 'Mary' RETURNING name"))
         .containsExactly("Mary Lee");

@@ -152,7 +152,11 @@ class ColumnObjectsTest extends SqlTableFixture {
         "CREATE TABLE items (price numeric(8,2)); INSERT INTO items VALUES (1), (1.5), (NULL)");
     SqlTable rounded =
         ITEMS.addVersion(
-            2, columns -> columns.addColumn("euros", "int", "price").dropColumn("price", "euros"));
+            2,
+            columns ->
+                columns
+                    .addColumn("euros", "int", "price")
+                    .dropColumnAcceptingLoss("price", "euros"));
     assertThat(planChanges(rounded).get(0).lossyRowCounts()).isEqualTo(Map.of("price", 1L));
   }
 

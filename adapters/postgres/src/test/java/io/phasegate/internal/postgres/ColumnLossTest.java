@@ -1,0 +1,83 @@
+package io.phasegate.internal.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.phasegate.core.format.ColumnChanges;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The refusals that prevent a column change from losing values. */
+class ColumnLossTest extends SqlTableFixture {
+  private static ColumnChanges convertToEuros(ColumnChanges columns, boolean acceptsLoss) {
+    columns.addColumn("euros", "int", "price");
+    return acceptsLoss
+        ? columns.dropColumnAcceptingLoss("price", "euros")
+        : columns.dropColumn("price", "euros");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesContractUntilAttachedPartitionIsConverted(boolean acceptsLoss) throws Exception {
+    executeSql(
+        "CREATE TABLE items (id int PRIMARY KEY, price numeric(8,2)) PARTITION BY LIST (id); CREATE TABLE early PARTITION OF items FOR VALUES IN (1)");
+    applyChange(columns -> convertToEuros(columns, acceptsLoss));
+    executeSql(
+        "CREATE TABLE late (LIKE items); INSERT INTO late VALUES (2, 7); ALTER TABLE items ATTACH PARTITION late DEFAULT");
+
+    assertThatThrownBy(this::contractOldestVersion)
+        .hasMessageContaining("column=price of table=late");
+    executeAs(2, "UPDATE items SET euros = price");
+    advanceUntilIdle();
+    assertThat(executeSql("SELECT items FROM items")).containsExactly("(2,7)");
+  }
+
+  @Test
+  void refusesLossyConversionUnlessAccepted() throws Exception {
+    executeSql(
+        "CREATE TABLE items (id int PRIMARY KEY, price numeric(8,2)); INSERT INTO items VALUES (1, 7), (2, 7.25)");
+    assertThatThrownBy(() -> applyChange(columns -> convertToEuros(columns, false)))
+        .hasMessageContainingAll("column=price", "dropColumnAcceptingLoss", "key=(2)");
+    assertThat(executeSql("SELECT items FROM items WHERE id = 2")).containsExactly("(2,7.25)");
+
+    rollBackAllChanges();
+    applyChange(columns -> convertToEuros(columns, true));
+    contractOldestVersion();
+    assertThat(executeSql("SELECT items FROM items WHERE id = 2")).containsExactly("(2,7)");
+  }
+
+  @Test
+  void refusesContractOfLossyValueWrittenAfterRowCheck() throws Exception {
+    executeSql("CREATE TABLE items (id int PRIMARY KEY, price numeric(8,2))");
+    applyChange(columns -> convertToEuros(columns, false));
+    executeAs(1, "INSERT INTO items VALUES (1, 7.25)");
+
+    assertThatThrownBy(this::contractOldestVersion)
+        .hasMessageContaining("column=price of table=items");
+    executeSql("UPDATE items SET price = euros");
+    advanceUntilIdle();
+    assertThat(executeSql("SELECT items FROM items")).containsExactly("(1,7)");
+  }
+
+  @Test
+  void refusesVolatileDefaultButNotStableDefault() throws Exception {
+    executeSql(
+        "CREATE TABLE items (token uuid DEFAULT gen_random_uuid(), created timestamptz DEFAULT now())");
+    applyChange(columns -> columns.renameColumn("created", "created_at"));
+    assertThatThrownBy(() -> applyChange(columns -> columns.renameColumn("token", "code")))
+        .hasMessageContaining("has the volatile default=gen_random_uuid()");
+  }
+
+  @Test
+  void refusesInsertIntoOtherVersionAfterDefaultIsAltered() throws Exception {
+    executeSql("CREATE TABLE items (id int PRIMARY KEY, title text DEFAULT 'a')");
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    executeSql("ALTER TABLE items ALTER name SET DEFAULT 'b'");
+
+    assertThatThrownBy(() -> executeAs(1, "INSERT INTO items (id, name) VALUES (1, 'c')"))
+        .hasMessageContaining("sets column=name of another version");
+    assertThat(executeAs(1, "INSERT INTO items VALUES (1, 'c') RETURNING name"))
+        .containsExactly("c");
+  }
+}
