@@ -62,3 +62,8 @@ admission request, which gave a false P7 violation in 1 of 400 seeds. It is now 
 
 - A leader counts as idle while it runs a scan. A scan that takes over 3 s is resent, at growing intervals.
 - A node certificate can now read and write as an application, through `leader.forward`. It could already append to the log.
+
+## The last attempt hid the cause
+
+`ClusterIdentityTest` failed once under load: it expected the refusal that names the cluster ID, and got a timeout with `timeoutMillis=0`. The last
+retry had begun at the deadline. A timeout of an attempt that had under 1 s now reports the failure before it, and keeps an unknown outcome.

@@ -35,3 +35,15 @@ One run of `revert-window`, 45 s of each, at a load average of 35 to 87.
 | The same for the lossless change | 266; 262 | 266; 262 |
 
 The cache reads are of a format that the release does not change, so their rise shows the machine's drift. p99 needs a quiet machine.
+
+## Runs on separate virtual machines
+
+| Scenario | Cores | Result |
+|---|---|---|
+| `release-week`, before pages left the log | 32 | Passed; reverts took 289 to 576 ms |
+| `release-week-postgres` on eb4cd57, beside `postgres-redis`, which passed | 32 | No violation, but a timeout. The p99 of enqueues held the Redis sweep at 400 entries/s |
+| `postgres-redis` on 6ecb6de | 8 | No violation, but the rollback's sweep timed out at 100 to 1,000 entries/s. Status blamed table and cache operations in turn |
+| Both, once a sweep followed only cache operations | 32 | Passed; reverts took 273 to 709 ms. The run on 8 cores was not repeated |
+| `old-backlog` on 6ecb6de | 8 | Stopped with no report after 17 minutes, with 13 million messages left at 11,000 to 23,000 a second |
+
+The manual described `isVersionLive` before any code had it. No test compiles that page's examples.

@@ -53,3 +53,8 @@ Server CPU for each transaction, by pgbench on the same machine. The fenced vari
 
 Both changes are within the noise. The check also reads the heartbeat and the server's settings in every commit, which is what refuses a restored or
 former primary.
+
+## Partitioned tables are not cached
+
+No row trigger fires when a partition is dropped or detached, so its rows would stay cached. That was first listed as a limit, which is no fix.
+A fill from a partitioned table is now uncacheable, so each read loads from the database.
