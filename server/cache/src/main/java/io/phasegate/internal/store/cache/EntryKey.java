@@ -8,12 +8,21 @@ import io.phasegate.protocol.ErrorCode;
 
 /** The identity of an entry within a replica, and its hash. */
 record EntryKey(String format, ByteString key, long hash) {
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
   static EntryKey of(String format, ByteString key) {
-    long hash = format.hashCode();
-    for (int index = 0; index < key.size(); index++) {
-      hash = Long.rotateLeft((hash ^ key.byteAt(index)) * 0x9E3779B97F4A7C15L, 29);
+    long hash = mixHash(0, format.length());
+    for (int index = 0; index < format.length(); index++) {
+      hash = mixHash(hash, format.charAt(index));
     }
-    return new EntryKey(format, key, hash * 0x9E3779B97F4A7C15L);
+    for (int index = 0; index < key.size(); index++) {
+      hash = mixHash(hash, key.byteAt(index));
+    }
+    return new EntryKey(format, key, hash * HASH_MULTIPLIER);
+  }
+
+  private static long mixHash(long hash, int value) {
+    return Long.rotateLeft((hash ^ value) * HASH_MULTIPLIER, 29);
   }
 
   static EntryKey of(CopiedKey key) {

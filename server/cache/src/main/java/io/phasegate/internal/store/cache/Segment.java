@@ -67,22 +67,21 @@ final class Segment {
         WriteOrders.createOrder(generation, startNumber, 0));
   }
 
-  /**
-   * Returns the entry of {@code key}. Removes an expired entry, or one of another key with that
-   * hash.
-   */
+  /** Returns the entry of {@code key}, or removes it if it has expired. */
   @Nullable StoredEntry findEntry(EntryKey key, long nowNanos) {
     StoredEntry entry = log.findEntry(key.hash());
-    if (entry == null) {
+    if (entry == null || !hasKey(entry, key)) {
       return null;
     }
-    if (entry.getField(Field.EXPIRY_NANOS) <= nowNanos
-        || entry.getFormatId() != findFormatId(key.format())
-        || !entry.copyKey().equals(key.key())) {
+    if (entry.getField(Field.EXPIRY_NANOS) <= nowNanos) {
       deleteEntry(entry);
       return null;
     }
     return entry;
+  }
+
+  private boolean hasKey(StoredEntry entry, EntryKey key) {
+    return entry.getFormatId() == findFormatId(key.format()) && entry.copyKey().equals(key.key());
   }
 
   /** Returns a copy of the first chunk from {@code address} that may hold a selected entry. */
@@ -116,6 +115,11 @@ final class Segment {
     boolean changesCounts = existing == null || !existing.isCountedLike(content);
     StoredEntry entry;
     if (existing == null) {
+      // The index holds one entry for each hash.
+      StoredEntry colliding = log.findEntry(key.hash());
+      if (colliding != null) {
+        evictEntry(colliding);
+      }
       entry = log.appendEntry(key.hash(), size);
       entry.setKey(registerFormat(key.format()), key);
       entry.setExpiry(Long.MAX_VALUE);
@@ -171,7 +175,7 @@ final class Segment {
   /** Removes the entry of {@code key}, and revokes the tokens below {@code counter}. */
   void invalidateEntry(EntryKey key, long counter) {
     StoredEntry entry = log.findEntry(key.hash());
-    if (entry != null) {
+    if (entry != null && hasKey(entry, key)) {
       deleteEntry(entry);
     }
     raiseSlotCounter(key.hash(), counter);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,6 +109,37 @@ class SegmentTest {
     IntStream.range(0, 50_000).forEach(index -> storePayload(segment, "key-" + index, 1));
 
     assertThat(countVersions(copyChunks(segment, 0)).get(1)).isBetween(4000L, 6000L);
+  }
+
+  @Test
+  void hashesKeysOfSimilarFormatsDifferently() {
+    assertThat(
+            Stream.of("cart-us", "cart-uk", "login1", "login2", "login")
+                .flatMap(
+                    format ->
+                        IntStream.range(0, 1000)
+                            .mapToObj(id -> EntryKey.of(format, ByteString.copyFromUtf8("" + id))))
+                .map(EntryKey::hash)
+                .distinct()
+                .count())
+        .isEqualTo(5000);
+  }
+
+  @Test
+  void keepsEntryUntilOtherKeyWithItsHashIsStored() {
+    Segment segment = createSegment(8_000_000, Long.MAX_VALUE);
+    storePayload(segment, "stored", 1);
+    EntryKey stored = createKey("stored");
+    EntryKey colliding = new EntryKey("format", ByteString.copyFromUtf8("other"), stored.hash());
+
+    assertThat(segment.findEntry(colliding, nowNanos)).isNull();
+    segment.invalidateEntry(colliding, 1);
+    assertThat(segment.findEntry(stored, nowNanos)).isNotNull();
+
+    Envelope envelope = Envelope.newBuilder().setVersion(1).build();
+    segment.storeEntry(colliding, null, new EntryContent(1, envelope, /* tableBacked= */ true));
+    assertThat(segment.findEntry(stored, nowNanos)).isNull();
+    assertThat(countVersions(copyChunks(segment, 0))).isEqualTo(Map.of(1, 1L));
   }
 
   private static long getDirectBytes() {
