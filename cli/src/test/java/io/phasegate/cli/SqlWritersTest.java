@@ -167,6 +167,22 @@ class SqlWritersTest {
   }
 
   @Test
+  void missesEntryOfRolledBackColumnChange() throws Exception {
+    applyRename("1d");
+    try (Phasegate renamed = connectClient(RENAMED)) {
+      SqlCache<Card> cards = renamed.getSqlCache(RENAMED, CARD, "card:");
+      waitUntil(
+          () -> cards.get("2", () -> Optional.of(new Card("x"))).equals(cards.getIfPresent("2")));
+    }
+    cluster.nodes.runSuccessfully("apply " + writeManifest(PRODUCTS));
+    cluster.nodes.runSuccessfully("rollback products");
+    waitUntil(() -> client.getState().getFormatsOrThrow("products").getColumnChangesCount() == 0);
+    waitUntil(() -> getTitle().equals(cache.getIfPresent("1").map(Card::title)));
+
+    assertThat(cache.getIfPresent("2")).isEmpty();
+  }
+
+  @Test
   void refusesCommitsOfContractedVersion() throws Exception {
     client.close();
     Process writer =
@@ -224,16 +240,19 @@ class SqlWritersTest {
   }
 
   private void applyRename(String revertWindow) throws IOException {
+    cluster.nodes.runSuccessfully(
+        "apply " + writeManifest(RENAMED) + " --revert-window " + revertWindow);
+  }
+
+  private Path writeManifest(SqlTable table) throws IOException {
     ServiceBuild build =
         ServiceBuild.newBuilder()
             .setService("shop")
-            .setBuild("2")
-            .addCapabilities(RENAMED.getCapability())
+            .setBuild(Integer.toString(table.getVersion()))
+            .addCapabilities(table.getCapability())
             .addCapabilities(CARD.getCapability())
             .build();
-    Path manifest =
-        Files.writeString(directory.resolve("shop.json"), AdminJson.toJson(build).toString());
-    cluster.nodes.runSuccessfully("apply " + manifest + " --revert-window " + revertWindow);
+    return Files.writeString(directory.resolve("shop.json"), AdminJson.toJson(build).toString());
   }
 
   private CommandResult runSql(String... arguments) {

@@ -157,7 +157,7 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
   private CompletableFuture<Supplier<Lookup<T>>> handleReplies(
       Attempt attempt, String rowKey, Replies replies, int readCount, Caller<T> caller) {
     EntryReply hit = ReadRules.findRowEntry(replies);
-    if (hit != null && !source.isComplete(hit)) {
+    if (hit != null && !source.isComplete(attempt, hit)) {
       return readRow(attempt, rowKey, replies, caller);
     }
     if (hit != null) {
@@ -165,8 +165,11 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
       return CompletableFuture.completedFuture(
           () ->
               new Lookup<>(
-                  decoder.decodeHit(
-                      attempt, replies.getGroup(), createCacheKey(attempt, rowKey), hit),
+                  // A conversion would make a derived entry a miss.
+                  source.copiesRows()
+                      ? decoder.decodeHit(
+                          attempt, replies.getGroup(), createCacheKey(attempt, rowKey), hit)
+                      : decoder.decodeWithoutConversion(hit),
                   true));
     }
     if (readCount < MAX_READ_COUNT

@@ -42,6 +42,14 @@ final class HitDecoder<T> {
     return new ReadResult.Value<>(value, hit.getRevision(), envelope.getVersion());
   }
 
+  ReadResult<T> decodeWithoutConversion(EntryReply hit) {
+    Envelope envelope = Replies.parseEnvelope(hit);
+    return new ReadResult.Value<>(
+        runner.getMetrics().decodeRecord(format, envelope),
+        hit.getRevision(),
+        envelope.getVersion());
+  }
+
   /** Replaces the envelope on each replica that still holds that revision and version. */
   private void convertEntry(
       Attempt attempt, ReplicaGroup group, String key, long revision, Envelope envelope) {

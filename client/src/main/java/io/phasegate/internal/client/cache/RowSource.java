@@ -28,10 +28,8 @@ public final class RowSource<T> {
   /** Empty for a SQL table, whose rows the application reads. */
   private final List<Integer> readableVersions;
 
-  /**
-   * Identifies the versions from and to which this build derives; 0 if entries are copies of rows.
-   */
-  private final int derivationId;
+  /** Null if entries are copies of rows. */
+  private final @Nullable Derivation derivation;
 
   private final BiFunction<ClientMetrics, Envelope, T> rowDecoder;
 
@@ -45,11 +43,7 @@ public final class RowSource<T> {
       Format<T> cacheFormat,
       Function<R, T> derive,
       boolean copiesRows) {
-    this.derivationId =
-        copiesRows
-            ? 0
-            : Integer.MIN_VALUE
-                | (tableFormat.getNewestVersion() * 65_599 + cacheFormat.getNewestVersion());
+    this.derivation = copiesRows ? null : new Derivation(tableFormat, cacheFormat);
     this.table = table;
     this.tableFormat = tableFormat.getName();
     this.readableVersions = tableFormat.getVersions();
@@ -59,7 +53,7 @@ public final class RowSource<T> {
 
   /** Creates a source whose reads return only the revision for a fill. */
   public RowSource(TableStore table, SqlTable sqlTable, Format<T> cacheFormat) {
-    this.derivationId = Integer.MIN_VALUE | cacheFormat.getNewestVersion();
+    this.derivation = new Derivation(/* tableFormat= */ null, cacheFormat);
     this.table = table;
     this.tableFormat = sqlTable.getName();
     this.readableVersions = List.of();
@@ -88,9 +82,18 @@ public final class RowSource<T> {
   }
 
   /** Returns whether {@code entry} has every field that this build would get from the row. */
-  boolean isComplete(EntryReply entry) {
-    return (int) entry.getDerivations() == derivationId
-        || (derivationId != 0 && (int) (entry.getDerivations() >>> Integer.SIZE) == derivationId);
+  boolean isComplete(Attempt attempt, EntryReply entry) {
+    if (derivation == null) {
+      return entry.getDerivations() == 0;
+    }
+    int id =
+        derivation.computeId(attempt.getFormatState(tableFormat), Replies.parseEnvelope(entry));
+    return (int) entry.getDerivations() == id
+        || (int) (entry.getDerivations() >>> Integer.SIZE) == id;
+  }
+
+  boolean copiesRows() {
+    return derivation == null;
   }
 
   /**
@@ -104,22 +107,26 @@ public final class RowSource<T> {
       T value,
       @Nullable EntryReply stored) {
     FormatState state = attempt.getFormatState(cacheFormat.getName());
-    if (derivationId == 0) {
+    if (derivation == null) {
       return fill.setEnvelope(cacheFormat.convert(row.getEnvelope(), state));
     }
-    long ownId = Integer.toUnsignedLong(derivationId);
+    Envelope previous = null;
+    long otherId = 0;
     // Two loads from a SQL table can have one revision and still differ.
-    if (stored == null
-        || isSqlTable()
-        || stored.getDerivations() == 0
-        || stored.getRevision() != row.getRevision()) {
-      return fill.setDerivations(ownId).setEnvelope(cacheFormat.encode(value, state, null));
+    if (stored != null
+        && !isSqlTable()
+        && stored.getDerivations() != 0
+        && stored.getRevision() == row.getRevision()) {
+      previous = Replies.parseEnvelope(stored);
+      boolean isLatestIdOwn =
+          (int) stored.getDerivations()
+              == derivation.computeId(attempt.getFormatState(tableFormat), previous);
+      otherId = isLatestIdOwn ? stored.getDerivations() >>> Integer.SIZE : stored.getDerivations();
     }
-    return fill.setDerivations(
-            isComplete(stored)
-                ? stored.getDerivations()
-                : (stored.getDerivations() << Integer.SIZE) | ownId)
-        .setEnvelope(cacheFormat.encode(value, state, Replies.parseEnvelope(stored)));
+    Envelope entry = cacheFormat.encode(value, state, previous);
+    int ownId = derivation.computeId(attempt.getFormatState(tableFormat), entry);
+    return fill.setDerivations((otherId << Integer.SIZE) | Integer.toUnsignedLong(ownId))
+        .setEnvelope(entry);
   }
 
   int getShardCount() {

@@ -7,13 +7,17 @@ import io.phasegate.client.cache.Cache;
 import io.phasegate.client.cache.ReadThroughCache;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.ReplaceCacheReplica;
 import io.phasegate.protocol.CacheKey;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -68,6 +72,85 @@ class CacheBindingTest extends AccountFixture {
 
     assertLookup(newCache, new AccountV2(1, "email"), /* expectsHit= */ false);
     assertLookup(newCache, new AccountV2(1, "email"), /* expectsHit= */ true);
+  }
+
+  @Test
+  void missesEntryWhoseSharedFieldOtherBuildDerivedDifferently() {
+    Application<AccountV1> old = startCachingApplication("old", OLD_BUILD);
+    ReadThroughCache<AccountV1> oldCache =
+        old.client.getReadThroughCache(OLD_BUILD, OLD_BUILD, "row:", row -> new AccountV1(100, ""));
+    ReadThroughCache<AccountV2> newCache = startDerivingCache("dual", DUAL_BUILD);
+    old.put("key", ROW).getOrThrow();
+
+    for (int round = 0; round < 2; round++) {
+      assertLookup(newCache, new AccountV2(1, "email"), /* expectsHit= */ false);
+      assertLookup(oldCache, new AccountV1(100, ""), /* expectsHit= */ false);
+    }
+  }
+
+  @Test
+  void missesDerivedEntryThatConversionOfOtherReplicasEntryReplaced() {
+    ReadThroughCache<AccountV2> cache = startDerivingCache("dual", DUAL_BUILD);
+    startApplication("old", OLD_BUILD).put("key", ROW).getOrThrow();
+    List<EntryBatch.Builder> conversions = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              if (call.request() instanceof EntryBatch batch
+                  && batch.getCommands(0).getKind() == EntryCommand.Kind.FILL) {
+                EntryBatch.Builder conversion = batch.toBuilder();
+                conversion
+                    .getCommandsBuilder(0)
+                    .setKind(EntryCommand.Kind.CONVERT)
+                    .setExpectedVersion(1)
+                    .getEnvelopeBuilder()
+                    .clearResiduals();
+                conversions.add(conversion);
+              }
+            });
+    assertLookup(cache, new AccountV2(1, "email"), /* expectsHit= */ false);
+    assertLookup(cache, new AccountV2(1, "email"), /* expectsHit= */ true);
+
+    for (EntryBatch.Builder conversion : conversions) {
+      simulation.awaitResult(cluster.getStores().getCache().runBatch(conversion.build()));
+    }
+
+    assertLookup(cache, new AccountV2(1, "email"), /* expectsHit= */ false);
+  }
+
+  @Test
+  void missesEntryThatBuildWithOtherConverterDerived() {
+    Application<AccountV1> old = startApplication("old", OLD_BUILD);
+    old.put("key", ROW).getOrThrow();
+    Format<AccountV1> cards = Format.define("cards", 1, JsonCodec.of(AccountV1.class));
+    for (int factor : List.of(10, 100)) {
+      Format<AccountV2> build =
+          OLD_BUILD.addVersion(
+              2,
+              JsonCodec.of(AccountV2.class),
+              row -> new AccountV2(row.balance() * factor, ""),
+              row -> new AccountV1(row.balance() / factor, ""));
+      Application<AccountV2> application =
+          new Application<>(
+              cluster.startApplication(
+                  "factor-" + factor,
+                  builder -> builder.buildName("" + factor).cacheBinding(build, cards, "card:")),
+              build);
+      simulation.runFor(Duration.ofSeconds(1));
+      ReadThroughCache<AccountV1> cache =
+          application.client.getReadThroughCache(
+              build, cards, "card:", row -> new AccountV1(row.balance(), ""));
+      assertLookup(cache, new AccountV1(factor, ""), /* expectsHit= */ false);
+      assertLookup(cache, new AccountV1(factor, ""), /* expectsHit= */ true);
+      application.stop();
+    }
+  }
+
+  private ReadThroughCache<AccountV2> startDerivingCache(String host, Format<AccountV2> format) {
+    return startCachingApplication(host, format)
+        .client
+        .getReadThroughCache(format, format, "row:", row -> new AccountV2(row.balance(), "email"));
   }
 
   @Test
