@@ -33,7 +33,9 @@ record SchemaMigrator(List<String> scripts) {
                   "removed-queues.sql",
                   "recovery.sql",
                   "sql-commits.sql",
-                  "column-changes.sql")
+                  "column-changes.sql",
+                  // Unreleased
+                  "column-conversion.sql")
               .map(SchemaMigrator::readScript)
               .toList());
 
