@@ -35,7 +35,8 @@ record SchemaMigrator(List<String> scripts) {
                   "sql-commits.sql",
                   "column-changes.sql",
                   // Unreleased
-                  "column-conversion.sql")
+                  "column-conversion.sql",
+                  "database-checks.sql")
               .map(SchemaMigrator::readScript)
               .toList());
 

@@ -198,6 +198,8 @@ public final class CoordinatorState {
       case ZERO_COUNT -> transitions.recordZeroCount(command.getZeroCount(), timeMillis);
       case BACKFILL -> applyBackfillCommand(command.getBackfill(), timeMillis);
       case COLUMNS_READY -> getSqlTables().recordReadyColumns(command.getColumnsReady());
+      case ALTERED_TABLE_FORMAT ->
+          KeyRenewal.suspendPrefixes(steps, auditLog, command.getAlteredTableFormat(), timeMillis);
       case WINDOW_PROGRESS -> releases.recordProgress(command.getWindowProgress());
       case NEW_GENERATION -> recoveryCommands.recoverShards(command.getNewGeneration(), timeMillis);
       case OBSERVED_FENCE_EPOCH -> {
