@@ -26,10 +26,9 @@ import java.time.Duration;
 import java.util.*;
 import java.util.concurrent.*;
 
-/** Fills a running cluster of release 0.1.0, and halts with messages in flight. */
+/** Fills a running cluster of an earlier release, and halts with messages in flight. */
 final class FixtureWriter {
   private static final Path CLUSTER_FILE = Path.of("cluster.yaml");
-  private static final String RELEASE = "0.1.0";
   private static final ConsumerOptions OPTIONS =
       ORDER_OPTIONS.withMaxAttempts(1).withVisibilityTimeout(Duration.ofSeconds(10));
 
@@ -40,7 +39,7 @@ final class FixtureWriter {
 
   public static void main(String[] arguments) {
     try {
-      writeFixture(arguments[0]);
+      writeFixture(arguments[0], arguments[1]);
       Runtime.getRuntime().halt(0);
     } catch (Throwable e) {
       e.printStackTrace();
@@ -48,7 +47,7 @@ final class FixtureWriter {
     }
   }
 
-  private static void writeFixture(String signal) throws Exception {
+  private static void writeFixture(String signal, String release) throws Exception {
     Phasegate.Builder oldBuilder = createBuilder(CLUSTER_FILE, "old").format(OLD_TIMER);
     for (Stage stage : Stage.values()) {
       oldBuilder.format(stage.oldFormat);
@@ -63,7 +62,7 @@ final class FixtureWriter {
     client.getQueue(ORDER, "backlog").enqueue(createOrder("ready-v1")).getOrThrow();
     runCommand("record-build cron.json");
     startChanges(client);
-    writeMessages(client, orders, signal);
+    writeMessages(client, orders, signal, release);
   }
 
   private static void writeRows(Phasegate old, Phasegate client) {
@@ -144,7 +143,7 @@ final class FixtureWriter {
     return (ReadResult.Value<?>) client.getTable(format).get(formatKey(index));
   }
 
-  private static void writeMessages(Phasegate client, Queue<Cart> orders, String signal)
+  private static void writeMessages(Phasegate client, Queue<Cart> orders, String signal, String release)
       throws Exception {
     recordRevisions(client);
     Semaphore handledOrders = new Semaphore(0);
@@ -152,9 +151,9 @@ final class FixtureWriter {
         OPTIONS,
         message -> {
           String name = message.getValue().owner();
-          Cart debit = name.equals("leased") ? null : runDebit(client, message, RELEASE);
+          Cart debit = name.equals("leased") ? null : runDebit(client, message, release);
           switch (name) {
-            case "settled" -> runCredit(client, message, RELEASE, debit);
+            case "settled" -> runCredit(client, message, release, debit);
             case "dead" -> throw new IllegalStateException("the order fails after its debit");
             default -> {
               handledOrders.release();

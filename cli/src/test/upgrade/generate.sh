@@ -1,13 +1,15 @@
 #!/usr/bin/env bash
 # Usage: generate.sh CHECKOUT FIXTURE
-# Writes one archive of UpgradeTest with the nodes and client in CHECKOUT, which has release 0.1.0.
+# Writes one archive of UpgradeTest with the nodes and client in CHECKOUT, which has release 0.1.0 or 0.2.0.
 # FIXTURE is `stopped` or `killed` for the built-in stores, or `postgres`. Run as root, or as a user
 # who may run PostgreSQL.
 set -euo pipefail
 checkout=$(realpath "$1")
 fixture=$2
 script_directory=$(dirname "$(realpath "$0")")
-archive=$script_directory/../resources/upgrade/0.1.0/$fixture.zip
+release=$(sed -n 's|^  <version>\(.*\)</version>|\1|p' "$checkout/pom.xml")
+archive=$script_directory/../resources/upgrade/$release/$fixture.zip
+mkdir -p "$(dirname "$archive")"
 PATH=$checkout/bin:$script_directory:$(printf %s: /usr/lib/postgresql/*/bin)$PATH
 work_directory=$(mktemp -d)
 chmod o+x "$work_directory"
@@ -69,8 +71,11 @@ if [[ $fixture == postgres ]]; then
     echo "$store: {type: postgres, options: {url: 'jdbc:postgresql://$host:7590/postgres?user=phasegate'}}"
   done >>cluster.yaml
 else
-  printf 'table:\n  shards: 3\n  nodes:\n%s\nqueue:\n  shards: 2\n  nodes:\n%s\n' \
-    "$(print_nodes table 7520)" "$(print_nodes queue 7530)" >>cluster.yaml
+  # The `killed` archive has staged copies, which release 0.1.0 lacks.
+  table_options=
+  if [[ $fixture == killed && $release != 0.1.0 ]]; then table_options=$'  options: {minStagedRecordCount: 1}\n'; fi
+  printf 'table:\n  shards: 3\n%s  nodes:\n%s\nqueue:\n  shards: 2\n  nodes:\n%s\n' \
+    "$table_options" "$(print_nodes table 7520)" "$(print_nodes queue 7530)" >>cluster.yaml
 fi
 
 phasegate cluster init
@@ -79,7 +84,7 @@ if [[ $fixture == postgres ]]; then
   # A coordinator saves a snapshot after 50,000 entries. This one saves after each, so that one
   # fixture has a snapshot where the others have a log to replay.
   sed 's/MAX_UNFLUSHED_ENTRIES = 50_000/MAX_UNFLUSHED_ENTRIES = 1/' \
-    "$checkout/consensus/src/main/java/io/phasegate/consensus/StateApplier.java" >StateApplier.java
+    "$(find "$checkout" -path '*/src/main/*' -name StateApplier.java)" >StateApplier.java
   javac -cp "$class_path" -d patch StateApplier.java
   java -cp "$PWD/patch:$class_path" io.phasegate.cli.PhasegateCommand cluster up
   for format in EXPANDED TO_FINISH TO_ROLL_BACK MIGRATED ROLLING_BACK; do adopt_table $format; done
@@ -92,7 +97,7 @@ javac -encoding UTF-8 -cp "$class_path" -d classes "$script_directory/FixtureWri
 jar --create --file shop.jar -C classes .
 phasegate manifest shop.jar --formats-class 'io.phasegate.cli.UpgradeShop$CronBuild' \
   --service cron --build monthly --json >cron.json
-timeout 5m java -cp "shop.jar:$class_path" io.phasegate.cli.FixtureWriter $signal
+timeout 5m java -cp "shop.jar:$class_path" io.phasegate.cli.FixtureWriter $signal "$release"
 stop_nodes.sh $signal
 
 files=(cluster.yaml revisions.txt data)

@@ -17,7 +17,9 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Today's nodes on the files that release 0.1.0 left. src/test/upgrade/generate.sh wrote them. */
+/**
+ * Today's nodes on the files that an earlier release left. src/test/upgrade/generate.sh wrote them.
+ */
 final class UpgradeFixture implements AutoCloseable {
   private static final Pattern PORT = Pattern.compile("(?<=:)[0-9]+(?=\")");
 
@@ -25,9 +27,9 @@ final class UpgradeFixture implements AutoCloseable {
   private final Path directory;
   private final @Nullable PostgresServer database;
 
-  UpgradeFixture(String name, Path directory) throws Exception {
+  UpgradeFixture(String release, String name, Path directory) throws Exception {
     this.directory = directory;
-    extractArchive(name);
+    extractArchive("/upgrade/" + release + "/" + name + ".zip");
     Path clusterFile = directory.resolve("cluster.yaml");
     String settings =
         PORT.matcher(Files.readString(clusterFile)).replaceAll(port -> allocatePort());
@@ -42,7 +44,7 @@ final class UpgradeFixture implements AutoCloseable {
     nodes = new TestCluster(Files.writeString(clusterFile, settings)).startAllNodes();
   }
 
-  /** Returns "FORMAT ROW_INDEX REVISION STORED_VERSION" of each row, as release 0.1.0 read it. */
+  /** Returns "FORMAT ROW_INDEX REVISION STORED_VERSION" of each row, as that release read it. */
   List<String> readRecordedRevisions() throws IOException {
     return Files.readAllLines(directory.resolve("revisions.txt"));
   }
@@ -73,10 +75,9 @@ final class UpgradeFixture implements AutoCloseable {
             .formatted(Files.readString(directory.resolve("dump-time.txt")).strip()));
   }
 
-  private void extractArchive(String name) throws IOException {
+  private void extractArchive(String resourceName) throws IOException {
     try (ZipInputStream archive =
-        new ZipInputStream(
-            requireNonNull(getClass().getResourceAsStream("/upgrade/0.1.0/" + name + ".zip")))) {
+        new ZipInputStream(requireNonNull(getClass().getResourceAsStream(resourceName)))) {
       for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
         if (entry.isDirectory()) {
           Files.createDirectories(directory.resolve(entry.getName()));

@@ -55,9 +55,12 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Opens the data of release 0.1.0, which was stopped in the middle of changes and deliveries. */
+/**
+ * Opens the data of each earlier release, which was stopped in the middle of changes and
+ * deliveries.
+ */
 class UpgradeTest {
   /** Has the fingerprint of {@link Profile} in release 0.1.0, and writes other bytes. */
   record IndexedProfile(
@@ -75,18 +78,28 @@ class UpgradeTest {
   private TestCluster nodes;
 
   @ParameterizedTest
-  @ValueSource(strings = {"stopped", "killed", "postgres"})
-  void keepsAllDataAndContinuesEachChange(String fixtureName) throws Exception {
-    try (UpgradeFixture opened = new UpgradeFixture(fixtureName, directory)) {
+  @CsvSource({
+    "0.1.0, stopped",
+    "0.1.0, killed",
+    "0.1.0, postgres",
+    "0.2.0, stopped",
+    "0.2.0, killed",
+    "0.2.0, postgres"
+  })
+  void keepsAllDataAndContinuesEachChange(String oldRelease, String fixtureName) throws Exception {
+    try (UpgradeFixture opened = new UpgradeFixture(oldRelease, fixtureName, directory)) {
       fixture = opened;
       nodes = opened.nodes;
       assertPhasesAndHistory();
+      if (!oldRelease.equals("0.1.0")) {
+        evictOldApplications();
+      }
       try (Phasegate client = UpgradeShop.createDeployedBuilder(nodes.clusterFile).connect()) {
         assertRows(client);
         assertRevisionsAndStoredVersions(client);
         assertAdmissions();
         assertCacheBinding(client);
-        assertEachEffectOnce(client);
+        assertEachEffectOnce(client, oldRelease);
         continueChanges(client);
       }
       nodes.stopNodes();
@@ -118,6 +131,14 @@ class UpgradeTest {
                 "CONTRACTED", "STABLE"));
     assertThat(nodes.runSuccessfully("history ROLLED_BACK"))
         .contains("started the change", "requested a rollback");
+  }
+
+  /** They ended after the coordinator, so no leader saw their connections close. */
+  private void evictOldApplications() throws IOException {
+    for (JsonNode member :
+        nodes.runCommand("members --service shop --json").parseJson().path("members")) {
+      runCommands("evict --session " + member.at("/identity/sessionId").asText());
+    }
   }
 
   private static void assertRows(Phasegate client) {
@@ -180,7 +201,7 @@ class UpgradeTest {
     }
   }
 
-  private void assertEachEffectOnce(Phasegate client) throws Exception {
+  private void assertEachEffectOnce(Phasegate client, String oldRelease) throws Exception {
     Queue<Cart> orders = client.getQueue(ORDER, "orders");
     assertThat(orders.getDeadLetters().list(10))
         .extracting(DeadLetter::reason)
@@ -223,9 +244,9 @@ class UpgradeTest {
         .containsExactlyInAnyOrderElementsOf(
             ORDER_NAMES.stream().map(UpgradeShop::createReceipt).toList());
     for (String name : ORDER_NAMES) {
-      Cart debit = new Cart(name, 1, ORDERS_WITH_OLD_DEBIT.contains(name) ? "0.1.0" : RELEASE);
+      Cart debit = new Cart(name, 1, ORDERS_WITH_OLD_DEBIT.contains(name) ? oldRelease : RELEASE);
       assertThat(
-              Stream.of("0.1.0", RELEASE)
+              Stream.of(oldRelease, RELEASE)
                   .map(
                       release ->
                           client
