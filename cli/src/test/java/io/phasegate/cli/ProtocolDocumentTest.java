@@ -116,7 +116,7 @@ class ProtocolDocumentTest {
 
   @Test
   void givesFrameVectors() throws IOException {
-    String request = "0401022a0000000700000000";
+    String request = "0501022a0000000700000000";
     RpcHandlers handlers = new RpcHandlers();
     handlers.register(
         CacheMethods.GET_FENCE,

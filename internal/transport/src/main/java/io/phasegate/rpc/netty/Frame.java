@@ -8,7 +8,7 @@ import io.phasegate.protocol.ErrorCode;
 
 /** An outgoing frame. docs/protocol.md describes the layout. */
 final class Frame {
-  static final byte WIRE_VERSION = 4;
+  static final byte WIRE_VERSION = 5;
   static final byte REQUEST = 1;
   static final byte ONE_WAY = 2;
   static final byte RESPONSE = 3;

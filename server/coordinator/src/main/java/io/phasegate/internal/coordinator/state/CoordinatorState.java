@@ -25,11 +25,12 @@ import java.util.TreeMap;
  */
 public final class CoordinatorState {
   /** The version of log commands and snapshots. */
-  public static final int ENCODING_VERSION = 1;
+  public static final int ENCODING_VERSION = 2;
 
   /** Assumed to exceed the leader changes of a generation that a recovery can lose. */
   private static final long LOST_TERMS_PER_GENERATION = 4096;
 
+  private final LogEncoding encoding;
   private final FleetStepProgress steps;
   private final MemberRegistry members;
   private final VersionRegistry versions;
@@ -61,7 +62,7 @@ public final class CoordinatorState {
   }
 
   public CoordinatorState(CoordinatorSnapshot snapshot) {
-    checkEncodingVersion(snapshot.getEncodingVersion());
+    encoding = new LogEncoding(snapshot.getEncodingVersion());
     termCount = snapshot.getTermCount();
     recoveryId = snapshot.getRecoveryId();
     behindStores = snapshot.getBehindStores();
@@ -159,7 +160,7 @@ public final class CoordinatorState {
    * @throws PhasegateException if the command is refused, which leaves the state unchanged
    */
   public AdminResult applyCommand(LogCommand command) {
-    checkEncodingVersion(command.getEncodingVersion());
+    encoding.setVersion(command.getEncodingVersion());
     long timeMillis = command.getTimeMillis();
     AdminResult result = AdminResult.getDefaultInstance();
     switch (command.getActionCase()) {
@@ -219,7 +220,7 @@ public final class CoordinatorState {
   public CoordinatorSnapshot toSnapshot() {
     return contractDelays
         .addTo(CoordinatorSnapshot.newBuilder())
-        .setEncodingVersion(ENCODING_VERSION)
+        .setEncodingVersion(encoding.getVersion())
         .setTermCount(termCount)
         .setRecoveryId(recoveryId)
         .setBehindStores(behindStores)
@@ -333,13 +334,5 @@ public final class CoordinatorState {
           timeMillis, command.getOperator(), result.getChange().getFormat(), result.getMessage());
     }
     return result.build();
-  }
-
-  private static void checkEncodingVersion(int encodingVersion) {
-    if (encodingVersion != ENCODING_VERSION) {
-      throw new IllegalStateException(
-          "the coordinator's data has encodingVersion=%d; this release reads only %d"
-              .formatted(encodingVersion, ENCODING_VERSION));
-    }
   }
 }
