@@ -249,6 +249,14 @@
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <argLine>-Xmx3g -Dorg.slf4j.simpleLogger.log.io.microraft=error</argLine>
+            <!-- A test that hangs fails with a thread dump. -->
+            <properties>
+              <configurationParameters>
+                junit.jupiter.execution.timeout.default = 20m
+                junit.jupiter.execution.timeout.threaddump.enabled = true
+              </configurationParameters>
+            </properties>
+            <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
           </configuration>
         </plugin>
         <plugin>

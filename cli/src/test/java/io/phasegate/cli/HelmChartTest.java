@@ -144,7 +144,11 @@ class HelmChartTest {
   /** Runs `helm template`, which contacts no server, and validates each object. */
   private static List<JsonNode> renderChart(String... options) throws Exception {
     assumeTrue(
-        new ProcessBuilder("sh", "-c", "command -v helm && command -v curl").start().waitFor() == 0,
+        Boolean.parseBoolean(System.getenv("CI"))
+            || new ProcessBuilder("sh", "-c", "command -v helm && command -v curl")
+                    .start()
+                    .waitFor()
+                == 0,
         "helm and curl must be on the PATH");
     List<String> command =
         new ArrayList<>(

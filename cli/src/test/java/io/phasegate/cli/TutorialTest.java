@@ -87,8 +87,14 @@ class TutorialTest {
     Process process = builder.start();
     if (!process.waitFor(10, TimeUnit.MINUTES)) {
       process.descendants().forEach(ProcessHandle::destroy);
+      // The script's exit trap gets a minute to stop its servers.
+      process.destroy();
+      process.waitFor(1, TimeUnit.MINUTES);
+      process.destroyForcibly();
+      throw new AssertionError(
+          "the script timed out after 10 minutes:\n" + Files.readString(outputFile));
     }
-    assertThat(process.waitFor()).as(Files.readString(outputFile)).isZero();
+    assertThat(process.exitValue()).as(Files.readString(outputFile)).isZero();
     return Files.readString(outputFile);
   }
 

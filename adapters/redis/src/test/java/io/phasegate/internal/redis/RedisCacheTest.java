@@ -360,7 +360,10 @@ class RedisCacheTest extends CacheConformance {
                 "UTF-8",
                 localeDirectory.resolve("da_DK.UTF-8").toString())
             .start();
-    assumeTrue(compiler.waitFor() == 0, "the package locales is not installed");
+    assumeTrue(
+        compiler.waitFor() == 0 || Boolean.parseBoolean(System.getenv("CI")),
+        "the package locales is not installed");
+    assertThat(compiler.exitValue()).as("the exit code of localedef").isZero();
     server =
         new RedisServer(
             directory.resolve("danish"),

@@ -92,6 +92,8 @@ class AcceptBacklogTest extends TransportFixture {
         return;
       }
     }
-    abort("net.core.somaxconn exceeds connectionCount=" + MAX_CONNECTION_COUNT);
+    String reason = "net.core.somaxconn exceeds connectionCount=" + MAX_CONNECTION_COUNT;
+    assertThat(Boolean.parseBoolean(System.getenv("CI"))).as(reason).isFalse();
+    abort(reason);
   }
 }

@@ -52,7 +52,7 @@ final class Budget {
       double previous =
           Math.min(
               slackConcurrency, concurrencyBySignal.getOrDefault(signal.name(), slackConcurrency));
-      double next = Math.max(minConcurrency, previous * Math.exp(GAIN * signal.headroom()));
+      double next = Math.max(minConcurrency, previous * StrictMath.exp(GAIN * signal.headroom()));
       updated.put(signal.name(), next);
       if (next <= lowest) {
         lowest = next;

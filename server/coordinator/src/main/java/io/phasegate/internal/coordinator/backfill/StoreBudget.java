@@ -120,7 +120,7 @@ final class StoreBudget {
     if (isActive()) {
       double previous = getConcurrency();
       double growth = MAX_GROWTH * Math.max(0, Math.min(1, 1 - baselineExcess / MAX_GROWTH_EXCESS));
-      budget.applySignals(signals, measured ? previous * Math.exp(growth) : previous);
+      budget.applySignals(signals, measured ? previous * StrictMath.exp(growth) : previous);
       measured = true;
       nodes.values().forEach(node -> node.closeWindow(previous, getConcurrency()));
       rateLimitedWindowCount++;

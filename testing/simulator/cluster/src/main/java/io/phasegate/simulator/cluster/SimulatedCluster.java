@@ -227,7 +227,10 @@ public final class SimulatedCluster {
     for (StoreKind kind : storeKinds) {
       int nodeCount = options.nodeCounts().applyAsInt(kind);
       ObjectNode storeOptions = JsonNodeFactory.instance.objectNode();
-      if (kind != StoreKind.CACHE) {
+      if (kind == StoreKind.CACHE) {
+        // The default depends on the heap size, and the trace of a seed must not.
+        storeOptions.put("maxMebibytes", 512);
+      } else {
         options.storeOptions().forEach(storeOptions::put);
       }
       stores.put(

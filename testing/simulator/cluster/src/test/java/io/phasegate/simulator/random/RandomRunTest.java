@@ -2,13 +2,14 @@ package io.phasegate.simulator.random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RandomRunTest {
   private static final int SEED_COUNT = 200;
@@ -59,12 +60,13 @@ class RandomRunTest {
   }
 
   @Test
-  void seedReproducesItsRunInAnotherJvm() throws Exception {
+  void seedReproducesItsRunInAnotherJvm(@TempDir Path directory) throws Exception {
+    Path outputFile = directory.resolve("output.txt");
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx1g",
-                "-XX:TieredStopAtLevel=1",
+                "-Xmx4g",
+                "-XX:+UseSerialGC",
                 "-cp",
                 System.getProperty("java.class.path"),
                 SeedSearch.class.getName(),
@@ -72,11 +74,15 @@ class RandomRunTest {
                 String.valueOf(REPRODUCED_SEED_COUNT),
                 "4")
             .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile())
             .start();
+    try {
+      process.waitFor();
+    } finally {
+      process.destroyForcibly();
+    }
 
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-
-    assertThat(output)
+    assertThat(Files.readString(outputFile))
         .contains(
             "traceHash="
                 + SeedSearch.combineTraceHashes(results.subList(0, REPRODUCED_SEED_COUNT))
