@@ -120,6 +120,10 @@ final class Pipeline {
     commit();
   }
 
+  Connection getConnection() {
+    return connection;
+  }
+
   boolean isNested() {
     return boundaries.equals(SAVEPOINT);
   }
