@@ -9,6 +9,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.SqlSession;
+import io.phasegate.core.store.SqlSession.Property;
 import io.phasegate.core.store.SqlStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.internal.client.cache.CacheQuorum;
@@ -79,6 +81,11 @@ final class SqlCommand extends OperatorCommand {
     if ((statements == null) == (file == null)) {
       throw new PhasegateException(ErrorCode.INVALID_ARGUMENT, "pass either SQL or --file");
     }
+    if (statements != null && statements.indexOf('\uFFFD') >= 0) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT,
+          "SQL has bytes that the locale's encoding cannot decode; use a UTF-8 locale or --file");
+    }
     String sql = statements == null ? Files.readString(requireNonNull(file)) : statements;
     return callStores(
         (environment, stores) -> {
@@ -113,12 +120,15 @@ final class SqlCommand extends OperatorCommand {
     StoreConfig config = requireNonNull(options.loadCluster().stores().get(StoreKind.TABLE));
     try (Connection delegate =
         PostgresProvider.openConnection(SecretReferences.resolveOptions(config))) {
+      SqlSession session = table.openSqlSession(delegate, new TreeMap<>());
+      if (session.tagStatements(sql, null).properties().contains(Property.ENDS_TRANSACTION)) {
+        throw new PhasegateException(
+            ErrorCode.FAILED_PRECONDITION,
+            "statement=ROLLBACK would end the command's transaction; use --dry-run");
+      }
       Connection connection =
           FencedConnection.wrapConnection(
-              delegate,
-              table.openSqlSession(delegate, new TreeMap<>()),
-              runner,
-              new RowCommitter(runner, table, invalidator));
+              delegate, session, runner, new RowCommitter(runner, table, invalidator));
       connection.setAutoCommit(false);
       try (PreparedStatement start =
               connection.prepareStatement(
@@ -131,6 +141,7 @@ final class SqlCommand extends OperatorCommand {
                 .collect(Collectors.joining(" ")));
         start.setString(2, Long.toString(options.getTimeout(Duration.ZERO).toMillis()));
         start.execute();
+        statement.setEscapeProcessing(false);
         for (boolean hasRows = statement.execute(sql);
             hasRows || statement.getUpdateCount() >= 0;
             hasRows = statement.getMoreResults()) {

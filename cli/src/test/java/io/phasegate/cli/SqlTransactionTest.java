@@ -557,6 +557,9 @@ class SqlTransactionTest {
       DELETE FROM items; PREPARE TRANSACTION $$a$$      | statement=PREPARE TRANSACTION
       DELETE FROM items; SET CONSTRAINTS ALL IMMEDIATE  | name the constraints in SET CONSTRAINTS
       SET CONSTRAINTS ALL IMMEDIATE; DELETE FROM sellers | name the constraints in SET CONSTRAINTS
+      SELECT (SELECT 1 case); DELETE FROM items; COMMIT | statement=COMMIT would bypass the fence
+      SELECT begin atomic FROM t; COMMIT                | statement=COMMIT would bypass the fence
+      ROLLBACK; DELETE FROM renames                     | statement=ROLLBACK must be the last
       TRUNCATE sellers CASCADE                          | would invalidate no cache entry
       """)
   void refusesStatementWithReason(String sql, String expectedReason) throws Exception {
@@ -590,6 +593,115 @@ class SqlTransactionTest {
     }
     cluster.nodes.runSuccessfully("enforce events");
     assertThat(cluster.executeSql("TABLE events")).containsExactly("1", "2");
+  }
+
+  @Test
+  void missesAfterFunctionOfQueryHasWritten() throws Exception {
+    joinTransaction();
+    executeSql(connection, "SELECT 1");
+    assertThat(cache.lookUpAsync("1").join().cacheHit()).isTrue();
+    executeSql(connection, "SELECT set_title('new')");
+    assertThat(getCachedTitle("1")).contains("new");
+  }
+
+  @Test
+  void missesAfterCursorHasWritten() throws Exception {
+    joinTransaction();
+    try (Statement statement = connection.createStatement()) {
+      statement.setFetchSize(1);
+      ResultSet rows =
+          statement.executeQuery(
+              "SELECT CASE WHEN n = 3 THEN set_title('new') END FROM generate_series(1, 3) n");
+      assertThat(getCachedTitle("1")).contains("old");
+      for (int index = 0; index < 3; index++) {
+        assertThat(rows.next()).isTrue();
+      }
+    }
+    assertThat(getCachedTitle("1")).contains("new");
+  }
+
+  @Test
+  void runsEachQueryOfLongStringOnceAfterFenceRefusal() throws Exception {
+    cluster.executeSql(
+        """
+        CREATE TABLE payments (id integer);
+        CREATE FUNCTION add_payment() RETURNS void LANGUAGE sql AS 'INSERT INTO payments VALUES (1)'
+        """);
+    raiseFenceBeforeNextRequest();
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("SELECT add_payment();".repeat(300) + "SELECT set_title('new')");
+    }
+    assertThat(cluster.executeSql("SELECT count(*) FROM payments")).containsExactly("300");
+  }
+
+  @Test
+  void refusesRollbackInBatch() throws Exception {
+    try (Statement statement = connection.createStatement()) {
+      assertThatThrownBy(() -> statement.addBatch("ABORT"))
+          .hasFieldOrPropertyWithValue("SQLState", "2D000");
+    }
+  }
+
+  @Test
+  void rewritesRowOfTransactionThatSpansChangeAndRollback() throws Exception {
+    Format<NamedItem> drafts =
+        defineFormat("drafts")
+            .addVersion(
+                2,
+                JsonCodec.of(NamedItem.class),
+                item -> new NamedItem(item.title()),
+                item -> new Item(item.name()));
+    try (Phasegate writer =
+            cluster.createBuilder("2").service("drafts").dataSource(pool).format(drafts).connect();
+        Connection joined = writer.getDataSource().getConnection()) {
+      Table<NamedItem> rows = writer.getTable(drafts);
+      rows.get("a").getOrThrow();
+      joined.setAutoCommit(false);
+      writer.joinTransaction(joined);
+      rows.put("a", new NamedItem("first")).getOrThrow();
+      cluster.nodes.runSuccessfully("start drafts --to 2");
+      waitUntil(() -> writer.getState().getFormatsOrThrow("drafts").getWriteVersion() == 2);
+      rows.put("a", new NamedItem("second")).getOrThrow();
+      cluster.nodes.runSuccessfully("rollback drafts");
+      waitUntil(() -> !writer.isVersionLive(drafts, 2));
+
+      joined.commit();
+
+      assertThat(cluster.executeSql("SELECT phasegate_version FROM phasegate.rows_drafts"))
+          .containsExactly("1");
+      assertThat(rows.get("a").getOrThrow()).contains(new NamedItem("second"));
+    }
+  }
+
+  @Test
+  void recordsInvalidationForBindingThatFollowsJoinedWrite() throws Exception {
+    Format<Item> tags = defineFormat("tags");
+    try (Phasegate writer =
+            cluster.createBuilder("1").service("tags").dataSource(pool).format(tags).connect();
+        Connection joined = writer.getDataSource().getConnection()) {
+      writer.getTable(tags).put("deleted", new Item("old")).getOrThrow();
+      cluster.executeSql(
+          """
+          CREATE TABLE recorded_keys (cache_keys bytea);
+          CREATE FUNCTION record_keys() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN INSERT INTO public.recorded_keys VALUES (NEW.cache_keys); RETURN NULL; END';
+          CREATE TRIGGER record_keys AFTER INSERT ON phasegate.invalidations
+            FOR EACH ROW EXECUTE FUNCTION record_keys()
+          """);
+      joined.setAutoCommit(false);
+      writer.joinTransaction(joined);
+      writer.getTable(tags).put("written", new Item("new")).getOrThrow();
+      writer.getTable(tags).delete("deleted").getOrThrow();
+      int bindingCount = writer.getState().getCacheBindingsCount();
+      cluster.createBuilder("2").service("tags").cacheBinding(tags, tags, "tag:").connect().close();
+      waitUntil(() -> writer.getState().getCacheBindingsCount() > bindingCount);
+
+      joined.commit();
+    }
+    assertThat(
+            String.join(
+                "", cluster.executeSql("SELECT encode(cache_keys, 'escape') FROM recorded_keys")))
+        .contains("tag:", "written", "deleted");
   }
 
   private void joinTransaction() throws SQLException {

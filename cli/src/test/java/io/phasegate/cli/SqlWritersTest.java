@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -131,6 +132,40 @@ class SqlWritersTest {
     assertThat(runSql("--file=" + script, "--json").expectExitCode(ExitCode.SUCCESS).output())
         .contains("\"rows\":[[\"new?\",null]]");
     assertThat(getTitle()).contains("new?");
+  }
+
+  @Test
+  void commandRefusesRollbackAndUndecodedArgument() throws Exception {
+    cluster.executeSql("CREATE TABLE orders AS SELECT 1 AS id");
+    for (String end : List.of("ROLLBACK; DELETE FROM orders", "ABORT")) {
+      runSql("UPDATE products SET title = 'new'; " + end, "--dry-run")
+          .expectExitCode(ExitCode.REFUSED);
+    }
+    runSql("SAVEPOINT a; DELETE FROM orders; ROLLBACK WORK TO a").expectExitCode(ExitCode.SUCCESS);
+    assertThat(
+            runSql("UPDATE products SET title = 'Caf\uFFFD'")
+                .expectExitCode(ExitCode.USAGE)
+                .errors())
+        .contains("--file");
+    assertThat(cluster.executeSql("SELECT title FROM products, orders")).containsExactly("old");
+  }
+
+  @Test
+  void cachesNoValueThatLoaderWroteWithQuery() throws Exception {
+    cluster.executeSql(
+        "CREATE FUNCTION add_product() RETURNS void LANGUAGE sql AS 'INSERT INTO products VALUES (2)'");
+    try (Connection connection = client.getDataSource().getConnection()) {
+      connection.setAutoCommit(false);
+      client.joinTransaction(connection);
+      SqlCache.Lookup<Card> lookup = cache.lookUp("2");
+      executeSql(connection, "SELECT add_product()");
+      lookup.filler().accept(new Card("uncommitted"));
+      connection.rollback();
+      lookup.filler().accept(new Card("rolled back"));
+    }
+    waitUntil(
+        () -> cache.get("3", () -> Optional.of(new Card(""))).equals(cache.getIfPresent("3")));
+    assertThat(cache.getIfPresent("2")).isEmpty();
   }
 
   @Test

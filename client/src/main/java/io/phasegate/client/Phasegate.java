@@ -14,6 +14,7 @@ import io.phasegate.client.queue.Queue;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.client.table.RowMutation;
 import io.phasegate.client.table.Table;
+import io.phasegate.core.Internal;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.StoreConfig;
@@ -33,6 +34,7 @@ import io.phasegate.internal.client.operation.BlockingCalls;
 import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.internal.client.queue.QueueClient;
 import io.phasegate.internal.client.sql.FencedDataSource;
+import io.phasegate.internal.client.sql.HeldConnection;
 import io.phasegate.internal.client.sql.JoinedTransactions;
 import io.phasegate.internal.client.table.CacheInvalidator;
 import io.phasegate.internal.client.table.DefaultTable;
@@ -341,6 +343,7 @@ public final class Phasegate implements AutoCloseable {
     private @Nullable Stores stores;
     private @Nullable DataSource dataSource;
     private Supplier<Optional<Connection>> transactionLookup = Optional::empty;
+    private Supplier<List<HeldConnection>> heldConnectionLookup = List::of;
     private MeterRegistry meterRegistry = new CompositeMeterRegistry();
     private Consumer<FleetState> stateListener = state -> {};
     private Duration connectTimeout = Duration.ofMinutes(1);
@@ -398,6 +401,13 @@ public final class Phasegate implements AutoCloseable {
      */
     public Builder transactionLookup(Supplier<Optional<Connection>> lookup) {
       transactionLookup = requireNonNull(lookup);
+      return this;
+    }
+
+    /** Makes calls outside a transaction run on a connection that the calling thread holds. */
+    @Internal
+    public Builder heldConnectionLookup(Supplier<List<HeldConnection>> lookup) {
+      heldConnectionLookup = requireNonNull(lookup);
       return this;
     }
 
@@ -584,7 +594,7 @@ public final class Phasegate implements AutoCloseable {
                 registration,
                 resources,
                 dataSource,
-                new JoinedTransactions(transactionLookup));
+                new JoinedTransactions(transactionLookup, heldConnectionLookup));
         if (backfill) {
           int defaultThreadCount = (resources.environment.getProcessorCount() + 1) / 2;
           session.addBackfillWorker(

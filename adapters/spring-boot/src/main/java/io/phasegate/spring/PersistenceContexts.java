@@ -1,5 +1,6 @@
 package io.phasegate.spring;
 
+import java.sql.Connection;
 import java.util.stream.Stream;
 import org.hibernate.engine.spi.SessionImplementor;
 import org.springframework.orm.jpa.EntityManagerHolder;
@@ -23,16 +24,18 @@ final class PersistenceContexts {
   }
 
   /** With open-in-view, a session keeps its connection between transactions. */
-  static boolean holdsIdleConnection() {
+  static Stream<Connection> streamIdleConnections() {
     return HAS_HIBERNATE
-        && streamSessions()
-            .anyMatch(
-                session ->
-                    !session.isTransactionInProgress()
-                        && session
-                            .getJdbcCoordinator()
-                            .getLogicalConnection()
-                            .isPhysicallyConnected());
+        ? streamSessions()
+            .filter(session -> !session.isTransactionInProgress())
+            .map(session -> session.getJdbcCoordinator().getLogicalConnection())
+            .filter(connection -> connection.isPhysicallyConnected())
+            .map(connection -> connection.getPhysicalConnection())
+        : Stream.empty();
+  }
+
+  static boolean hasTransactionInProgress() {
+    return HAS_HIBERNATE && streamSessions().anyMatch(SessionImplementor::isTransactionInProgress);
   }
 
   static boolean hasUnflushedChanges() {

@@ -4,18 +4,20 @@ import io.phasegate.client.Phasegate;
 import io.phasegate.client.queue.ConsumerOptions;
 import io.phasegate.client.queue.Message;
 import io.phasegate.client.queue.MessageHandler;
+import io.phasegate.client.queue.Queue;
 import io.phasegate.client.queue.QueueConsumer;
 import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.springframework.aop.framework.autoproxy.AutoProxyUtils;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.core.MethodIntrospector;
 import org.springframework.core.annotation.AnnotatedElementUtils;
-import org.springframework.transaction.PlatformTransactionManager;
-import org.springframework.transaction.support.TransactionTemplate;
+import org.springframework.scheduling.annotation.Async;
 import org.springframework.util.ReflectionUtils;
 
 /**
@@ -36,6 +38,7 @@ final class QueueListeners implements SmartLifecycle {
 
   @Override
   public void start() {
+    List<Supplier<QueueConsumer>> starters = new ArrayList<>();
     for (String name :
         beans.getBeanNamesForType(
             Object.class, /* includeNonSingletons= */ false, /* allowEagerInit= */ false)) {
@@ -44,38 +47,47 @@ final class QueueListeners implements SmartLifecycle {
         MethodIntrospector.MetadataLookup<QueueListener> lookup =
             method -> AnnotatedElementUtils.findMergedAnnotation(method, QueueListener.class);
         MethodIntrospector.selectMethods(type, lookup)
-            .forEach((method, listener) -> startConsumer(beans.getBean(name), method, listener));
+            .forEach(
+                (method, listener) ->
+                    starters.add(prepareConsumer(beans.getBean(name), type, method, listener)));
       }
     }
+    starters.forEach(starter -> consumers.add(starter.get()));
   }
 
-  private void startConsumer(Object bean, Method method, QueueListener listener) {
+  /** Checks {@code method}, and returns the function that starts its consumer. */
+  private Supplier<QueueConsumer> prepareConsumer(
+      Object bean, Class<?> type, Method method, QueueListener listener) {
     if (method.getParameterCount() != 1) {
       throw new IllegalArgumentException(
           "@QueueListener method=" + method + " must have one parameter");
     }
-    consumers.add(
-        session
-            .getQueue(declarations.getFormat(listener.format()), listener.queue())
-            .consume(
-                ConsumerOptions.DEFAULT.withConcurrency(listener.concurrency()),
-                createHandler(bean, AopUtils.selectInvocableMethod(method, bean.getClass()))));
+    if (AnnotatedElementUtils.hasAnnotation(method, Async.class)
+        || AnnotatedElementUtils.hasAnnotation(type, Async.class)) {
+      throw new IllegalArgumentException(
+          "@QueueListener method="
+              + method
+              + " is @Async, so its message would be settled before it runs");
+    }
+    return prepareConsumer(
+        session.getQueue(declarations.getFormat(listener.format()), listener.queue()),
+        ConsumerOptions.DEFAULT.withConcurrency(listener.concurrency()),
+        createHandler(bean, type, method));
   }
 
-  private <T> MessageHandler<T> createHandler(Object bean, Method method) {
-    ReflectionUtils.makeAccessible(method);
+  private static <T> Supplier<QueueConsumer> prepareConsumer(
+      Queue<T> queue, ConsumerOptions options, MessageHandler<T> handler) {
+    return () -> queue.consume(options, handler);
+  }
+
+  private <T> MessageHandler<T> createHandler(Object bean, Class<?> type, Method method) {
+    Method invocableMethod = AopUtils.selectInvocableMethod(method, bean.getClass());
+    ReflectionUtils.makeAccessible(invocableMethod);
     if (method.getParameterTypes()[0] == Message.class) {
-      return message -> ReflectionUtils.invokeMethod(method, bean, message);
+      return message -> ReflectionUtils.invokeMethod(invocableMethod, bean, message);
     }
-    TransactionTemplate transactions =
-        new TransactionTemplate(beans.getBean(PlatformTransactionManager.class));
-    return message ->
-        transactions.executeWithoutResult(
-            status -> {
-              if (message.claimOnce()) {
-                ReflectionUtils.invokeMethod(method, bean, message.getValue());
-              }
-            });
+    ListenerTransactions transactions = new ListenerTransactions(beans, type, method);
+    return message -> transactions.handleMessage(message, bean, invocableMethod);
   }
 
   @Override

@@ -23,8 +23,7 @@ final class RowCache<T> extends FormatCache {
   protected @Nullable Object lookup(Object key) {
     String rowKey = formatKey(key);
     lastMiss.remove();
-    // Threads that each wait for a second connection could exhaust the pool.
-    if (PersistenceContexts.hasLoadedEntities() || PersistenceContexts.holdsIdleConnection()) {
+    if (PersistenceContexts.hasLoadedEntities()) {
       return rows.getIfPresent(rowKey).orElse(null);
     }
     SqlCache.Lookup<T> lookup = rows.lookUp(rowKey);

@@ -14,7 +14,10 @@ final class SessionFactory implements AutoCloseable {
   }
 
   synchronized DataSource wrapPool(DataSource pool) {
-    builder.dataSource(pool).transactionLookup(SpringTransactions::findConnection);
+    builder
+        .dataSource(pool)
+        .transactionLookup(SpringTransactions::findConnection)
+        .heldConnectionLookup(SpringTransactions::listHeldConnections);
     return getSession().getDataSource();
   }
 

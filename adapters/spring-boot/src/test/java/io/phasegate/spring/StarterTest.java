@@ -9,6 +9,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.phasegate.client.Phasegate;
+import io.phasegate.client.queue.ConsumerOptions;
+import io.phasegate.client.queue.QueueConsumer;
+import io.phasegate.client.result.WriteResult;
+import io.phasegate.client.table.Table;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
@@ -30,9 +34,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -47,6 +54,7 @@ import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.boot.SpringBootConfiguration;
 import org.springframework.boot.actuate.health.HealthIndicator;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.boot.availability.ApplicationAvailability;
 import org.springframework.boot.availability.ReadinessState;
 import org.springframework.boot.builder.SpringApplicationBuilder;
@@ -60,7 +68,11 @@ import org.springframework.dao.DataIntegrityViolationException;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
 import org.springframework.jdbc.support.JdbcTransactionManager;
+import org.springframework.scheduling.annotation.Async;
 import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.annotation.Isolation;
+import org.springframework.transaction.annotation.Propagation;
+import org.springframework.transaction.annotation.Transactional;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.transaction.support.TransactionTemplate;
@@ -99,6 +111,7 @@ class StarterTest {
     static final Format<Title> TITLE = Format.define("title", 1, JsonCodec.of(Title.class));
   }
 
+  @ConditionalOnProperty(name = "library.enabled", matchIfMissing = true)
   static class Library {
     private final Set<String> failedTitles = ConcurrentHashMap.newKeySet();
     @Autowired EntityManager entities;
@@ -250,6 +263,161 @@ class StarterTest {
     assertThat(jdbc.queryForList("SELECT title FROM books", String.class))
         .contains("committed")
         .doesNotContain("rolled back");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"jpa, true", "jpa, false", "jdbc, true", "jdbc, false"})
+  void commitsWriteThatJoinsCompletedTransaction(String manager, boolean commits) {
+    TransactionTemplate template = manager.equals("jpa") ? transactions : createJdbcTemplate();
+    Table<Title> rows = context.getBean(Phasegate.class).getTable(Application.TITLE);
+    String key = manager + commits;
+    template.setReadOnly(true);
+    try {
+      template.executeWithoutResult(
+          status -> {
+            runAfterCompletion(
+                () ->
+                    template.executeWithoutResult(
+                        inner -> rows.put(key, new Title("stored")).getOrThrow()));
+            if (!commits) {
+              status.setRollbackOnly();
+            }
+          });
+    } finally {
+      template.setReadOnly(false);
+    }
+    assertThat(rows.get(key).getOrThrow()).contains(new Title("stored"));
+  }
+
+  @Test
+  void needsNoSecondConnectionAfterCommit() {
+    try (ConfigurableApplicationContext other =
+        startApplication("--spring.datasource.hikari.maximum-pool-size=1")) {
+      Phasegate session = other.getBean(Phasegate.class);
+      Table<Title> rows = session.getTable(Application.TITLE);
+      List<Object> results = new ArrayList<>();
+      other
+          .getBean(TransactionTemplate.class)
+          .executeWithoutResult(
+              status ->
+                  runAfterCompletion(
+                      () -> {
+                        other.getBean(JdbcTemplate.class).execute("SELECT 1");
+                        rows.put("held", new Title("row")).getOrThrow();
+                        results.add(rows.get("held").getOrThrow());
+                        results.add(
+                            session.getQueue(Application.TITLE, "held").enqueue(new Title("")));
+                      }));
+      assertThat(results).hasSize(2).contains(Optional.of(new Title("row")));
+      assertThat(results.get(1)).isInstanceOf(WriteResult.Acknowledged.class);
+      CompletableFuture<Title> delivered = new CompletableFuture<>();
+      try (QueueConsumer unused =
+          session
+              .getQueue(Application.TITLE, "held")
+              .consume(
+                  ConsumerOptions.DEFAULT, message -> delivered.complete(message.getValue()))) {
+        assertThat(delivered).succeedsWithin(TIMEOUT);
+      }
+    }
+  }
+
+  @Test
+  void cachesNoRowOfSnapshotThatFollowsCommit() {
+    waitUntilCached(addBook("snapshot binding"));
+    long id = addBook("before snapshot");
+    Cache cache = context.getBean(CacheManager.class).getCache("titles");
+    TransactionTemplate template = createJdbcTemplate();
+    template.setIsolationLevel(TransactionDefinition.ISOLATION_REPEATABLE_READ);
+    Callable<Title> loader =
+        () ->
+            new Title(
+                jdbc.queryForObject("SELECT title FROM books WHERE id = " + id, String.class));
+    template.executeWithoutResult(
+        status ->
+            runAfterCompletion(
+                () -> {
+                  jdbc.execute("SELECT FROM books");
+                  renameOnOtherThread(id, "after snapshot");
+                  cache.get(id, loader);
+                }));
+    waitUntilCached(addBook("later fill"));
+    assertThat(getTitle(id)).isEqualTo("after snapshot");
+  }
+
+  static class SerializableListener {
+    @QueueListener(format = "title", queue = "refused")
+    @Transactional(isolation = Isolation.SERIALIZABLE)
+    public void handleTitle(Title title) {}
+  }
+
+  @Transactional(propagation = Propagation.REQUIRES_NEW)
+  static class SeparateListener {
+    @QueueListener(format = "title", queue = "refused")
+    public void handleTitle(Title title) {}
+  }
+
+  static class AsyncListener {
+    @QueueListener(format = "title", queue = "refused")
+    @Async
+    public void handleTitle(Title title) {}
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--spring.main.sources=io.phasegate.spring.StarterTest$SerializableListener, ISOLATION_SERIALIZABLE",
+    "--spring.main.sources=io.phasegate.spring.StarterTest$SeparateListener, propagation",
+    "--spring.main.sources=io.phasegate.spring.StarterTest$AsyncListener, @Async",
+    "--spring.datasource.hikari.transaction-isolation=TRANSACTION_REPEATABLE_READ, default isolation"
+  })
+  void refusesListenerThatCannotRunExactlyOnce(String argument, String expectedReason) {
+    assertThatThrownBy(() -> startApplication(argument).close())
+        .hasStackTraceContaining(expectedReason);
+  }
+
+  static class TolerantListener {
+    @Autowired JdbcTemplate jdbc;
+
+    @QueueListener(format = "title", queue = "tolerant")
+    @Transactional(isolation = Isolation.READ_COMMITTED, noRollbackFor = ArithmeticException.class)
+    public void handleTitle(Title title) {
+      jdbc.update("INSERT INTO books (title) VALUES (current_setting('transaction_isolation'))");
+      throw new ArithmeticException("the transaction commits");
+    }
+  }
+
+  @Test
+  void appliesIsolationAndRollbackRuleOfListener() {
+    try (ConfigurableApplicationContext other =
+        startApplication(
+            "--spring.main.sources=" + TolerantListener.class.getName(),
+            "--library.enabled=false",
+            "--spring.datasource.hikari.transaction-isolation=TRANSACTION_REPEATABLE_READ")) {
+      other
+          .getBean(Phasegate.class)
+          .getQueue(Application.TITLE, "tolerant")
+          .enqueue(new Title(""))
+          .getOrThrow();
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> jdbc.queryForList("SELECT queue FROM phasegate.messages").isEmpty());
+    }
+    assertThat(jdbc.queryForList("SELECT title FROM books", String.class))
+        .contains("read committed");
+  }
+
+  /** Its transaction manager is not a bean. */
+  private static TransactionTemplate createJdbcTemplate() {
+    return new TransactionTemplate(new JdbcTransactionManager(context.getBean(DataSource.class)));
+  }
+
+  private static void runAfterCompletion(Runnable action) {
+    TransactionSynchronizationManager.registerSynchronization(
+        new TransactionSynchronization() {
+          @Override
+          public void afterCompletion(int status) {
+            action.run();
+          }
+        });
   }
 
   @Test

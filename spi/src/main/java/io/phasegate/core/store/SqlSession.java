@@ -9,6 +9,7 @@ import io.phasegate.protocol.GetRowResponse;
 import io.phasegate.protocol.OutboxMessage;
 import io.phasegate.protocol.RequestHeader;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.List;
@@ -38,7 +39,9 @@ public interface SqlSession {
     SELECTS_ALL_COLUMNS,
     /** In autocommit mode, a part can commit before the rest fails. */
     MAY_COMMIT_PARTLY,
-    ROLLS_BACK
+    ROLLS_BACK,
+    /** The last statement rolls back the whole transaction, not only to a savepoint. */
+    ENDS_TRANSACTION
   }
 
   /** An application's SQL with the version comment in each statement. */
@@ -48,6 +51,19 @@ public interface SqlSession {
   record Commit(long firstOutboxSequence, @Nullable SQLWarning warnings) {}
 
   TransactionState getTransactionState();
+
+  /** Returns false only if the server confirms that the open transaction has written nothing. */
+  default boolean mayHaveWritten() {
+    return true;
+  }
+
+  /**
+   * Starts a READ COMMITTED transaction that can write and has a lock timeout, whatever the
+   * defaults of the connection, which is idle and not in autocommit mode.
+   */
+  default void startLibraryTransaction() throws SQLException {
+    throw new SQLFeatureNotSupportedException("the store cannot start its own transaction");
+  }
 
   /**
    * Adds the version comment, and refuses a statement that starts or commits a transaction.

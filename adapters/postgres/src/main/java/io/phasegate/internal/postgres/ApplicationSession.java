@@ -18,6 +18,7 @@ import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.StoreKind;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLWarning;
@@ -73,6 +74,32 @@ final class ApplicationSession implements SqlSession {
       case OPEN -> TransactionState.OPEN;
       case FAILED -> TransactionState.FAILED;
     };
+  }
+
+  @Override
+  public boolean mayHaveWritten() {
+    if (getTransactionState() != TransactionState.OPEN) {
+      return getTransactionState() == TransactionState.FAILED;
+    }
+    try (PreparedStatement query =
+            connection.prepareStatement("SELECT pg_current_xact_id_if_assigned() IS NULL");
+        ResultSet row = query.executeQuery()) {
+      return !row.next() || !row.getBoolean(1);
+    } catch (SQLException e) {
+      // The next statement of the transaction reports the failure.
+      return true;
+    }
+  }
+
+  @Override
+  public void startLibraryTransaction() throws SQLException {
+    runWithoutAutosave(
+        () -> {
+          try (Statement statement = connection.createStatement()) {
+            return statement.execute(
+                "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE; SET LOCAL lock_timeout = '15s'");
+          }
+        });
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.phasegate.internal.postgres;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.postgresql.core.Parser;
 
 /** Splits SQL into statements and tokens, by the driver's rules for quotes and comments. */
@@ -20,21 +21,20 @@ final class SqlLexer {
     List<LexedStatement> statements = new ArrayList<>();
     LexedStatement statement = new LexedStatement(0, new ArrayList<>());
     int depth = 0;
+    boolean isInRoutineBody = false;
     String previous = "";
     for (Token token : listTokens(sql, standardConformingStrings)) {
       // Semicolons also separate the actions of a rule, and the statements of BEGIN ATOMIC.
-      boolean isName = previous.equals(".") || previous.equals("AS");
-      depth +=
-          switch (token.text()) {
-            case "(" -> 1;
-            case ")" -> -1;
-            case "ATOMIC" -> previous.equals("BEGIN") ? 1 : 0;
-            case "CASE" -> depth > 0 && !isName ? 1 : 0;
-            case "END" -> depth > 0 && !isName ? -1 : 0;
-            default -> 0;
-          };
+      switch (token.text()) {
+        case "(" -> depth++;
+        case ")" -> depth--;
+        case "ATOMIC" ->
+            isInRoutineBody |= depth == 0 && previous.equals("BEGIN") && createsRoutine(statement);
+        case "END" -> isInRoutineBody &= !previous.equals(";") && !previous.equals("ATOMIC");
+        default -> {}
+      }
       previous = token.text();
-      if (depth <= 0 && token.text().equals(";")) {
+      if (depth <= 0 && !isInRoutineBody && token.text().equals(";")) {
         statement = new LexedStatement(token.offset() + 1, new ArrayList<>());
       } else {
         if (statement.tokens().isEmpty()) {
@@ -44,6 +44,14 @@ final class SqlLexer {
       }
     }
     return statements;
+  }
+
+  private static boolean createsRoutine(LexedStatement statement) {
+    return statement.tokens().stream()
+        .limit(4)
+        .map(Token::text)
+        .collect(Collectors.joining(" "))
+        .matches("CREATE (OR REPLACE )?(FUNCTION|PROCEDURE)( .*)?");
   }
 
   private static List<Token> listTokens(String sql, boolean standardConformingStrings) {

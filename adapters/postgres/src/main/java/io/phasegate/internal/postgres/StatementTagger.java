@@ -29,9 +29,14 @@ final class StatementTagger {
     int copiedLength = 0;
     for (SqlLexer.LexedStatement statement :
         SqlLexer.splitStatements(sql, standardConformingStrings)) {
+      if (properties.contains(Property.ENDS_TRANSACTION)) {
+        throw new SQLException(
+            "statement=ROLLBACK must be the last of its string, because the later ones would commit",
+            INVALID_TRANSACTION_TERMINATION);
+      }
       addProperties(statement.tokens(), properties);
-      if (!text.isEmpty() && properties.contains(Property.MAY_WRITE)) {
-        // The driver may send a long string in several transactions.
+      if (!text.isEmpty()) {
+        // The driver may send a long string in several transactions, and any query can write.
         properties.add(Property.MAY_COMMIT_PARTLY);
       }
       int offset = findCommentOffset(statement);
@@ -60,7 +65,12 @@ final class StatementTagger {
     switch (command) {
       case "SELECT", "SHOW", "SET", "TABLE" -> {}
       case "BEGIN", "START", "COMMIT", "END" -> throw createRefusal(command);
-      case "ROLLBACK", "ABORT" -> properties.add(Property.ROLLS_BACK);
+      case "ROLLBACK", "ABORT" -> {
+        properties.add(Property.ROLLS_BACK);
+        if (!getText(tokens, 1).equals("TO") && !getText(tokens, 2).equals("TO")) {
+          properties.add(Property.ENDS_TRANSACTION);
+        }
+      }
       case "CALL", "DO", "{" ->
           Collections.addAll(properties, Property.MAY_COMMIT_PARTLY, Property.MAY_WRITE);
       default -> properties.add(Property.MAY_WRITE);

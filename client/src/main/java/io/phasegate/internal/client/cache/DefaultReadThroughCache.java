@@ -9,7 +9,7 @@ import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.internal.client.operation.OperationType;
 import io.phasegate.internal.client.operation.PendingRead;
 import io.phasegate.internal.client.sql.JoinedTransactions;
-import io.phasegate.internal.client.sql.SqlTransaction;
+import io.phasegate.internal.client.sql.SqlCalls;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.runtime.Futures;
 import io.phasegate.internal.spi.BoundKeys;
@@ -55,7 +55,7 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
    * @param fillListener for a SQL table: receives the function that caches the caller's value
    */
   private record Caller<T>(
-      @Nullable SqlTransaction transaction, @Nullable Consumer<Consumer<T>> fillListener) {}
+      @Nullable SqlCalls transaction, @Nullable Consumer<Consumer<T>> fillListener) {}
 
   public DefaultReadThroughCache(
       OperationRunner runner,
@@ -89,7 +89,7 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
   }
 
   Lookup<T> lookUp(String rowKey, @Nullable Consumer<Consumer<T>> fillListener) {
-    Caller<T> caller = new Caller<>(transactions.findTransaction().orElse(null), fillListener);
+    Caller<T> caller = new Caller<>(transactions.findCalls().orElse(null), fillListener);
     return PendingRead.awaitResult(() -> startRead(rowKey, caller), this::toFailedLookup);
   }
 
@@ -100,7 +100,7 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
 
   @Override
   public CompletableFuture<Lookup<T>> lookUpAsync(String rowKey) {
-    return transactions.findTransaction().isPresent()
+    return transactions.findCalls().isPresent()
         ? CompletableFuture.completedFuture(lookUp(rowKey, /* fillListener= */ null))
         : startRead(rowKey, new Caller<>(null, null)).decodeAsync(runner.getApplicationExecutor());
   }
@@ -209,7 +209,7 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
     if (source.isSqlTable() && (replies == null || caller.fillListener() == null)) {
       return CompletableFuture.completedFuture(() -> new Lookup<>(new ReadResult.Miss<>(), false));
     }
-    SqlTransaction transaction = caller.transaction();
+    SqlCalls transaction = caller.transaction();
     // The tokens are taken first, so an invalidation either precedes the table read or revokes
     // them.
     List<FillToken> tokens = replies == null ? List.of() : replies.getGroup().listTokens();

@@ -1,7 +1,5 @@
 package io.phasegate.internal.client.cache;
 
-import static java.util.Objects.requireNonNull;
-
 import io.phasegate.client.cache.SqlCache;
 import io.phasegate.internal.client.operation.BlockingCalls;
 import io.phasegate.internal.client.sql.JoinedTransactions;
@@ -9,6 +7,7 @@ import io.phasegate.internal.client.sql.SqlTransaction;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the protocol of a read-through cache, with the application's load in place of the row. */
 public final class DefaultSqlCache<T> extends SqlCache<T> {
@@ -27,13 +26,22 @@ public final class DefaultSqlCache<T> extends SqlCache<T> {
 
   @Override
   public SqlCache.Lookup<T> lookUp(String rowKey) {
-    AtomicReference<Consumer<T>> fill = new AtomicReference<>(value -> {});
+    if (transactions.findCalls().isEmpty() && !transactions.listReadingTransactions().isEmpty()) {
+      // The loader would read in a transaction whose snapshot no check can see.
+      return new SqlCache.Lookup<>(getIfPresent(rowKey), value -> {});
+    }
+    Optional<SqlTransaction> joined = transactions.findTransaction();
+    AtomicReference<@Nullable Consumer<T>> fill = new AtomicReference<>();
     return new SqlCache.Lookup<>(
         entries.lookUp(rowKey, fill::set).result().getOrThrow(),
         value -> {
+          Consumer<T> filler = fill.get();
           // The loader may have read an uncommitted write.
-          if (transactions.findTransaction().filter(SqlTransaction::mayHaveWritten).isEmpty()) {
-            requireNonNull(fill.get()).accept(value);
+          if (filler != null
+              && joined.stream().allMatch(SqlTransaction::isOpen)
+              && transactions.listReadingTransactions().stream()
+                  .noneMatch(SqlTransaction::mayHaveWritten)) {
+            filler.accept(value);
           }
         });
   }

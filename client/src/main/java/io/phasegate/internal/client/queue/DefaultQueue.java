@@ -63,7 +63,7 @@ final class DefaultQueue<T> extends Queue<T> {
 
   private Optional<WriteResult> enqueueInTransaction(T value, Duration delay) {
     return client
-        .findTransaction()
+        .findCalls()
         .map(
             transaction -> {
               try {

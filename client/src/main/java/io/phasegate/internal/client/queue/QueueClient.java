@@ -8,6 +8,7 @@ import io.phasegate.core.store.QueueStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.internal.client.sql.JoinedTransactions;
+import io.phasegate.internal.client.sql.SqlCalls;
 import io.phasegate.internal.client.sql.SqlTransaction;
 import io.phasegate.internal.client.table.RowCommitter;
 import io.phasegate.protocol.QueuePartition;
@@ -96,6 +97,10 @@ public final class QueueClient {
 
   Optional<SqlTransaction> findTransaction() {
     return transactions.findTransaction();
+  }
+
+  Optional<SqlCalls> findCalls() {
+    return transactions.findCalls();
   }
 
   Stores getStores() {

@@ -25,6 +25,7 @@ public final class FencedConnection extends JdbcProxy<Connection> {
   private final OperationRunner runner;
   private final RowCommitter committer;
   private SqlTransaction transaction;
+  private boolean hasEndedTransaction;
 
   private FencedConnection(
       Connection delegate, SqlSession session, OperationRunner runner, RowCommitter committer) {
@@ -45,6 +46,20 @@ public final class FencedConnection extends JdbcProxy<Connection> {
       transaction = new SqlTransaction(session, runner, committer);
     }
     return transaction;
+  }
+
+  boolean hasEndedTransaction() {
+    return hasEndedTransaction;
+  }
+
+  boolean isIdle() {
+    return session.getTransactionState() == SqlSession.TransactionState.IDLE
+        && !getTransaction().hasMessages();
+  }
+
+  /** Returns whether a transaction of the library would end nothing that the application needs. */
+  boolean canRunTransaction(boolean transactionCompleted) {
+    return isIdle() || (transactionCompleted && !getTransaction().hasOpenCursor());
   }
 
   /** Returns the header of the current epoch, or throws if the build is not admitted. */
@@ -70,9 +85,18 @@ public final class FencedConnection extends JdbcProxy<Connection> {
       case "createStatement", "prepareStatement", "prepareCall" -> {
         return createStatement(method, arguments);
       }
-      case "nativeSQL" -> arguments[0] = session.tagStatements((String) arguments[0], null).text();
-      case "commit" -> commitTransaction();
+      case "nativeSQL" -> {
+        TaggedSql tagged = session.tagStatements((String) arguments[0], null);
+        arguments[0] = tagged.text();
+        // The driver's own interfaces run it.
+        getTransaction().recordStatement(tagged.properties());
+      }
+      case "commit" -> {
+        hasEndedTransaction = true;
+        commitTransaction();
+      }
       case "setAutoCommit" -> {
+        hasEndedTransaction = false;
         if ((boolean) arguments[0]) {
           commitTransaction();
         }
@@ -88,6 +112,7 @@ public final class FencedConnection extends JdbcProxy<Connection> {
           getTransaction().discardMessagesAfter((Savepoint) arguments[0]);
           return null;
         }
+        hasEndedTransaction = true;
         transaction.markEnded();
       }
       case "close", "abort" -> transaction.markEnded();
@@ -125,7 +150,7 @@ public final class FencedConnection extends JdbcProxy<Connection> {
   }
 
   /** Leaves no transaction open, so the delegate's own commit then sends nothing. */
-  private void commitTransaction() throws SQLException {
+  void commitTransaction() throws SQLException {
     if (delegate.getAutoCommit()) {
       return;
     }
@@ -137,9 +162,14 @@ public final class FencedConnection extends JdbcProxy<Connection> {
     }
   }
 
+  void rollBackTransaction() throws SQLException {
+    transaction.markEnded();
+    delegate.rollback();
+  }
+
   void rollBackAfter(Exception failure) {
     try {
-      proxy.rollback();
+      rollBackTransaction();
     } catch (SQLException rollbackError) {
       failure.addSuppressed(rollbackError);
     }

@@ -8,6 +8,7 @@ import io.phasegate.protocol.RequestHeader;
 import java.io.InputStream;
 import java.io.Reader;
 import java.lang.reflect.Method;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * the start, a statement that cannot be repeated.
  */
 final class FencedStatement extends JdbcProxy<Statement> {
+  private static final String INVALID_TRANSACTION_TERMINATION = "2D000";
+
   private final FencedConnection connection;
   private final SqlSession session;
   private final Set<Property> batchProperties = EnumSet.noneOf(Property.class);
@@ -60,6 +63,11 @@ final class FencedStatement extends JdbcProxy<Statement> {
       case "addBatch" -> {
         if (arguments.length > 0 && arguments[0] instanceof String sql) {
           TaggedSql tagged = session.tagStatements(sql, null);
+          if (tagged.properties().contains(Property.ENDS_TRANSACTION)) {
+            throw new SQLException(
+                "statement=ROLLBACK would let the rest of a batch bypass the fence; use Connection.rollback",
+                INVALID_TRANSACTION_TERMINATION);
+          }
           arguments[0] = tagged.text();
           batchProperties.addAll(tagged.properties());
         }
@@ -116,6 +124,10 @@ final class FencedStatement extends JdbcProxy<Statement> {
   private @Nullable Object executeDelegate(Method method, Object[] arguments) throws SQLException {
     SqlTransaction transaction = connection.getTransaction();
     transaction.recordStatement(properties);
+    if (delegate.getFetchSize() > 0
+        || delegate.getResultSetConcurrency() == ResultSet.CONCUR_UPDATABLE) {
+      transaction.recordCursor(delegate);
+    }
     Object result = callDelegate(method, arguments);
     SQLWarning warnings = delegate.getWarnings();
     if (warnings != null
@@ -133,7 +145,7 @@ final class FencedStatement extends JdbcProxy<Statement> {
     connection.delegate.setAutoCommit(false);
     try {
       Object result = executeDelegate(method, arguments);
-      connection.proxy.commit();
+      connection.commitTransaction();
       return result;
     } catch (SQLException | RuntimeException e) {
       connection.rollBackAfter(e);

@@ -19,8 +19,12 @@ public final class JoinedTransactions {
 
   private final Supplier<Optional<Connection>> lookup;
 
-  public JoinedTransactions(Supplier<Optional<Connection>> lookup) {
+  private final Supplier<List<HeldConnection>> heldConnectionLookup;
+
+  public JoinedTransactions(
+      Supplier<Optional<Connection>> lookup, Supplier<List<HeldConnection>> heldConnectionLookup) {
     this.lookup = lookup;
+    this.heldConnectionLookup = heldConnectionLookup;
   }
 
   public void joinTransaction(Connection connection) {
@@ -45,16 +49,63 @@ public final class JoinedTransactions {
     return lookup.get().map(JoinedTransactions::getTransaction);
   }
 
+  /** Returns the joined transaction, or else a held connection that can run a transaction. */
+  public Optional<SqlCalls> findCalls() {
+    Optional<SqlCalls> joined = findTransaction().map(SqlCalls.class::cast);
+    if (joined.isPresent()) {
+      return joined;
+    }
+    for (HeldConnection held : heldConnectionLookup.get()) {
+      FencedConnection connection = findFencedConnection(held.connection()).orElse(null);
+      if (connection != null && connection.canRunTransaction(held.transactionCompleted())) {
+        return Optional.of(new StandaloneCalls(connection));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the open transactions through which this thread's own SQL can read. */
+  public List<SqlTransaction> listReadingTransactions() {
+    return findTransaction()
+        .map(List::of)
+        .orElseGet(
+            () ->
+                heldConnectionLookup.get().stream()
+                    .flatMap(held -> findFencedConnection(held.connection()).stream())
+                    .filter(connection -> !connection.isIdle())
+                    .map(FencedConnection::getTransaction)
+                    .toList());
+  }
+
   /** Writes in the joined transaction, or commits if there is none. The future never fails. */
   public CompletableFuture<WriteResult> writeRows(
       RowCommitter committer, List<RowMutation> mutations) {
-    return findTransaction()
-        .map(transaction -> CompletableFuture.completedFuture(transaction.writeRows(mutations)))
+    return findCalls()
+        .map(calls -> CompletableFuture.completedFuture(calls.writeRows(mutations)))
         .orElseGet(() -> committer.writeRows(mutations));
   }
 
   public static boolean isJoinable(Connection connection) {
     return findConnectionTransaction(connection).isPresent();
+  }
+
+  /** Returns whether a commit or a rollback has followed the last {@code setAutoCommit(false)}. */
+  public static boolean hasEndedTransaction(Connection connection) {
+    return findFencedConnection(connection)
+        .filter(FencedConnection::hasEndedTransaction)
+        .isPresent();
+  }
+
+  /** Returns empty for a connection of another pool, and for a closed one. */
+  private static Optional<FencedConnection> findFencedConnection(Connection connection) {
+    try {
+      return !connection.isClosed() && connection.isWrapperFor(FencedConnection.class)
+          ? Optional.of(connection.unwrap(FencedConnection.class))
+          : Optional.empty();
+    } catch (SQLException e) {
+      throw new PhasegateException(
+          ErrorCode.INVALID_ARGUMENT, "connection is not usable: " + e.getMessage());
+    }
   }
 
   private static SqlTransaction getTransaction(Connection connection) {

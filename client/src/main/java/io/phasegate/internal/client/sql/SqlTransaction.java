@@ -20,6 +20,7 @@ import io.phasegate.protocol.ChangedRows;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.GetRowResponse;
@@ -28,10 +29,14 @@ import io.phasegate.protocol.OutboxMessage;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Savepoint;
+import java.sql.Statement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,11 +55,13 @@ import org.jspecify.annotations.Nullable;
  * <p>The transaction can span epochs, and only that of its commit counts. So messages are encoded
  * at the commit, and a row is written again if its format has changed since the library wrote it.
  */
-public final class SqlTransaction {
+public final class SqlTransaction implements SqlCalls {
   private static final String OBJECT_NOT_IN_PREREQUISITE_STATE = "55000";
 
   /** Frameworks repeat a transaction after an error of class 40, but not after this one. */
   private static final String TRANSACTION_RESOLUTION_UNKNOWN = "08007";
+
+  private static final int MAX_INVALIDATION_KEY_COUNT = 1_000;
 
   private record PendingMessage(Function<Attempt, OutboxMessage> encoder, LongConsumer relay) {}
 
@@ -65,11 +72,20 @@ public final class SqlTransaction {
   private final RowCommitter committer;
   private final List<PendingMessage> messages = new ArrayList<>();
   private final Map<Savepoint, Integer> messageCountsBySavepoint = new HashMap<>();
-  private final Map<RowId, FormatState> writeStates = new LinkedHashMap<>();
+
+  /** The state of each write of a row, since a rollback to a savepoint can restore any of them. */
+  private final Map<RowId, Set<FormatState>> writeStates = new LinkedHashMap<>();
+
+  /** The states for whose bindings the pending invalidations of {@code libraryRows} are stored. */
+  private final Map<Long, FleetState> invalidationStatesByEpoch = new HashMap<>();
+
+  private final Set<Statement> cursorStatements =
+      Collections.newSetFromMap(new IdentityHashMap<>());
   private final ChangedRows.Builder libraryRows = ChangedRows.newBuilder();
   private final Set<Long> invalidationIds = new LinkedHashSet<>();
   private final List<SQLWarning> warnings = new ArrayList<>();
   private boolean mayHaveWritten;
+  private boolean hasUncheckedStatement;
   private boolean hasLibraryWrites;
   private volatile boolean open = true;
 
@@ -79,26 +95,24 @@ public final class SqlTransaction {
     this.committer = committer;
   }
 
-  /** Returns false if the transaction has run only queries. */
+  /** A query can call a function that writes, so only the server knows. */
+  @Override
   public boolean mayHaveWritten() {
+    if (!mayHaveWritten && hasUncheckedStatement) {
+      mayHaveWritten = session.mayHaveWritten();
+      hasUncheckedStatement = hasOpenCursor();
+    }
     return mayHaveWritten;
   }
 
-  public GetRowResponse readRow(Format<?> format, String key) {
-    return readRow(
-        GetRowRequest.newBuilder()
-            .setFormat(format.getName())
-            .setKey(key)
-            .addAllReadableVersions(format.getVersions()));
-  }
-
+  @Override
   public GetRowResponse readRow(GetRowRequest.Builder request) {
     return runner.runBlocking(
         attempt -> session.getRow(request.setHeader(attempt.header()).build()));
   }
 
-  /** Applies all of {@code mutations} or none. A refusal leaves the transaction usable. */
-  WriteResult writeRows(List<RowMutation> mutations) {
+  @Override
+  public WriteResult writeRows(List<RowMutation> mutations) {
     try {
       Deque<Attempt> attempts = new ArrayDeque<>();
       RowCommitter.Exchange exchange =
@@ -122,8 +136,10 @@ public final class SqlTransaction {
     String format = mutation.getFormat().getName();
     mayHaveWritten = true;
     hasLibraryWrites = true;
-    writeStates.putIfAbsent(
-        new RowId(mutation.getFormat(), mutation.getKey()), attempt.getFormatState(format));
+    writeStates
+        .computeIfAbsent(new RowId(mutation.getFormat(), mutation.getKey()), row -> new HashSet<>())
+        .add(attempt.getFormatState(format));
+    invalidationStatesByEpoch.put(attempt.state().getEpoch(), attempt.state());
     libraryRows.addRowsBuilder().setFormat(format).setKey(mutation.getKey());
   }
 
@@ -143,11 +159,7 @@ public final class SqlTransaction {
     return response.getOutcome();
   }
 
-  /**
-   * Adds a message that the commit stores in the outbox.
-   *
-   * @param relay receives the message's outbox sequence after the commit, and must not block
-   */
+  @Override
   public WriteResult addMessage(Function<Attempt, OutboxMessage> encoder, LongConsumer relay) {
     return runner.runBlocking(
         attempt -> {
@@ -159,7 +171,7 @@ public final class SqlTransaction {
         });
   }
 
-  boolean isOpen() {
+  public boolean isOpen() {
     return open;
   }
 
@@ -174,6 +186,29 @@ public final class SqlTransaction {
           OBJECT_NOT_IN_PREREQUISITE_STATE);
     }
     mayHaveWritten |= properties.contains(Property.MAY_WRITE);
+    hasUncheckedStatement = true;
+  }
+
+  /** Records a statement whose result set can run more of it, or other statements, later. */
+  void recordCursor(Statement statement) {
+    cursorStatements.removeIf(SqlTransaction::isClosed);
+    cursorStatements.add(statement);
+  }
+
+  boolean hasOpenCursor() {
+    return !cursorStatements.stream().allMatch(SqlTransaction::isClosed);
+  }
+
+  private static boolean isClosed(Statement statement) {
+    try {
+      return statement.isClosed();
+    } catch (SQLException e) {
+      return true;
+    }
+  }
+
+  boolean hasMessages() {
+    return !messages.isEmpty();
   }
 
   void recordSavepoint(Savepoint savepoint) {
@@ -248,6 +283,7 @@ public final class SqlTransaction {
         }
       }
     }
+    storeMissingInvalidations(attempt.state());
     return session.commit(
         attempt.header(),
         attempt.state(),
@@ -255,11 +291,35 @@ public final class SqlTransaction {
   }
 
   private boolean isOutdated(RowId row, Attempt attempt) {
-    FormatState written = writeStates.get(row);
     FormatState current = attempt.getFormatState(row.format().getName());
-    return written != null
-        && (written.getWriteVersion() != current.getWriteVersion()
-            || !current.getLiveVersionsList().containsAll(written.getLiveVersionsList()));
+    return writeStates.getOrDefault(row, Set.of()).stream()
+        .anyMatch(
+            written ->
+                written.getWriteVersion() != current.getWriteVersion()
+                    || !current.getLiveVersionsList().containsAll(written.getLiveVersionsList()));
+  }
+
+  /** A write stored the cache keys of its own epoch, which lack those of a later binding. */
+  private void storeMissingInvalidations(FleetState state) {
+    if (Set.of(state.getEpoch()).containsAll(invalidationStatesByEpoch.keySet())) {
+      return;
+    }
+    ChangedRows rows = libraryRows.build();
+    List<CacheKey> keys = TableRules.listCacheKeys(state, rows);
+    if (invalidationStatesByEpoch.values().stream()
+        .allMatch(written -> TableRules.listCacheKeys(written, rows).equals(keys))) {
+      return;
+    }
+    for (int start = 0; start < keys.size(); start += MAX_INVALIDATION_KEY_COUNT) {
+      List<CacheKey> page =
+          keys.subList(start, Math.min(keys.size(), start + MAX_INVALIDATION_KEY_COUNT));
+      invalidationIds.add(
+          committer
+              .writeInTransaction(
+                  session, List.of(), (attempt, request) -> request.addAllInvalidations(page))
+              .response()
+              .getRevision());
+    }
   }
 
   /** The backfill cannot see an uncommitted row, so it would stay in a version that is removed. */

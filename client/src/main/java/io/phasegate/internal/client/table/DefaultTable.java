@@ -78,7 +78,7 @@ public final class DefaultTable<T> extends Table<T> {
 
   private Optional<ReadResult<T>> readInTransaction(String key) {
     return transactions
-        .findTransaction()
+        .findCalls()
         .map(
             transaction -> {
               try {
@@ -156,7 +156,7 @@ public final class DefaultTable<T> extends Table<T> {
   private CompletableFuture<WriteResult> submitWrite(
       UpdateCombiner combiner, String key, RowAction.Encoder encoder) {
     Objects.requireNonNull(key, "key is null");
-    if (transactions.findTransaction().isPresent()) {
+    if (transactions.findCalls().isPresent()) {
       return writeRow(
           new RowMutation(format, key, new RowAction.Write(encoder, combiner.equals(updates))));
     }
