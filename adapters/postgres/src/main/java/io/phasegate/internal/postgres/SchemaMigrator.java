@@ -36,7 +36,8 @@ record SchemaMigrator(List<String> scripts) {
                   "column-changes.sql",
                   // Unreleased
                   "column-conversion.sql",
-                  "database-checks.sql")
+                  "database-checks.sql",
+                  "early-recording.sql")
               .map(SchemaMigrator::readScript)
               .toList());
 

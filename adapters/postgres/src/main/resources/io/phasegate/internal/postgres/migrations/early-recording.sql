@@ -1,0 +1,54 @@
+-- The server refuses DDL on a table whose deferred triggers are pending. So a transaction with DDL
+-- records its changed rows at once. Its phasegate.commit_check is 'early' until the fence check.
+
+-- Stays empty. Its deferred trigger refuses a commit without the fence check.
+CREATE UNLOGGED TABLE phasegate.commit_guards (transaction_id xid8);
+
+CREATE FUNCTION phasegate.check_guarded_commit() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('phasegate.commit_check') <> 'passed'
+      AND current_setting('phasegate.change_id', true) <> '' THEN
+    PERFORM phasegate.check_autocommit();
+  END IF;
+  RETURN NULL;
+END $$;
+
+CREATE CONSTRAINT TRIGGER phasegate_guard AFTER INSERT ON phasegate.commit_guards
+  INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION phasegate.check_guarded_commit();
+ALTER TABLE phasegate.commit_guards ENABLE ALWAYS TRIGGER phasegate_guard;
+
+-- Returns the marker_id of the rows that are recorded without a notice, or NULL if none will be.
+CREATE FUNCTION phasegate.start_early_recording() RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  constraint_names text;
+  label text;
+BEGIN
+  IF current_setting('phasegate.commit_check', true) = 'early'
+      OR current_setting('transaction_read_only')::boolean THEN
+    RETURN NULL;
+  END IF;
+  SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ', ')
+  INTO constraint_names FROM pg_constraint
+  WHERE contype = 't' AND conname IN ('phasegate_write', 'phasegate_delete')
+    AND has_schema_privilege(connamespace, 'USAGE');
+  IF constraint_names IS NULL THEN
+    RETURN NULL;
+  END IF;
+  INSERT INTO phasegate.commit_guards VALUES (pg_current_xact_id());
+  DELETE FROM phasegate.commit_guards WHERE transaction_id = pg_current_xact_id();
+  PERFORM set_config('phasegate.commit_check', 'early', true);
+  label := set_config('phasegate.marker_id', coalesce(
+    nullif(current_setting('phasegate.marker_id', true), ''), nextval('phasegate.revisions')::text), true);
+  EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', constraint_names);
+  RETURN label;
+END $$;
+
+CREATE OR REPLACE FUNCTION phasegate.start_library_call() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM set_config('phasegate.saved_settings',
+    array_agg(coalesce(current_setting(name, true), '') ORDER BY ordinality)::text, true)
+  FROM unnest(phasegate.list_call_settings()) WITH ORDINALITY settings(name);
+  IF current_setting('phasegate.commit_check', true) IS DISTINCT FROM 'early' THEN
+    PERFORM set_config('phasegate.commit_check', 'pending', true);
+  END IF;
+END $$;
