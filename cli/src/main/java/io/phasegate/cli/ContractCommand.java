@@ -30,7 +30,8 @@ final class ContractCommand extends ChangeCommand {
       names = "--to",
       paramLabel = "VERSION",
       converter = Arguments.PositiveIntegerConverter.class,
-      description = "Contract only the changes up to this version. Default: all.")
+      description =
+          "Contract only the changes up to this version. Default: all, unless their holds or delays differ.")
   private int targetVersion;
 
   @Override

@@ -5,8 +5,10 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.phasegate.client.queue.DeadLetter;
 import io.phasegate.client.queue.DeadLetters;
+import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.client.queue.DefaultDeadLetters;
 import io.phasegate.internal.membership.AdminClient;
+import io.phasegate.internal.protocol.AdminResult;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -26,10 +28,10 @@ final class DeadLettersCommand {
 
   abstract static class QueueCommand extends OperatorCommand {
     @Parameters(index = "0", paramLabel = "FORMAT", description = "The format of the messages.")
-    private String format;
+    String format;
 
     @Parameters(index = "1", paramLabel = "QUEUE", description = "The name of the queue.")
-    private String queue;
+    String queue;
 
     final <R> R callDeadLetters(Function<DeadLetters, R> operation) {
       return callStores(
@@ -96,6 +98,20 @@ final class DeadLettersCommand {
                   deadLetters.replay(
                       message ->
                           selection.all || selection.messageIds.contains(message.messageId())));
+      if (replayedCount > 0) {
+        // A replay needs no coordinator, so it has succeeded whether or not this call does.
+        admin
+            .recordStoreAction(
+                format, "replayed messageCount=%d of queue=%s".formatted(replayedCount, queue))
+            .exceptionally(
+                error -> {
+                  printProgress(
+                      "the replay is not in the history: "
+                          + PhasegateException.from(error).getMessage());
+                  return AdminResult.getDefaultInstance();
+                })
+            .join();
+      }
       printResult(
           JsonNodeFactory.instance.objectNode().put("replayedCount", replayedCount),
           List.of("replayed messageCount=" + replayedCount));

@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
     footer = {
       "%nExamples:",
       "  phasegate promote cart",
-      "  phasegate promote cart --hold before-backfill"
+      "  phasegate promote cart --to 2 --hold before-backfill"
     })
 final class PromoteCommand extends ChangeCommand {
   @Option(
@@ -22,8 +22,16 @@ final class PromoteCommand extends ChangeCommand {
           "The hold to release; name it in scripts. Default: the hold that the change has reached, except before-contract.")
   private Hold hold = Hold.HOLD_UNSPECIFIED;
 
+  @Option(
+      names = "--to",
+      paramLabel = "VERSION",
+      converter = Arguments.PositiveIntegerConverter.class,
+      description =
+          "Selects the change to this version. Default: all, unless they wait for different things.")
+  private int targetVersion;
+
   @Override
   void setAction(AdminCommand.Builder command) {
-    command.getPromoteBuilder().setFormat(format).setHold(hold);
+    command.getPromoteBuilder().setFormat(format).setHold(hold).setTargetVersion(targetVersion);
   }
 }

@@ -2,15 +2,12 @@ package io.phasegate.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.cli.plan.DiscardGuard;
 import io.phasegate.internal.cli.plan.MessageRemoval;
-import io.phasegate.internal.coordinator.state.Builds;
 import io.phasegate.internal.membership.AdminClient;
 import io.phasegate.internal.protocol.AdminCommand;
-import io.phasegate.internal.protocol.BuildStatus;
-import io.phasegate.internal.protocol.FleetStatus;
-import io.phasegate.internal.protocol.ServiceBuild;
+import io.phasegate.internal.protocol.DiscardCheck;
 import io.phasegate.protocol.ErrorCode;
-import io.phasegate.protocol.FleetState;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -89,30 +86,29 @@ final class RemoveCommand {
             ErrorCode.INVALID_ARGUMENT,
             "discarding the messages of version=" + version + " cannot be undone; add --confirm");
       }
+      DiscardGuard guard =
+          new DiscardGuard(
+              admin,
+              DiscardCheck.newBuilder()
+                  .setFormat(format)
+                  .setVersion(version)
+                  .setIncludesRememberedBuilds(true)
+                  .build(),
+              "began to discard the messages of version=" + version);
       long messageCount =
           callStores(
               (environment, stores) ->
                   new MessageRemoval(
-                          stores.getQueue(), format, version, () -> readStateIfUnused(admin))
+                          stores.getQueue(),
+                          format,
+                          version,
+                          () -> admin.getStatus(format).join().getCommittedState(),
+                          guard)
                       .discardMessages());
       printResult(
           JsonNodeFactory.instance.objectNode().put("messageCount", messageCount),
           List.of("discarded messageCount=" + messageCount));
       return ExitCode.SUCCESS;
-    }
-
-    private FleetState readStateIfUnused(AdminClient admin) {
-      FleetStatus status = admin.getStatus(format).join();
-      for (BuildStatus buildStatus : status.getBuildsList()) {
-        ServiceBuild build = buildStatus.getBuild();
-        if (Builds.findLayout(build, format, version).isPresent()) {
-          throw new PhasegateException(
-              ErrorCode.FAILED_PRECONDITION,
-              "build=%s of service=%s has version=%d; apply and deploy a build without it, or retire the service"
-                  .formatted(build.getBuild(), build.getService(), version));
-        }
-      }
-      return status.getCommittedState();
     }
   }
 }

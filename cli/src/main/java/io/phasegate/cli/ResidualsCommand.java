@@ -5,17 +5,18 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.Stores;
+import io.phasegate.internal.cli.plan.DiscardGuard;
 import io.phasegate.internal.cli.plan.StoredResiduals;
 import io.phasegate.internal.client.cache.CacheQuorum;
-import io.phasegate.internal.coordinator.state.Builds;
 import io.phasegate.internal.membership.AdminClient;
-import io.phasegate.internal.protocol.BuildStatus;
+import io.phasegate.internal.protocol.DiscardCheck;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -93,7 +94,12 @@ final class ResidualsCommand {
             ErrorCode.INVALID_ARGUMENT,
             "purging version=" + version + " cannot be undone; add --confirm");
       }
-      admin.getStatus(format).join().getBuildsList().forEach(this::checkNotRunning);
+      DiscardGuard guard =
+          new DiscardGuard(
+              admin,
+              DiscardCheck.newBuilder().setFormat(format).setVersion(version).build(),
+              "began to purge fields=%s of version=%d"
+                  .formatted(fields.isEmpty() ? "all" : new TreeSet<>(fields), version));
       long recordCount =
           callStores(
               (environment, stores) -> {
@@ -105,6 +111,7 @@ final class ResidualsCommand {
                     .purgeFields(
                         version,
                         fields,
+                        guard,
                         (state, keys) ->
                             cache.ifPresent(quorum -> quorum.invalidate(state, keys).join()));
               });
@@ -112,16 +119,6 @@ final class ResidualsCommand {
           JsonNodeFactory.instance.objectNode().put("recordCount", recordCount),
           List.of("purged recordCount=" + recordCount));
       return ExitCode.SUCCESS;
-    }
-
-    private void checkNotRunning(BuildStatus status) {
-      if (status.getSessionCount() > 0
-          && Builds.findLayout(status.getBuild(), format, version).isPresent()) {
-        throw new PhasegateException(
-            ErrorCode.FAILED_PRECONDITION,
-            "build=%s of service=%s runs with version=%d; stop it first"
-                .formatted(status.getBuild().getBuild(), status.getBuild().getService(), version));
-      }
     }
   }
 }

@@ -88,6 +88,18 @@ final class WaitCommand extends OperatorCommand {
   }
 
   private ChangeStatus selectChange(FleetStatus status) {
+    // The oldest change of a rollback ends last.
+    return status.getChangesList().stream()
+        .filter(
+            change ->
+                targetVersion == null
+                    && expectedPhase == Phase.ROLLED_BACK
+                    && change.getChange().getPhase() == Phase.ROLLING_BACK)
+        .findFirst()
+        .orElseGet(() -> selectLatestChange(status));
+  }
+
+  private ChangeStatus selectLatestChange(FleetStatus status) {
     return status.getChangesList().stream()
         .filter(
             change ->

@@ -1,18 +1,33 @@
 package io.phasegate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.phasegate.client.Phasegate;
 import io.phasegate.client.queue.ConsumerOptions;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
+import io.phasegate.core.store.Stores;
 import io.phasegate.harness.servers.PostgresServer;
+import io.phasegate.internal.cli.plan.DiscardGuard;
+import io.phasegate.internal.cli.plan.MessageRemoval;
+import io.phasegate.internal.cli.plan.StoredResiduals;
+import io.phasegate.internal.membership.AdminClient;
+import io.phasegate.internal.protocol.DiscardCheck;
+import io.phasegate.internal.rpc.ChannelPool;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.rpc.Role;
+import io.phasegate.rpc.SystemEnvironment;
+import io.phasegate.rpc.netty.NettyTransport;
+import io.phasegate.store.driver.StoreConnector;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +78,64 @@ class DataCommandsTest {
           cluster.runSuccessfully("residuals purge cart 2 --confirm");
           assertThat(cluster.runSuccessfully("residuals list cart"))
               .doesNotContain("coupon", "note");
+          assertThat(cluster.runSuccessfully("history cart"))
+              .contains("purge fields=[coupon] of version=2", "purge fields=all of version=2");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"built-in", "postgres"})
+  void discardsNothingOfReleaseThatRanAfterCommandBegan(String storeType) throws Exception {
+    Format<Cart> jobFormat =
+        Format.define("job", 1, JsonCodec.of(CartV1.class))
+            .addVersion(
+                2,
+                JsonCodec.of(Cart.class),
+                old -> new Cart(old.owner(), "", ""),
+                cart -> {
+                  if (cart.coupon().equals("REFUND")) {
+                    throw new IllegalArgumentException("version=1 has no refunds");
+                  }
+                  return new CartV1(cart.owner());
+                });
+    runOnCluster(
+        storeType,
+        cluster -> {
+          cluster.connectClient("web", NEW).close();
+          cluster.connectClient("jobs", jobFormat).close();
+          cluster.runSuccessfully("retire jobs");
+          try (SystemEnvironment environment = new SystemEnvironment();
+              NettyTransport transport = NettyTransport.create(cluster.config, Role.OPERATOR, 1);
+              ChannelPool channels = new ChannelPool(transport);
+              Stores stores = StoreConnector.openStores(cluster.config, environment, transport)) {
+            AdminClient admin =
+                new AdminClient(environment, channels, cluster.config, "test", TestCluster.TIMEOUT);
+            Supplier<FleetState> stateReader = () -> admin.getStatus("").join().getCommittedState();
+            DiscardCheck.Builder check = DiscardCheck.newBuilder().setVersion(2);
+            DiscardGuard purgeGuard = new DiscardGuard(admin, check.setFormat("cart").build(), "");
+            DiscardGuard removalGuard = new DiscardGuard(admin, check.setFormat("job").build(), "");
+
+            try (Phasegate web = cluster.connectClient("web", NEW);
+                Phasegate jobs = cluster.connectClient("jobs", jobFormat)) {
+              web.getTable(NEW).put("kim", new Cart("Kim", "paid", "")).getOrThrow();
+              jobs.getQueue(jobFormat, "jobs").enqueue(new Cart("Kim", "REFUND", "")).getOrThrow();
+            }
+
+            assertThatThrownBy(
+                    () ->
+                        new StoredResiduals(stores, "cart", stateReader)
+                            .purgeFields(2, Set.of(), purgeGuard, (state, keys) -> {}))
+                .hasMessageContaining("after this command began");
+            assertThatThrownBy(
+                    new MessageRemoval(stores.getQueue(), "job", 2, stateReader, removalGuard)
+                        ::discardMessages)
+                .hasMessageContaining("after this command began");
+          }
+          assertThat(cluster.runSuccessfully("residuals list cart")).contains("coupon");
+          cluster.runSuccessfully("retire jobs");
+          assertThat(cluster.runSuccessfully("remove messages job 2 --confirm"))
+              .contains("messageCount=1");
+          assertThat(cluster.runSuccessfully("history job")).contains("discard the messages");
         });
   }
 

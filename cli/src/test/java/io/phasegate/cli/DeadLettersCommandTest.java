@@ -59,6 +59,8 @@ class DeadLettersCommandTest {
           .containsExactly(messageIds.get(0), messageIds.get(2));
       assertThat(cluster.runSuccessfully("dead-letters replay rating reviews --all"))
           .contains("messageCount=2");
+      assertThat(cluster.runSuccessfully("history rating"))
+          .contains("replayed messageCount=2 of queue=reviews");
 
       List<String> deliveredIds = new CopyOnWriteArrayList<>();
       try (QueueConsumer unused =

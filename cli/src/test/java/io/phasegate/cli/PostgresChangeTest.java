@@ -131,7 +131,13 @@ class PostgresChangeTest {
         client.getTable(accounts).put("2", new Account("lee")).getOrThrow();
         assertThat(cluster.executeSql("TABLE report")).containsExactlyInAnyOrder("kim", "lee");
 
+        assertThat(nodes.runSuccessfully("pause accounts --reason incident"))
+            .doesNotContain("No change");
         cluster.executeSql("DROP VIEW report");
+        nodes
+            .runCommand("wait accounts --until stable --timeout 5s")
+            .expectExitCode(ExitCode.TIMEOUT);
+        nodes.runSuccessfully("resume accounts");
         nodes.runSuccessfully("wait accounts --until stable");
         assertThat(client.getTable(accounts).get("1").getOrThrow()).contains(new Account("kim"));
       }

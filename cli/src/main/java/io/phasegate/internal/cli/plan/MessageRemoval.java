@@ -11,14 +11,13 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
-/**
- * Discards the queued messages of one version. It blocks, and needs no codec.
- *
- * @param stateReader throws if the messages must be kept. It is called again for each shard and
- *     each new epoch.
- */
+/** Discards the queued messages of one version. It blocks, and needs no codec. */
 public record MessageRemoval(
-    QueueStore queue, String format, int version, Supplier<FleetState> stateReader) {
+    QueueStore queue,
+    String format,
+    int version,
+    Supplier<FleetState> stateReader,
+    DiscardGuard guard) {
   /** Returns the number of discarded messages. */
   public long discardMessages() {
     LongAdder discardedCount = new LongAdder();
@@ -41,20 +40,19 @@ public record MessageRemoval(
             .setFormat(format);
     try {
       ShardReader.forAllRecords(StoreKind.QUEUE, queue, shard, format, state)
-          .readRecords(
+          .readDiscardedRecords(
               state.getEpoch(),
-              Long.MAX_VALUE,
+              message -> message.getEnvelope().getVersion() == version,
+              guard,
               message -> {
-                if (message.getEnvelope().getVersion() == version) {
-                  queue
-                      .repairRecord(
-                          request
-                              .setLocator(message.getLocator())
-                              .setExpectedRevision(message.getRevision())
-                              .build())
-                      .join();
-                  discardedCount.increment();
-                }
+                queue
+                    .repairRecord(
+                        request
+                            .setLocator(message.getLocator())
+                            .setExpectedRevision(message.getRevision())
+                            .build())
+                    .join();
+                discardedCount.increment();
               });
       return true;
     } catch (CompletionException e) {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Blocking, read-only access to the records of one shard that lack {@code targetVersion}. */
@@ -65,6 +66,30 @@ record ShardReader(
 
   /** Reads up to {@code maxRecordCount} records, from the starts of ranges of similar size. */
   void readRecords(long epoch, long maxRecordCount, Consumer<ScannedRecord> consumer) {
+    readPages(epoch, maxRecordCount, page -> page.forEach(consumer));
+  }
+
+  /**
+   * Passes each record that {@code selector} accepts, after {@code guard} has accepted its page.
+   */
+  void readDiscardedRecords(
+      long epoch,
+      Predicate<ScannedRecord> selector,
+      DiscardGuard guard,
+      Consumer<ScannedRecord> consumer) {
+    readPages(
+        epoch,
+        Long.MAX_VALUE,
+        page -> {
+          List<ScannedRecord> selected = page.stream().filter(selector).toList();
+          if (!selected.isEmpty()) {
+            guard.checkPage();
+            selected.forEach(consumer);
+          }
+        });
+  }
+
+  private void readPages(long epoch, long maxRecordCount, Consumer<List<ScannedRecord>> consumer) {
     List<LocatorRange> ranges =
         store
             .splitRange(
@@ -107,12 +132,12 @@ record ShardReader(
   }
 
   private long readRange(
-      ScanRequest.Builder request, long maxRecordCount, Consumer<ScannedRecord> consumer) {
+      ScanRequest.Builder request, long maxRecordCount, Consumer<List<ScannedRecord>> consumer) {
     long recordCount = 0;
     while (recordCount < maxRecordCount) {
       ScanResponse batch = scanBatch(request);
       int usedCount = (int) Math.min(batch.getRecordsCount(), maxRecordCount - recordCount);
-      batch.getRecordsList().subList(0, usedCount).forEach(consumer);
+      consumer.accept(batch.getRecordsList().subList(0, usedCount));
       recordCount += usedCount;
       if (batch.getNextStart().isEmpty()) {
         break;

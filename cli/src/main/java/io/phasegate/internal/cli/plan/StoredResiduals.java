@@ -68,23 +68,28 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
    * @param invalidator removes the cache entries of a replaced row
    */
   public long purgeFields(
-      int version, Set<String> fields, BiConsumer<FleetState, List<CacheKey>> invalidator) {
+      int version,
+      Set<String> fields,
+      DiscardGuard guard,
+      BiConsumer<FleetState, List<CacheKey>> invalidator) {
     AtomicLong replacedCount = new AtomicLong();
     AtomicBoolean found = new AtomicBoolean(true);
     while (found.getAndSet(false)) {
       FleetState state = stateReader.get();
       checkPurgeable(state.getFormatsOrThrow(format), version);
       for (ShardReader reader : listReaders(state)) {
-        reader.readRecords(
+        reader.readDiscardedRecords(
             state.getEpoch(),
-            Long.MAX_VALUE,
+            record ->
+                !removeFields(record.getEnvelope(), version, fields)
+                    .getResidualsList()
+                    .equals(record.getEnvelope().getResidualsList()),
+            guard,
             record -> {
               Envelope purged = removeFields(record.getEnvelope(), version, fields);
-              if (!purged.getResidualsList().equals(record.getEnvelope().getResidualsList())) {
-                found.set(true);
-                replacedCount.addAndGet(
-                    replaceRecord(reader, state, record, purged, invalidator) ? 1 : 0);
-              }
+              found.set(true);
+              replacedCount.addAndGet(
+                  replaceRecord(reader, state, record, purged, invalidator) ? 1 : 0);
             });
       }
     }

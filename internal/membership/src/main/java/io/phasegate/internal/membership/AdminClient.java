@@ -15,6 +15,7 @@ import io.phasegate.internal.protocol.QuarantineRequest;
 import io.phasegate.internal.protocol.QuarantineResponse;
 import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.internal.protocol.StatusRequest;
+import io.phasegate.internal.protocol.StoreAction;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.LeaderClient;
 import io.phasegate.internal.rpc.RpcMethod;
@@ -54,6 +55,14 @@ public final class AdminClient {
     return call(
         AdminMethods.EXECUTE,
         command.setRequestId(environment.nextRandomLong()).setOperator(operator).build());
+  }
+
+  /** Completes when the audit log has {@code description}. */
+  public CompletableFuture<AdminResult> recordStoreAction(String format, String description) {
+    return executeCommand(
+        AdminCommand.newBuilder()
+            .setRecordStoreAction(
+                StoreAction.newBuilder().setFormat(format).setDescription(description)));
   }
 
   /** Returns the fleet's status with the changes of {@code format}, or all if it is empty. */

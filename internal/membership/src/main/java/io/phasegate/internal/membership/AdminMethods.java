@@ -4,6 +4,7 @@ import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.AdminResult;
 import io.phasegate.internal.protocol.AuditHistory;
 import io.phasegate.internal.protocol.CanDeployResponse;
+import io.phasegate.internal.protocol.DiscardCheck;
 import io.phasegate.internal.protocol.FleetStatus;
 import io.phasegate.internal.protocol.HistoryRequest;
 import io.phasegate.internal.protocol.MemberList;
@@ -63,6 +64,15 @@ public final class AdminMethods {
           CanDeployResponse.parser(),
           Priority.CONTROL,
           QUERY_ROLES);
+
+  public static final RpcMethod<DiscardCheck, DiscardCheck> CHECK_DISCARD =
+      new RpcMethod<>(
+          305,
+          "admin.checkDiscard",
+          DiscardCheck.parser(),
+          DiscardCheck.parser(),
+          Priority.CONTROL,
+          Set.of(Role.OPERATOR));
 
   private AdminMethods() {}
 }

@@ -81,6 +81,15 @@ final class CoordinatorEndpoint {
           RequestChecks.checkBuild(build);
           return replica.queryLeader(leader -> leader.checkDeployment(build));
         });
+    handlers.register(
+        AdminMethods.CHECK_DISCARD,
+        (peer, check) ->
+            replica
+                .queryLeader(Leader::importAllProcesses)
+                .thenCompose(imported -> imported)
+                .thenCompose(
+                    unused ->
+                        replica.queryLeader(leader -> leader.getRemovals().checkDiscard(check))));
 
     BackfillEndpoint.register(handlers, replica.getLoop(), () -> replica.getLeader().getBackfill());
   }

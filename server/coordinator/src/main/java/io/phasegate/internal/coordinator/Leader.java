@@ -49,6 +49,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The services that a replica runs while it leads. Confined to the coordinator's loop. */
@@ -219,6 +220,10 @@ final class Leader implements MembershipListener, AutoCloseable {
 
   SqlTableDriver getSqlTables() {
     return sqlTables;
+  }
+
+  CompletableFuture<?> importAllProcesses() {
+    return barrier.importAllProcesses();
   }
 
   Removals getRemovals() {

@@ -3,9 +3,14 @@ package io.phasegate.internal.coordinator;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.core.store.Stores;
+import io.phasegate.internal.coordinator.state.Builds;
+import io.phasegate.internal.coordinator.state.CoordinatorState;
 import io.phasegate.internal.coordinator.state.FormatRemoval;
+import io.phasegate.internal.coordinator.state.MemberRegistry;
 import io.phasegate.internal.coordinator.status.QueueMonitor;
 import io.phasegate.internal.coordinator.term.LeaderTerm;
+import io.phasegate.internal.protocol.DiscardCheck;
+import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.DescribeQueuesRequest;
@@ -21,9 +26,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/**
- * The part of removing a queue or format that needs the stores. Call it on the coordinator's loop.
- */
+/** The checks and the store calls that precede a removal. Call it on the coordinator's loop. */
 record Removals(LeaderTerm term, Stores stores, QueueMonitor queues) {
   /**
    * Removes the queue from each shard, unless it has a consumer or a message. Completes with
@@ -38,6 +41,38 @@ record Removals(LeaderTerm term, Stores stores, QueueMonitor queues) {
               .formatted(name.getQueue(), name.getFormat(), services));
     }
     return removePartitions(partition -> QueueMonitor.getQueueName(partition).equals(name));
+  }
+
+  /**
+   * Returns {@code check} with the version's admission count, or throws if a build may use the
+   * version's data. Requires that the processes which shards admitted are members.
+   */
+  DiscardCheck checkDiscard(DiscardCheck check) {
+    CoordinatorState state = term.getState();
+    String format = check.getFormat();
+    int version = check.getVersion();
+    state.getSteps().checkFormat(format);
+    MemberRegistry members = state.getMembers();
+    for (ServiceBuild build : members.streamBuilds().toList()) {
+      boolean isRunning = members.countMembers(build) > 0;
+      if ((isRunning || check.getIncludesRememberedBuilds())
+          && Builds.findLayout(build, format, version).isPresent()) {
+        throw new PhasegateException(
+            ErrorCode.FAILED_PRECONDITION,
+            (check.getIncludesRememberedBuilds()
+                    ? "build=%s of service=%s has version=%d; apply and deploy a build without it, or retire the service"
+                    : "build=%s of service=%s runs with version=%d; stop it first")
+                .formatted(build.getBuild(), build.getService(), version));
+      }
+    }
+    long admissionCount = state.getVersions().getAdmissionCount(format, version);
+    if (check.hasAdmissionCount() && check.getAdmissionCount() != admissionCount) {
+      throw new PhasegateException(
+          ErrorCode.FAILED_PRECONDITION,
+          "a build with version=%d of format=%s was applied or started after this command began"
+              .formatted(version, format));
+    }
+    return check.toBuilder().setAdmissionCount(admissionCount).build();
   }
 
   /** Fails if the format is in use or has a row or message, and else removes its queues. */

@@ -133,7 +133,7 @@ final class SchemaMonitor {
                       .setHaltCause(
                           term.getState().getSteps().isSqlTable(format)
                               ? HaltCause.OLD_COLUMNS_IN_USE
-                              : HaltCause.NOT_HALTED)));
+                              : HaltCause.TABLE_NOT_READY)));
       term.appendCommand(LogCommand.newBuilder().setCancelProposalId(proposal.get().getId()));
     }
   }
@@ -161,8 +161,16 @@ final class SchemaMonitor {
   }
 
   private void resumeChange(String format) {
+    // Release 0.2 paused without a cause. Otherwise an operator's pause stays, even one in flight.
+    boolean onlyHalt =
+        term.getState().getChanges().listUnfinishedChanges(format).stream()
+            .noneMatch(
+                change ->
+                    change.getPauseReason().startsWith(PAUSE_REASON_PREFIX)
+                        && change.getHaltCause() == HaltCause.NOT_HALTED);
     appendAdminCommand(
-        AdminCommand.newBuilder().setResume(ResumeChange.newBuilder().setFormat(format)));
+        AdminCommand.newBuilder()
+            .setResume(ResumeChange.newBuilder().setFormat(format).setOnlyHalt(onlyHalt)));
   }
 
   private void appendAdminCommand(AdminCommand.Builder command) {

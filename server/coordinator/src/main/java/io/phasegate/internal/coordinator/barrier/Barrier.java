@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -111,6 +112,11 @@ public final class Barrier {
   /** Does the work that no step waits for. */
   public void sweepShards() {
     shardConfirmer.sweepIfNeeded();
+  }
+
+  /** Makes members of the processes that shards have admitted. Fails if a shard does not answer. */
+  public CompletableFuture<?> importAllProcesses() {
+    return shardConfirmer.importAllProcesses();
   }
 
   /** Notes that a shard has a record of a process that has now registered. */

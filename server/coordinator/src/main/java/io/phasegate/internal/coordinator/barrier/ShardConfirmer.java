@@ -16,6 +16,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,18 +42,35 @@ final class ShardConfirmer {
   /** Returns an unstarted broadcast of the current proposal, or of its absence. */
   ShardBroadcast createBroadcast() {
     sentProposalId = steps.getProposalId();
-    // With no proposal, the committed state is sent: a shard that does not have its fence yet must
-    // keep refusing builds that lack its codecs.
-    ConfirmProposalRequest request =
-        ConfirmProposalRequest.newBuilder()
-            .setProposalId(sentProposalId)
-            .setProposedState(
-                steps.findProposal().map(Proposal::getState).orElse(steps.getCommittedState()))
-            .build();
+    ConfirmProposalRequest request = createRequest();
     return new ShardBroadcast(
         term,
         durableStores,
         (store, shard) -> confirmOnShard(store, request.toBuilder().setShard(shard).build()));
+  }
+
+  /** Makes members of the processes that shards have admitted. Fails if a shard does not answer. */
+  CompletableFuture<?> importAllProcesses() {
+    ConfirmProposalRequest request = createRequest();
+    return Futures.collectResults(
+        durableStores.values().stream()
+            .flatMap(
+                store ->
+                    IntStream.range(0, store.getShardCount())
+                        .mapToObj(
+                            shard ->
+                                confirmOnShard(store, request.toBuilder().setShard(shard).build())))
+            .toList());
+  }
+
+  private ConfirmProposalRequest createRequest() {
+    // With no proposal, the committed state is sent: a shard that does not have its fence yet must
+    // keep refusing builds that lack its codecs.
+    return ConfirmProposalRequest.newBuilder()
+        .setProposalId(steps.getProposalId())
+        .setProposedState(
+            steps.findProposal().map(Proposal::getState).orElse(steps.getCommittedState()))
+        .build();
   }
 
   /** Notes that a shard may have unregistered processes. */

@@ -25,6 +25,7 @@ public final class Admission {
   private static final int MAX_FORMAT_COUNT = 4096;
   private static final int MAX_BINDING_COUNT = 4096;
 
+  private final LogEncoding encoding;
   private final FleetStepProgress steps;
   private final MemberRegistry members;
   private final VersionRegistry versions;
@@ -32,12 +33,14 @@ public final class Admission {
   private final AuditLog auditLog;
 
   Admission(
+      LogEncoding encoding,
       FleetStepProgress steps,
       MemberRegistry members,
       VersionRegistry versions,
       ChangeRegistry changes,
       AuditLog auditLog) {
     this.changes = changes;
+    this.encoding = encoding;
     this.steps = steps;
     this.members = members;
     this.versions = versions;
@@ -84,6 +87,7 @@ public final class Admission {
     if (existingMember.isEmpty()) {
       cancelUnsupportedProposal(build);
       reserveVersions(build);
+      countAdmission(build);
       members.registerMember(identity, request.getKind(), build);
     }
   }
@@ -110,6 +114,7 @@ public final class Admission {
         RegisterRequest.newBuilder().addAllCapabilities(build.getCapabilitiesList()).build(),
         timeMillis);
     cancelUnsupportedProposal(build);
+    countAdmission(build);
   }
 
   /** Makes a member of a process that a shard admitted, so that steps and verdicts include it. */
@@ -119,6 +124,7 @@ public final class Admission {
       ServiceBuild build = Builds.createBuild(process.getIdentity(), process.getCapabilitiesList());
       cancelUnsupportedProposal(build);
       reserveVersions(build);
+      countAdmission(build);
       members.importMember(process.getIdentity(), build);
       FleetState state = steps.getStateForBuild(build.getCapabilitiesList());
       if (!state.equals(steps.getCommittedState())) {
@@ -166,6 +172,12 @@ public final class Admission {
       }
     }
     return Optional.empty();
+  }
+
+  private void countAdmission(ServiceBuild build) {
+    if (!encoding.isLegacy()) {
+      versions.countAdmission(build);
+    }
   }
 
   private void reserveVersions(ServiceBuild build) {

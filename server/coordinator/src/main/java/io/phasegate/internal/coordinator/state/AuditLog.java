@@ -1,5 +1,7 @@
 package io.phasegate.internal.coordinator.state;
 
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.AdminResult;
 import io.phasegate.internal.protocol.AuditEntry;
 import io.phasegate.internal.protocol.AuditHistory;
 import io.phasegate.internal.protocol.HistoryRequest;
@@ -28,7 +30,9 @@ public final class AuditLog {
         entries.stream()
             .filter(
                 entry ->
-                    request.getFormat().isEmpty() || entry.getFormat().equals(request.getFormat()))
+                    request.getFormat().isEmpty()
+                        || entry.getFormat().equals(request.getFormat())
+                        || entry.getAffectedFormatsList().contains(request.getFormat()))
             .toList();
     int startIndex =
         request.getMaxEntryCount() <= 0
@@ -39,23 +43,45 @@ public final class AuditLog {
         .build();
   }
 
+  void appendCommand(long timeMillis, AdminCommand command, AdminResult result) {
+    String format =
+        switch (command.getActionCase()) {
+          case CONFIGURE_JOB -> command.getConfigureJob().getFormat();
+          case REMOVE_FORMAT -> command.getRemoveFormat();
+          case REMOVE_QUEUE -> command.getRemoveQueue().getFormat();
+          case REMOVE_CACHE_BINDING -> command.getRemoveCacheBinding().getFormat();
+          case RECORD_STORE_ACTION -> command.getRecordStoreAction().getFormat();
+          default -> result.getChange().getFormat();
+        };
+    addEntry(
+        createEntry(timeMillis, command.getOperator(), format, result.getMessage())
+            .addAllAffectedFormats(result.getAffectedFormatsList()));
+  }
+
   void appendEntry(long timeMillis, String actor, String format, String description) {
-    entries.add(
-        AuditEntry.newBuilder()
-            .setSequence(entries.isEmpty() ? 1 : entries.getLast().getSequence() + 1)
-            .setTimeMillis(timeMillis)
-            .setEpoch(steps.getCommittedEpoch())
-            .setActor(actor)
-            .setFormat(format)
-            .setDescription(description)
-            .build());
-    if (entries.size() > CAPACITY) {
-      entries.removeFirst();
-    }
+    addEntry(createEntry(timeMillis, actor, format, description));
   }
 
   void appendEntry(long timeMillis, String format, String description) {
     appendEntry(timeMillis, COORDINATOR_ACTOR, format, description);
+  }
+
+  private AuditEntry.Builder createEntry(
+      long timeMillis, String actor, String format, String description) {
+    return AuditEntry.newBuilder()
+        .setSequence(entries.isEmpty() ? 1 : entries.getLast().getSequence() + 1)
+        .setTimeMillis(timeMillis)
+        .setEpoch(steps.getCommittedEpoch())
+        .setActor(actor)
+        .setFormat(format)
+        .setDescription(description);
+  }
+
+  private void addEntry(AuditEntry.Builder entry) {
+    entries.add(entry.build());
+    if (entries.size() > CAPACITY) {
+      entries.removeFirst();
+    }
   }
 
   Collection<AuditEntry> getEntries() {

@@ -13,14 +13,20 @@ import java.util.List;
 final class BindingRemoval {
   private BindingRemoval() {}
 
-  static AdminResult.Builder disableBinding(FleetStepProgress steps, CacheKey prefix) {
+  static AdminResult.Builder disableBinding(
+      FleetStepProgress steps, CacheKey prefix, LogEncoding encoding) {
     FleetState.Builder state = steps.getCommittedState().toBuilder();
     String description =
         "cache binding with cacheFormat=%s and keyPrefix=\"%s\""
             .formatted(prefix.getFormat(), prefix.getKey());
     for (CacheBinding.Builder binding : state.getCacheBindingsBuilderList()) {
-      if (binding.getCacheFormat().equals(prefix.getFormat())
-          && binding.getKeyPrefix().equals(prefix.getKey())) {
+      if (hasPrefix(binding.build(), prefix)) {
+        if (binding.getFirstEpoch() == Long.MAX_VALUE
+            && !encoding.isLegacy()
+            && steps.getIncompleteOperations().stream()
+                .anyMatch(operation -> hasPrefix(operation.getDisabledBinding(), prefix))) {
+          return AdminResults.createUnchanged("the " + description + " is being removed");
+        }
         binding.setFirstEpoch(Long.MAX_VALUE);
         steps.commitState(
             state,
@@ -34,7 +40,16 @@ final class BindingRemoval {
             .setMessage("started the removal of the " + description);
       }
     }
+    if (state.getRemovedCacheBindingsList().stream()
+        .anyMatch(binding -> hasPrefix(binding, prefix))) {
+      return AdminResults.createUnchanged("the " + description + " is removed");
+    }
     throw new PhasegateException(ErrorCode.NOT_FOUND, "there is no " + description);
+  }
+
+  private static boolean hasPrefix(CacheBinding binding, CacheKey prefix) {
+    return binding.getCacheFormat().equals(prefix.getFormat())
+        && binding.getKeyPrefix().equals(prefix.getKey());
   }
 
   /** Does nothing unless the committed state has {@code binding}. */

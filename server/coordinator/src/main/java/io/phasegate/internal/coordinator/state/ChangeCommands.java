@@ -24,8 +24,6 @@ import io.phasegate.protocol.VersionLayout;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -33,6 +31,7 @@ import java.util.function.Predicate;
 final class ChangeCommands {
   private static final int MAX_CHAIN_LENGTH = 128;
 
+  private final LogEncoding encoding;
   private final FleetStepProgress steps;
   private final MemberRegistry members;
   private final ChangeRegistry changes;
@@ -40,10 +39,12 @@ final class ChangeCommands {
   private final SqlTableChanges sqlTables;
 
   ChangeCommands(
+      LogEncoding encoding,
       FleetStepProgress steps,
       MemberRegistry members,
       ChangeRegistry changes,
       FleetStepTransitions transitions) {
+    this.encoding = encoding;
     this.steps = steps;
     this.members = members;
     this.changes = changes;
@@ -58,10 +59,13 @@ final class ChangeCommands {
         command.getTargetVersion() == 0
             ? findNewestBuiltVersion(format).orElse(fromVersion)
             : command.getTargetVersion();
+    StartChange request = ChangeHolds.createRequest(command);
     for (Change change : changes.listChanges(format)) {
       if (isAdvancing(change) || change.getPhase() == Phase.STABLE) {
         if (change.getTargetVersion() == targetVersion) {
-          return describeUnchanged(change);
+          return isAdvancing(change) && !encoding.isLegacy()
+              ? restrictChange(change, request)
+              : describeUnchanged(change);
         }
         fromVersion = Math.max(fromVersion, change.getTargetVersion());
       }
@@ -78,10 +82,7 @@ final class ChangeCommands {
     if (steps.isSqlTable(format)) {
       sqlTables.startDeclaredChange(format, fromVersion, targetVersion);
     }
-    Set<Hold> holds = new TreeSet<>(command.getHoldsList());
-    if (!command.hasContractDelayMillis()) {
-      holds.add(Hold.BEFORE_CONTRACT);
-    }
+    List<Hold> holds = request.getHoldsList();
     Change change =
         changes.addChange(
             Change.newBuilder()
@@ -89,6 +90,7 @@ final class ChangeCommands {
                 .setFromVersion(fromVersion)
                 .setTargetVersion(targetVersion)
                 .addAllHolds(holds)
+                .setRequest(request)
                 .setContractDelayMillis(command.getContractDelayMillis()),
             timeMillis);
     changes.pruneFinishedChanges(format);
@@ -96,6 +98,20 @@ final class ChangeCommands {
             "started the change from version=%d to version=%d with holds=%s"
                 .formatted(fromVersion, targetVersion, holds))
         .setChange(change);
+  }
+
+  private AdminResult.Builder restrictChange(Change change, StartChange request) {
+    Change restricted =
+        ChangeHolds.addRequest(change, request, steps.getFormatState(change.getFormat()));
+    return restricted.equals(change)
+        ? describeUnchanged(change)
+        : createChanged(
+                "the change to version=%d now has holds=%s and contractDelayMillis=%d"
+                    .formatted(
+                        change.getTargetVersion(),
+                        restricted.getHoldsList(),
+                        restricted.getContractDelayMillis()))
+            .setChange(changes.putChange(restricted));
   }
 
   void checkChainLength(String format, int addedChangeCount) {
@@ -106,19 +122,76 @@ final class ChangeCommands {
   }
 
   AdminResult.Builder promoteChange(PromoteChange command) {
-    return updateChanges(
-        command.getFormat(),
-        ChangeCommands::isAdvancing,
-        "released a hold",
+    String format = command.getFormat();
+    int targetVersion = command.getTargetVersion();
+    Function<Change, Change.Builder> release =
         change ->
             releaseHold(
                 change,
                 command.getHold() == Hold.HOLD_UNSPECIFIED
                     ? getReachedHold(change)
-                    : command.getHold()));
+                    : command.getHold());
+    if (targetVersion == 0) {
+      checkUnambiguous(
+          "promote",
+          listAdvancingChanges(format).stream()
+              .filter(change -> !release.apply(change).build().equals(change))
+              .toList(),
+          change -> {
+            List<Hold> keptHolds = release.apply(change).getHoldsList();
+            return change.getHoldsList().stream()
+                .filter(hold -> !keptHolds.contains(hold))
+                .toList();
+          });
+      return updateChanges(format, ChangeCommands::isAdvancing, "released a hold", release);
+    }
+    steps.checkFormat(format);
+    Change change =
+        changes.listChanges(format).stream()
+            .filter(candidate -> candidate.getTargetVersion() == targetVersion)
+            .reduce((earlier, later) -> later)
+            .orElseThrow(
+                () ->
+                    createRefusal(
+                        "format=%s has no change to version=%d".formatted(format, targetVersion)));
+    Change released = isAdvancing(change) ? release.apply(change).build() : change;
+    return released.equals(change)
+        ? describeUnchanged(change)
+        : createChanged("released a hold").setChange(changes.putChange(released));
+  }
+
+  /** Refuses a command without a version that would lift different restrictions. */
+  private void checkUnambiguous(
+      String commandName, List<Change> candidates, Function<Change, List<?>> getRestrictions) {
+    if (candidates.stream().map(getRestrictions).distinct().count() > 1 && !encoding.isLegacy()) {
+      String format = candidates.get(0).getFormat();
+      throw createRefusal(
+          "format=%s has changes to versions=%s that wait for different things; select one with `phasegate %s %s --to VERSION`"
+              .formatted(
+                  format,
+                  candidates.stream().map(Change::getTargetVersion).toList(),
+                  commandName,
+                  format));
+    }
+  }
+
+  private List<Change> listAdvancingChanges(String format) {
+    return changes.listUnfinishedChanges(format).stream()
+        .filter(ChangeCommands::isAdvancing)
+        .toList();
   }
 
   AdminResult.Builder contractChange(ContractChange command) {
+    if (command.getTargetVersion() == 0) {
+      checkUnambiguous(
+          "contract",
+          listAdvancingChanges(command.getFormat()),
+          change ->
+              List.of(
+                  change.getHoldsList().contains(Hold.BEFORE_CONTRACT),
+                  change.getContractDelayMillis(),
+                  change.hasRevertWindow() && steps.isSqlTable(change.getFormat())));
+    }
     Predicate<Change> selector =
         change ->
             command.getTargetVersion() == 0
@@ -180,12 +253,22 @@ final class ChangeCommands {
     if (command.getToVersion() == 0
         && !isAdvancing(latestChange)
         && latestChange.getPhase() != Phase.STABLE) {
+      Optional<String> advice = describeRemainingChange(format);
+      if (advice.isPresent()) {
+        throw createRefusal(describeUnchanged(latestChange).getMessage() + advice.get());
+      }
       return describeUnchanged(latestChange);
     }
     int toVersion =
         command.getToVersion() == 0 ? latestChange.getFromVersion() : command.getToVersion();
     FormatState formatState = steps.getFormatState(format);
-    boolean onlyCancels = command.getToVersion() == 0 && !isExpanded(latestChange);
+    boolean onlyCancels =
+        command.getToVersion() == 0
+            ? !isExpanded(latestChange)
+            : !encoding.isLegacy()
+                && listAdvancingChanges(format).stream()
+                    .anyMatch(
+                        change -> change.getTargetVersion() == toVersion && !isExpanded(change));
     if (!onlyCancels && !formatState.getLiveVersionsList().contains(toVersion)) {
       throw createRefusal(
           "cannot roll format=%s back to version=%d, which is not in liveVersions=%s; a contract cannot be undone"
@@ -227,8 +310,22 @@ final class ChangeCommands {
                 Operations.createOperation(Operation.Kind.ROLLBACK_SWITCH, change, writeVersion),
                 timeMillis));
     sqlTables.removeEndedChanges(format);
-    return createChanged("requested a rollback to version=" + toVersion)
+    return createChanged(
+            "requested a rollback to version="
+                + toVersion
+                + describeRemainingChange(format).orElse(""))
         .setChange(changes.getChange(selectedChanges.get(selectedChanges.size() - 1).getId()));
+  }
+
+  /** Names the newest change that a rollback has left advancing. */
+  private Optional<String> describeRemainingChange(String format) {
+    return listAdvancingChanges(format).stream()
+        .filter(change -> !encoding.isLegacy())
+        .reduce((earlier, later) -> later)
+        .map(
+            change ->
+                "; the change to version=%d continues unless you run `phasegate rollback %s --to %d`"
+                    .formatted(change.getTargetVersion(), format, change.getFromVersion()));
   }
 
   private AdminResult.Builder updateChanges(

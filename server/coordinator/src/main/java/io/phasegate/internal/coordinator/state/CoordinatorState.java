@@ -74,12 +74,13 @@ public final class CoordinatorState {
     changes = new ChangeRegistry(snapshot.getChangesList(), steps, auditLog);
     recentRequestIds = new RecentIds(snapshot.getRecentRequestIdsList());
     contractDelays = new ContractDelays(snapshot);
-    planner = new FleetStepPlanner(contractDelays, steps, members, versions, changes, backfill);
-    admission = new Admission(steps, members, versions, changes, auditLog);
-    transitions = new FleetStepTransitions(steps, versions, changes, planner);
-    changeCommands = new ChangeCommands(steps, members, changes, transitions);
+    planner =
+        new FleetStepPlanner(encoding, contractDelays, steps, members, versions, changes, backfill);
+    admission = new Admission(encoding, steps, members, versions, changes, auditLog);
+    transitions = new FleetStepTransitions(encoding, steps, versions, changes, planner);
+    changeCommands = new ChangeCommands(encoding, steps, members, changes, transitions);
     fleetCommands = new FleetCommands(steps, members, transitions);
-    releases = new Releases(steps, members, changes, admission, changeCommands);
+    releases = new Releases(encoding, steps, members, changes, admission, changeCommands);
     recoveryCommands = new RecoveryCommands(steps, versions, changes, auditLog);
     backfill.restore(snapshot.getBackfill());
   }
@@ -319,7 +320,9 @@ public final class CoordinatorState {
                           command.getRemoveQueue().getQueue(),
                           command.getRemoveQueue().getFormat()));
           case REMOVE_CACHE_BINDING ->
-              BindingRemoval.disableBinding(steps, command.getRemoveCacheBinding());
+              BindingRemoval.disableBinding(steps, command.getRemoveCacheBinding(), encoding);
+          case RECORD_STORE_ACTION ->
+              AdminResults.createChanged(command.getRecordStoreAction().getDescription());
           case REPLACE_CACHE_REPLICA ->
               fleetCommands.replaceCacheReplica(command.getReplaceCacheReplica());
           case ACTION_NOT_SET ->
@@ -330,8 +333,7 @@ public final class CoordinatorState {
       recentRequestIds.add(command.getRequestId());
     }
     if (result.getChanged()) {
-      auditLog.appendEntry(
-          timeMillis, command.getOperator(), result.getChange().getFormat(), result.getMessage());
+      auditLog.appendCommand(timeMillis, command, result.build());
     }
     return result.build();
   }

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 
 /** Decides which forward operations have their preconditions met. Changes nothing. */
 public final class FleetStepPlanner {
+  private final LogEncoding encoding;
   private final FleetStepProgress steps;
   private final MemberRegistry members;
   private final VersionRegistry versions;
@@ -28,6 +29,7 @@ public final class FleetStepPlanner {
   private final BackfillState backfill;
 
   FleetStepPlanner(
+      LogEncoding encoding,
       ContractDelays contractDelays,
       FleetStepProgress steps,
       MemberRegistry members,
@@ -35,6 +37,7 @@ public final class FleetStepPlanner {
       ChangeRegistry changes,
       BackfillState backfill) {
     this.backfill = backfill;
+    this.encoding = encoding;
     this.steps = steps;
     this.members = members;
     this.versions = versions;
@@ -167,6 +170,7 @@ public final class FleetStepPlanner {
           && steps.getNewestLiveVersion(change.getFormat()) == change.getFromVersion();
     }
     return !change.getHoldsList().contains(Hold.BEFORE_EXPAND)
+        && findHeldPredecessor(change).isEmpty()
         && !isInRevertWindow(change)
         && countBlockingRecords(change) == 0
         && !hasUncheckedFailure(change)
@@ -176,6 +180,20 @@ public final class FleetStepPlanner {
                 build -> Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion()))
         && findTargetLayout(change).isPresent()
         && ConverterRules.findDisagreeingBuilds(members, change).isEmpty();
+  }
+
+  /**
+   * Returns an earlier change that is held before its expand, and that this one would supersede.
+   */
+  public Optional<Change> findHeldPredecessor(Change change) {
+    return changes.listUnfinishedChanges(change.getFormat()).stream()
+        .filter(
+            other ->
+                !encoding.isLegacy()
+                    && other.getId() < change.getId()
+                    && other.getPhase() == Phase.PENDING
+                    && other.getHoldsList().contains(Hold.BEFORE_EXPAND))
+        .findFirst();
   }
 
   /** An earlier change's running window counts, because expanding this version would end it. */

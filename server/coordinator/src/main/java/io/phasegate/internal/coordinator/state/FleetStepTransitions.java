@@ -16,16 +16,19 @@ import java.util.List;
 
 /** Applies the stages of a step to the epochs, the versions and the phases of the changes. */
 final class FleetStepTransitions {
+  private final LogEncoding encoding;
   private final FleetStepProgress steps;
   private final VersionRegistry versions;
   private final ChangeRegistry changes;
   private final FleetStepPlanner planner;
 
   FleetStepTransitions(
+      LogEncoding encoding,
       FleetStepProgress steps,
       VersionRegistry versions,
       ChangeRegistry changes,
       FleetStepPlanner planner) {
+    this.encoding = encoding;
     this.steps = steps;
     this.versions = versions;
     this.changes = changes;
@@ -157,6 +160,10 @@ final class FleetStepTransitions {
     for (Change other : changes.listUnfinishedChanges(change.getFormat())) {
       if (other.getPhase() == Phase.PENDING && other.getId() < change.getId()) {
         changes.setPhase(other.getId(), Phase.SUPERSEDED, timeMillis);
+        if (!encoding.isLegacy()) {
+          changes.putChange(
+              ChangeHolds.inheritRestrictions(changes.getChange(change.getId()), other));
+        }
       }
     }
   }

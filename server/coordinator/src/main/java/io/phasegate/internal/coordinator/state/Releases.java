@@ -13,9 +13,12 @@ import io.phasegate.protocol.VersionLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Applies builds, and keeps the revert windows of the changes that they start. */
 final class Releases {
+  private final LogEncoding encoding;
   private final FleetStepProgress steps;
   private final MemberRegistry members;
   private final ChangeRegistry changes;
@@ -24,11 +27,13 @@ final class Releases {
   private final SqlTableChanges sqlTables;
 
   Releases(
+      LogEncoding encoding,
       FleetStepProgress steps,
       MemberRegistry members,
       ChangeRegistry changes,
       Admission admission,
       ChangeCommands commands) {
+    this.encoding = encoding;
     this.steps = steps;
     this.members = members;
     this.changes = changes;
@@ -53,18 +58,26 @@ final class Releases {
     }
     admission.registerBuild(build, timeMillis);
     boolean changed = members.recordBuild(build);
+    Set<String> affectedFormats = new TreeSet<>();
     List<String> messages =
         new ArrayList<>(
             List.of(
                 "recorded build=%s of service=%s".formatted(build.getBuild(), build.getService())));
     for (FormatCapability capability : build.getCapabilitiesList()) {
       String format = capability.getFormat();
+      List<Change> earlierChanges = changes.listUnfinishedChanges(format);
       for (VersionLayout layout : capability.getVersionsList()) {
         int version = layout.getVersion();
         if (capability.getSqlTable() && layout.hasColumnChange()) {
           sqlTables.replaceChange(format, layout.getColumnChange(), timeMillis);
         }
         if (version <= getNewestTargetVersion(format)) {
+          if (extendWindow(format, version, command.getRevertWindowMillis())) {
+            messages.add(
+                "extended the revert window of format=%s to version=%d to durationMillis=%d"
+                    .formatted(format, version, command.getRevertWindowMillis()));
+            affectedFormats.add(format);
+          }
           continue;
         }
         if (!capability.getSqlTable() && isRolledBack(format, version)) {
@@ -84,16 +97,45 @@ final class Releases {
                         .build(),
                     timeMillis)
                 .getChange();
-        changes.putChange(
+        Change started =
             change.toBuilder()
                 .setRevertWindow(
                     RevertWindow.newBuilder().setDurationMillis(command.getRevertWindowMillis()))
-                .build());
+                .build();
+        // A corrected declaration of a SQL table has superseded these changes.
+        changes.putChange(
+            earlierChanges.stream()
+                .filter(
+                    earlier ->
+                        !encoding.isLegacy()
+                            && earlier.getTargetVersion() == version
+                            && earlier.getPhase() == Phase.PENDING)
+                .reduce(started, ChangeHolds::inheritRestrictions));
         messages.add("started the change of format=%s to version=%d".formatted(format, version));
-        changed = true;
+        affectedFormats.add(format);
       }
     }
-    return AdminResults.createUnchanged(String.join("; ", messages)).setChanged(changed);
+    return AdminResults.createUnchanged(String.join("; ", messages))
+        .setChanged(changed || !affectedFormats.isEmpty())
+        .addAllAffectedFormats(affectedFormats);
+  }
+
+  /** Gives a change the longest window that any service has asked for. */
+  private boolean extendWindow(String format, int version, long durationMillis) {
+    Optional<Change> change =
+        changes.listChangesInRevertWindow().stream()
+            .filter(
+                candidate ->
+                    !encoding.isLegacy()
+                        && candidate.getFormat().equals(format)
+                        && candidate.getTargetVersion() == version
+                        && candidate.getRevertWindow().getDurationMillis() < durationMillis)
+            .findFirst();
+    change.ifPresent(
+        found ->
+            putWindow(
+                found, found.getRevertWindow().toBuilder().setDurationMillis(durationMillis)));
+    return change.isPresent();
   }
 
   /**
@@ -144,12 +186,24 @@ final class Releases {
         .reduce(steps.getFormatState(format).getWriteVersion(), Math::max);
   }
 
+  /**
+   * Returns whether the change to {@code version} was rolled back, or none has been started since a
+   * rollback. A rollback includes the newest change, which the registry always keeps.
+   */
   private boolean isRolledBack(String format, int version) {
-    return changes.listChanges(format).stream()
-        .anyMatch(
+    List<Change> history = changes.listChanges(format);
+    return history.stream()
+        .filter(
             change ->
                 change.getTargetVersion() == version
-                    && (change.getPhase() == Phase.ROLLING_BACK
-                        || change.getPhase() == Phase.ROLLED_BACK));
+                    || (!encoding.isLegacy() && change.equals(history.get(history.size() - 1))))
+        .anyMatch(
+            change ->
+                change.getPhase() == Phase.ROLLING_BACK
+                    || change.getPhase() == Phase.ROLLED_BACK
+                    // A recovered coordinator ends a change in this way if it missed the rollback.
+                    || (!encoding.isLegacy()
+                        && change.getPhase() == Phase.SUPERSEDED
+                        && change.getTargetVersion() > steps.getNewestLiveVersion(format)));
   }
 }

@@ -2,6 +2,8 @@ package io.phasegate.internal.coordinator.state;
 
 import io.phasegate.internal.coordinator.log.VersionRecord;
 import io.phasegate.internal.coordinator.log.ZeroCount;
+import io.phasegate.internal.protocol.ServiceBuild;
+import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.VersionLayout;
 import java.util.Collection;
@@ -54,6 +56,23 @@ public final class VersionRegistry {
             record.getLayout().toBuilder()
                 .clearConverter()
                 .setPredecessorVersion(predecessorVersion)));
+  }
+
+  /** Counts an admission of each version of {@code build} that has a record. */
+  void countAdmission(ServiceBuild build) {
+    for (FormatCapability capability : build.getCapabilitiesList()) {
+      for (VersionLayout layout : capability.getVersionsList()) {
+        findRecord(capability.getFormat(), layout.getVersion())
+            .ifPresent(
+                record ->
+                    putRecord(
+                        record.toBuilder().setAdmissionCount(record.getAdmissionCount() + 1)));
+      }
+    }
+  }
+
+  public long getAdmissionCount(String format, int version) {
+    return findRecord(format, version).map(VersionRecord::getAdmissionCount).orElse(0L);
   }
 
   /** Records that {@code epoch} made a version live. */

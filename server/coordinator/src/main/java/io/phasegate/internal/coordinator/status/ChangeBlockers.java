@@ -46,7 +46,8 @@ final class ChangeBlockers {
         blockers.add(
             Blocker.Kind.PAUSED,
             "paused: " + other.getPauseReason(),
-            "run `phasegate resume %s` or `phasegate rollback %s`".formatted(format, format));
+            "run `phasegate resume %s` or `phasegate rollback %s --to %d`"
+                .formatted(format, format, change.getFromVersion()));
         break;
       }
     }
@@ -72,6 +73,16 @@ final class ChangeBlockers {
       addHold(Hold.BEFORE_BACKFILL, "promote --hold before-backfill");
       return;
     }
+    state
+        .getPlanner()
+        .findHeldPredecessor(change)
+        .ifPresent(
+            earlier ->
+                blockers.add(
+                    Blocker.Kind.EARLIER_CHANGE,
+                    "the change to version=%d has hold=%s"
+                        .formatted(earlier.getTargetVersion(), Hold.BEFORE_EXPAND),
+                    "promote the earlier change"));
     addRevertWindow();
     addQuarantine(state.getPlanner().countBlockingRecords(change));
     if (state.getPlanner().hasUncheckedFailure(change)) {
@@ -146,7 +157,7 @@ final class ChangeBlockers {
           window.getRunning()
               ? "the revert window ends in about " + remaining
               : "the revert window of " + remaining + " starts when the last old build is gone",
-          "wait, or run `phasegate promote " + format + "`");
+          "wait, or run " + formatCommand("promote"));
     }
   }
 
@@ -218,7 +229,7 @@ final class ChangeBlockers {
       blockers.add(
           Blocker.Kind.CONTRACT_DELAY,
           "the contract delay has remainingMillis=" + remainingMillis,
-          "wait, or run `phasegate contract " + format + "`");
+          "wait, or run " + formatCommand("contract"));
     }
     int oldestVersion = state.getSteps().getFormatState(format).getLiveVersions(0);
     if (oldestVersion != change.getFromVersion()) {
@@ -233,8 +244,12 @@ final class ChangeBlockers {
 
   private void addHold(Hold hold, String command) {
     if (change.getHoldsList().contains(hold)) {
-      blockers.add(
-          Blocker.Kind.HOLD, "hold=" + hold, "run `phasegate %s %s`".formatted(command, format));
+      blockers.add(Blocker.Kind.HOLD, "hold=" + hold, "run " + formatCommand(command));
     }
+  }
+
+  /** Names the version, because another change can be unfinished by the time the command runs. */
+  private String formatCommand(String command) {
+    return "`phasegate %s %s --to %d`".formatted(command, format, change.getTargetVersion());
   }
 }

@@ -69,16 +69,23 @@ record Operator(RunContext run, SimulatedCluster cluster, FleetObserver fleet) {
         executeCommand(
             AdminCommand.newBuilder().setResume(ResumeChange.newBuilder().setFormat(format)));
         executeCommand(
-            AdminCommand.newBuilder().setContract(ContractChange.newBuilder().setFormat(format)));
+            AdminCommand.newBuilder()
+                .setContract(
+                    ContractChange.newBuilder()
+                        .setFormat(format)
+                        .setTargetVersion(Build.FINAL_VERSION)));
       }
-      changes.stream()
-          .flatMap(change -> change.getHoldsList().stream())
-          .distinct()
-          .forEach(
-              hold ->
-                  executeCommand(
-                      AdminCommand.newBuilder()
-                          .setPromote(PromoteChange.newBuilder().setFormat(format).setHold(hold))));
+      for (Change change : changes) {
+        for (Hold hold : change.getHoldsList()) {
+          executeCommand(
+              AdminCommand.newBuilder()
+                  .setPromote(
+                      PromoteChange.newBuilder()
+                          .setFormat(format)
+                          .setHold(hold)
+                          .setTargetVersion(change.getTargetVersion())));
+        }
+      }
     }
   }
 

@@ -1,0 +1,183 @@
+package io.phasegate.internal.coordinator.state;
+
+import static io.phasegate.internal.coordinator.TestRequests.createBuild;
+import static io.phasegate.internal.coordinator.TestRequests.createContract;
+import static io.phasegate.internal.coordinator.TestRequests.createPromote;
+import static io.phasegate.internal.coordinator.TestRequests.createRollback;
+import static io.phasegate.internal.coordinator.TestRequests.createStart;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.phasegate.internal.coordinator.log.LogCommand;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.AdminResult;
+import io.phasegate.internal.protocol.ApplyBuild;
+import io.phasegate.internal.protocol.AuditEntry;
+import io.phasegate.internal.protocol.Change;
+import io.phasegate.internal.protocol.HistoryRequest;
+import io.phasegate.internal.protocol.Hold;
+import io.phasegate.internal.protocol.Phase;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** No command or later change lifts a hold, a window or a rollback that it does not name. */
+class ChangeRestrictionTest extends StateFixture {
+  private static final long DAY_MILLIS = 86_400_000;
+
+  @Test
+  void laterVersionWaitsForHeldChange() {
+    registerVersions(1, 2, 3);
+    executeCommand(createStart("cart", 2, Hold.BEFORE_EXPAND));
+    applyBuild("web", 0, 1, 2, 3);
+    runReadySteps();
+    assertThat(listLiveVersions("cart")).containsExactly(1);
+
+    executeCommand(createPromoteTo(2));
+    runReadySteps();
+    assertThat(listPhases("cart")).containsExactly(Phase.MIGRATING, Phase.MIGRATING);
+  }
+
+  @Test
+  void supersedingChangeKeepsHoldsAndDelay() {
+    registerVersions(1, 3);
+    executeCommand(createDelayedStart(2, Hold.BEFORE_SWITCH));
+    applyBuild("web", 0, 1, 3);
+    runReadySteps();
+
+    assertThat(listPhases("cart")).containsExactly(Phase.SUPERSEDED, Phase.EXPANDED);
+    assertThat(listChanges().get(1).getContractDelayMillis()).isEqualTo(DAY_MILLIS);
+  }
+
+  @Test
+  void replaysCommandsOfEarlierReleaseByItsRules() {
+    registerVersions(1, 2, 3);
+    for (AdminCommand.Builder command :
+        List.of(createStart("cart", 2, Hold.BEFORE_EXPAND), createStart("cart", 3))) {
+      state.applyCommand(LogCommand.newBuilder().setEncodingVersion(1).setAdmin(command).build());
+    }
+    state.applyCommand(
+        LogCommand.newBuilder()
+            .setEncodingVersion(1)
+            .setCommitProposalId(steps.getProposalId())
+            .build());
+
+    assertThat(listLiveVersions("cart")).containsExactly(1, 3);
+  }
+
+  @Test
+  void applyStartsNothingBetweenRollbackAndStart() {
+    registerVersions(1, 2, 3, 4);
+    executeCommand(createStart("cart", 3));
+    runReadySteps();
+    executeCommand(createRollback("cart"));
+    drainVersion("cart", 3);
+
+    assertThat(applyBuild("web", 0, 1, 2, 3, 4).getMessage()).contains("stays rolled back");
+    assertThat(listPhases("cart")).containsExactly(Phase.ROLLED_BACK);
+
+    executeCommand(createStart("cart", 3));
+    applyBuild("web", 0, 1, 2, 3, 4);
+    assertThat(listChanges()).extracting(Change::getTargetVersion).containsExactly(3, 3, 4);
+  }
+
+  @Test
+  void changeHasLongestRequestedWindow() {
+    applyBuild("report", 3_000, 1, 2);
+    applyBuild("web", DAY_MILLIS, 1, 2);
+
+    assertThat(applyBuild("report", 3_000, 1, 2).getChanged()).isFalse();
+    assertThat(listChanges().get(0).getRevertWindow().getDurationMillis()).isEqualTo(DAY_MILLIS);
+    assertThat(
+            state
+                .getAuditLog()
+                .getHistory(HistoryRequest.newBuilder().setFormat("cart").build())
+                .getEntriesList())
+        .extracting(AuditEntry::getDescription)
+        .anyMatch(description -> description.contains("extended the revert window"));
+  }
+
+  @Test
+  void startAddsEachHoldOnceToAppliedChange() {
+    registerVersions(1, 2);
+    applyBuild("web", DAY_MILLIS, 1, 2);
+    AdminCommand.Builder start = createDelayedStart(2, Hold.BEFORE_CONTRACT);
+    assertThat(executeCommand(start).getChanged()).isTrue();
+    executeCommand(createPromote("cart"));
+    drainVersion("cart", 1);
+    assertThat(listPhases("cart")).containsExactly(Phase.MIGRATED);
+    assertThatThrownBy(() -> executeCommand(createStart("cart", 2, Hold.BEFORE_SWITCH)))
+        .hasMessageContaining("passed holds=[BEFORE_SWITCH]");
+
+    executeCommand(createContract("cart"));
+    assertThat(executeCommand(start).getChanged()).isFalse();
+    runReadySteps();
+    assertThat(listPhases("cart")).containsExactly(Phase.STABLE);
+  }
+
+  @Test
+  void promoteOfHoldKeepsLaterWindow() {
+    registerVersions(1, 2, 3);
+    executeCommand(createStart("cart", 2, Hold.BEFORE_SWITCH));
+    runReadySteps();
+    applyBuild("web", DAY_MILLIS, 1, 2, 3);
+
+    assertThatThrownBy(() -> executeCommand(createPromote("cart")))
+        .hasMessageContaining("promote cart --to VERSION");
+    executeCommand(createPromoteTo(2));
+    runReadySteps();
+    assertThat(listPhases("cart")).containsExactly(Phase.MIGRATING, Phase.PENDING);
+  }
+
+  @Test
+  void contractOfHeldChangeKeepsLaterDelay() {
+    registerVersions(1, 2, 3);
+    executeCommand(createStart("cart", 2, Hold.BEFORE_CONTRACT));
+    executeCommand(createDelayedStart(3));
+
+    assertThatThrownBy(() -> executeCommand(createContract("cart")))
+        .hasMessageContaining("contract cart --to VERSION");
+  }
+
+  @Test
+  void rollbackNamesChangeThatContinues() {
+    applyBuild("web", DAY_MILLIS, 1, 2, 3);
+    AdminCommand.Builder rollback = createRollback("cart");
+    rollback.getRollbackBuilder().setToVersion(2);
+
+    assertThat(executeCommand(rollback).getMessage()).contains("rollback cart --to 1");
+    assertThat(executeCommand(rollback).getChanged()).isFalse();
+    assertThat(listPhases("cart")).containsExactly(Phase.PENDING, Phase.ROLLED_BACK);
+    assertThatThrownBy(() -> executeCommand(createRollback("cart")))
+        .hasMessageContaining("rollback cart --to 1");
+  }
+
+  private void registerVersions(int... versions) {
+    registerSession(createBuild("web", "cart", versions));
+    runReadySteps();
+  }
+
+  private AdminResult applyBuild(String service, long windowMillis, int... versions) {
+    return executeCommand(
+        AdminCommand.newBuilder()
+            .setApply(
+                ApplyBuild.newBuilder()
+                    .setBuild(createBuild(service, "cart", versions))
+                    .setRevertWindowMillis(windowMillis)));
+  }
+
+  private static AdminCommand.Builder createDelayedStart(int version, Hold... holds) {
+    AdminCommand.Builder start = createStart("cart", version, holds);
+    start.getStartBuilder().setContractDelayMillis(DAY_MILLIS);
+    return start;
+  }
+
+  private static AdminCommand.Builder createPromoteTo(int version) {
+    AdminCommand.Builder promote = createPromote("cart");
+    promote.getPromoteBuilder().setTargetVersion(version);
+    return promote;
+  }
+
+  private List<Change> listChanges() {
+    return state.getChanges().listChanges("cart");
+  }
+}
