@@ -100,7 +100,7 @@ class UpgradeTest {
         assertAdmissions();
         assertCacheBinding(client);
         assertEachEffectOnce(client, oldRelease);
-        continueChanges(client);
+        continueChanges(client, oldRelease);
       }
       nodes.stopNodes();
       nodes.startAllNodes();
@@ -277,7 +277,7 @@ class UpgradeTest {
             });
   }
 
-  private void continueChanges(Phasegate client) throws Exception {
+  private void continueChanges(Phasegate client, String oldRelease) throws Exception {
     try (Phasegate unused =
         UpgradeShop.createDeployedBuilder(nodes.clusterFile).backfill(true).connect()) {
       repairQuarantinedRow();
@@ -294,6 +294,12 @@ class UpgradeTest {
       runCommands("wait EXPANDED --until migrated");
       assertThat(client.getState().getFormatsOrThrow("PENDING").getLiveVersionsList())
           .containsExactly(1);
+      if (fixture.hasDatabase() && !oldRelease.equals("0.1.0")) {
+        // Release 0.2.0 leaves this constraint to the operator, and it would block the contracts.
+        for (String table : List.of("to_finish", "expanded", "migrated")) {
+          fixture.executeSql("ALTER TABLE public." + table + " ALTER name DROP NOT NULL");
+        }
+      }
       runCommands("retire cron", "start ROLLED_BACK --to 2");
       for (String format : List.of("TO_FINISH", "EXPANDED", "MIGRATED", "PENDING", "ROLLED_BACK")) {
         runCommands("contract " + format + " --to 2", "wait " + format + " --until stable");
