@@ -257,6 +257,25 @@ class SqlTableChangeTest {
     }
   }
 
+  @Test
+  void acceptsSqlAfterServerCrashWhileChangeFails() throws Exception {
+    startCluster(1);
+    applyBuild(ORIGINAL);
+    try (Phasegate client = cluster.connectSqlBuild(ORIGINAL)) {
+      runRefused(
+          "apply "
+              + cluster.writeManifest(
+                  ORIGINAL.addVersion(
+                      2, columns -> columns.addColumn("code", "integer", "title::integer"))));
+      cluster.server.restart();
+
+      assertThat(
+              executeUntilAccepted(
+                  client, "UPDATE products SET price = 1 WHERE id = 1 RETURNING price"))
+          .containsExactly("1.00");
+    }
+  }
+
   private static List<String> executeUntilAccepted(Phasegate client, String sql) {
     return await()
         .atMost(TestCluster.TIMEOUT)

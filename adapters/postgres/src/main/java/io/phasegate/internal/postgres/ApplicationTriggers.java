@@ -20,6 +20,14 @@ record ApplicationTriggers(TableName table) {
   private static final Pattern WHEN_CLAUSE =
       Pattern.compile("FOR EACH (?:ROW|STATEMENT)( WHEN (.*)|) EXECUTE FUNCTION ", Pattern.DOTALL);
 
+  /** Trigger t and its clones on the partitions, each of which is enabled by itself. */
+  private static final Sql TRIGGER_PARTS =
+      Sql.of(
+          """
+          pg_trigger part WHERE part.tgname = t.tgname AND (part.oid = t.oid
+            OR part.tgparentid <> 0 AND part.tgrelid IN (SELECT relid FROM pg_partition_tree(t.tgrelid)))
+          """);
+
   private record Trigger(
       long id, String definition, String dropStatement, List<String> restoreStatements) {}
 
@@ -58,14 +66,15 @@ record ApplicationTriggers(TableName table) {
                 """
                 SELECT t.oid, pg_get_triggerdef(t.oid),
                   format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass),
-                  ARRAY[
-                    format('ALTER TABLE %s ENABLE %s TRIGGER %I', tgrelid::regclass,
-                      CASE tgenabled WHEN 'A' THEN 'ALWAYS' END, tgname),
-                    format('COMMENT ON TRIGGER %I ON %s IS %L', tgname, tgrelid::regclass,
-                      obj_description(t.oid, 'pg_trigger'))]
+                  ARRAY(SELECT format('ALTER TABLE ONLY %s %s TRIGGER %I', part.tgrelid::regclass,
+                      CASE part.tgenabled WHEN 'A' THEN 'ENABLE ALWAYS' WHEN 'R' THEN 'ENABLE REPLICA'
+                        WHEN 'D' THEN 'DISABLE' ELSE 'ENABLE' END, part.tgname)
+                    FROM $2 ORDER BY (SELECT count(*) FROM pg_partition_ancestors(part.tgrelid)))
+                  || ARRAY(SELECT format('COMMENT ON TRIGGER %I ON %s IS %L', part.tgname,
+                      part.tgrelid::regclass, obj_description(part.oid, 'pg_trigger')) FROM $2)
                 FROM $1
                 """,
-                selectUnguardedTriggers()),
+                selectUnguardedTriggers(), TRIGGER_PARTS),
             row ->
                 new Trigger(
                     row.getLong(1),
@@ -92,11 +101,13 @@ record ApplicationTriggers(TableName table) {
         """
         pg_trigger t
         WHERE tgrelid IN (SELECT $1 UNION SELECT relid FROM pg_partition_tree($1))
-          AND tgtype & 16 <> 0 AND tgenabled IN ('O', 'A') AND NOT tgisinternal AND tgparentid = 0
+          AND tgtype & 16 <> 0 AND NOT tgisinternal AND tgparentid = 0
           AND CASE WHEN tgname !~ '^.?phasegate_'
-            THEN strpos(pg_get_triggerdef(t.oid), 'phasegate.converting') = 0 END
+            THEN strpos(pg_get_triggerdef(t.oid), 'phasegate.converting') = 0
+              AND EXISTS (SELECT FROM $2 AND part.tgenabled IN ('O', 'A')) END
         """,
-        table.getTableId());
+        table.getTableId(),
+        TRIGGER_PARTS);
   }
 
   private static String addGuard(String definition) {

@@ -45,6 +45,7 @@ public record ColumnChangeReport(
       statements.add(
           "UPDATE %s SET %s /* in batches */".formatted(ddl.table(), plan.formatAssignments()));
     }
+    statements.addAll(ddl.listAttachCheckAdditions());
     ddl.listLeafIndexes().forEach(index -> statements.add(ColumnDdl.formatIndexBuild(index)));
     ddl.listUnvalidatedConstraints()
         .forEach(constraint -> statements.add(ColumnDdl.formatConstraintAddition(constraint)));

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 
 /** The statements of each stage of one column change. */
 record ColumnDdl(TableName table, ColumnPlan plan, Layout layout) {
+  static final String ATTACH_CHECK_PREFIX = "phasegate_converted_v";
 
   /**
    * @param leaves for each table that owns an object and still exists, the tables that store its
@@ -30,7 +31,8 @@ record ColumnDdl(TableName table, ColumnPlan plan, Layout layout) {
     Map<TableName, List<TableName>> leaves =
         new HashMap<>(Map.of(table, table.listLeaves(pipeline)));
     for (TableName owner :
-        Stream.concat(plan.objects().stream(), plan.recreatedChecks().stream())
+        Stream.of(plan.objects(), plan.recreatedChecks(), plan.rebuild().obsolete())
+            .flatMap(List::stream)
             .map(TableObject::table)
             .distinct()
             .toList()) {
@@ -89,6 +91,32 @@ record ColumnDdl(TableName table, ColumnPlan plan, Layout layout) {
                   SqlNames.quoteLiteral(column.definition().comment())));
     }
     return statements;
+  }
+
+  /**
+   * ATTACH PARTITION fires no trigger, but requires the table's checks. This one passes for every
+   * partition, and for another table only if both versions have the values of its rows.
+   */
+  List<String> listAttachCheckAdditions() {
+    if (!hasAttachCheck()) {
+      return List.of();
+    }
+    return List.of(
+        formatAlteration(table, "ADD CONSTRAINT", ATTACH_CHECK_PREFIX + plan.version())
+            + Stream.concat(plan.added().stream(), plan.dropped().stream())
+                .map(
+                    column ->
+                        "(%s IS DISTINCT FROM NULL OR (%s) IS NOT DISTINCT FROM NULL)"
+                            .formatted(SqlNames.quoteName(column.name()), column.value().toSql()))
+                .collect(
+                    Collectors.joining(
+                        " AND ",
+                        " CHECK (pg_partition_root(tableoid::regclass) IS NOT NULL OR ",
+                        ") NOT VALID")));
+  }
+
+  private boolean hasAttachCheck() {
+    return layout.partitioned() && !(plan.added().isEmpty() && plan.dropped().isEmpty());
   }
 
   /** A partitioned index cannot be built concurrently, so each leaf gets its own first. */
@@ -151,6 +179,7 @@ record ColumnDdl(TableName table, ColumnPlan plan, Layout layout) {
   /** These read no row, because they use the built indexes and the validated constraints. */
   List<String> listCompletions() {
     List<String> statements = new ArrayList<>();
+    streamExisting(plan.rebuild().obsolete()).flatMap(this::streamDrops).forEach(statements::add);
     for (TableObject object : streamExisting(plan.objects()).toList()) {
       TableName owner = object.table();
       if (object.kind() == TableObject.Kind.UNIQUE_CONSTRAINT) {
@@ -181,6 +210,14 @@ record ColumnDdl(TableName table, ColumnPlan plan, Layout layout) {
   List<String> listContractStatements(Predicate<TableObject> exists) {
     List<String> statements = new ArrayList<>(listColumnDrops(plan.dropped()));
     streamExisting(plan.objects())
+        .filter(TableObject::isDeferredOnRequest)
+        .filter(exists)
+        .map(
+            key ->
+                formatAlteration(key.table(), "ALTER CONSTRAINT", key.name())
+                    + " DEFERRABLE INITIALLY IMMEDIATE")
+        .forEach(statements::add);
+    streamExisting(plan.objects())
         .filter(object -> object.kind() != TableObject.Kind.NOT_NULL)
         .filter(exists)
         .map(
@@ -194,8 +231,35 @@ record ColumnDdl(TableName table, ColumnPlan plan, Layout layout) {
     return statements;
   }
 
-  List<String> listColumnDrops(List<ColumnPlan.Column> columns) {
-    return columns.stream().map(column -> formatAlteration(table, "DROP", column.name())).toList();
+  /** Drops the new columns, and the copies that do not go with them. */
+  List<String> listUndoStatements() {
+    return Stream.concat(
+            streamExisting(plan.objects())
+                .filter(object -> !object.usesAny(ColumnPlan.listNames(plan.added())))
+                .flatMap(this::streamDrops),
+            listColumnDrops(plan.added()).stream())
+        .toList();
+  }
+
+  /** The indexes of the leaves may not be attached to that of their root yet. */
+  private Stream<String> streamDrops(TableObject object) {
+    return object.isConstraint()
+        ? Stream.of(formatAlteration(object.table(), "DROP CONSTRAINT IF EXISTS", object.name()))
+        : Stream.concat(
+                Stream.of(new LeafObject(object, object.table())), streamLeafObjects(object))
+            .distinct()
+            .map(index -> "DROP INDEX IF EXISTS " + index.leaf().qualifyName(index.getName()));
+  }
+
+  private List<String> listColumnDrops(List<ColumnPlan.Column> columns) {
+    List<String> statements = new ArrayList<>();
+    if (hasAttachCheck()) {
+      statements.add(
+          formatAlteration(
+              table, "DROP CONSTRAINT IF EXISTS", ATTACH_CHECK_PREFIX + plan.version()));
+    }
+    columns.forEach(column -> statements.add(formatAlteration(table, "DROP", column.name())));
+    return statements;
   }
 
   private Stream<TableObject> streamExisting(List<TableObject> objects) {

@@ -62,8 +62,12 @@ record ColumnDependent(String column, Kind kind, long objectId, String descripti
         UNION SELECT CASE WHEN oid IN (SELECT tgfoid FROM triggers) THEN 'TRIGGER' ELSE 'OTHER' END,
           oid, pg_describe_object('pg_proc'::regclass, oid, 0)
           FROM pg_proc
-          WHERE prosrc ~* $3 AND (oid IN (SELECT tgfoid FROM triggers) OR prosrc ~* $4
-            AND pronamespace::regnamespace::text NOT IN ('pg_catalog', 'information_schema', 'phasegate'))
+          WHERE prosrc ~* $3 AND EXISTS (TABLE columns) AND oid IN $6 AND prosrc !~ $5
+        UNION SELECT 'OTHER', oid, pg_describe_object('pg_proc'::regclass, oid, 0)
+          FROM pg_proc WHERE prosrc ~* $3 AND oid NOT IN (SELECT tgfoid FROM triggers)
+            AND (prosrc ~* $4 OR EXISTS (SELECT FROM columns JOIN pg_class t ON t.oid = attrelid
+              WHERE relispartition AND lower(relname) = ANY(regexp_split_to_array(lower(prosrc), '\\W+'))))
+            AND pronamespace::regnamespace::text NOT IN ('pg_catalog', 'information_schema', 'phasegate')
             AND prosrc !~ $5
         ORDER BY 3
         """,
@@ -71,7 +75,8 @@ record ColumnDependent(String column, Kind kind, long objectId, String descripti
         column,
         createWordPattern(column),
         createWordPattern(table.table()),
-        createWordPattern("phasegate: does not use " + table.table() + "." + column));
+        createWordPattern("phasegate: does not use " + table.table() + "." + column),
+        RowTypeUsers.selectRowFunctions(table));
   }
 
   static String createWordPattern(String identifier) {

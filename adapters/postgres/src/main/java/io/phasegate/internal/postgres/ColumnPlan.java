@@ -1,5 +1,7 @@
 package io.phasegate.internal.postgres;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import java.util.stream.Stream;
  * @param replacedObjects those that the contract drops with the old columns, by their final names
  * @param recreatedChecks the validated checks of widened columns, which ALTER TYPE would verify
  *     under its lock
+ * @param revision 0 for a plan of release 0.2.0, which {@link PlanUpgrade} corrects
  */
 record ColumnPlan(
     int version,
@@ -22,7 +25,24 @@ record ColumnPlan(
     Map<String, String> widenedTypes,
     List<TableObject> objects,
     List<TableObject> replacedObjects,
-    List<TableObject> recreatedChecks) {
+    List<TableObject> recreatedChecks,
+    int revision,
+    Rebuild rebuild) {
+  static final int CURRENT_REVISION = 1;
+
+  /** The copies that are being replaced while builds already use the columns. */
+  record Rebuild(List<TableObject> created, List<TableObject> obsolete) {
+    static final Rebuild NONE = new Rebuild(List.of(), List.of());
+
+    boolean isNeeded() {
+      return !equals(NONE);
+    }
+  }
+
+  ColumnPlan {
+    // The JSON of revision 0 lacks it.
+    rebuild = requireNonNullElse(rebuild, Rebuild.NONE);
+  }
 
   /**
    * A column that only one of the two versions has.
@@ -38,8 +58,18 @@ record ColumnPlan(
 
     /** Returns the condition that the text of the stored value is not that of {@code expected}. */
     String formatDiffersFrom(RowExpression expected) {
-      return "%s::text COLLATE \"C\" IS DISTINCT FROM %s::text COLLATE \"C\""
-          .formatted(SqlNames.quoteName(name), expected.toSql());
+      return formatDiffersFrom(expected, "");
+    }
+
+    String formatDiffersFrom(RowExpression expected, String prefix) {
+      return "%s%s::text COLLATE \"C\" IS DISTINCT FROM %s::text COLLATE \"C\""
+          .formatted(prefix, SqlNames.quoteName(name), expected.toSql(prefix));
+    }
+
+    /** Replaces this column in {@code expression} by NULL. */
+    RowExpression substituteNull(RowExpression expression) {
+      return substituteValues(
+          expression, List.of(new Column(name, definition, new RowExpression("NULL"))));
     }
 
     RowExpression castValue() {
@@ -83,7 +113,92 @@ record ColumnPlan(
                         ? check.withIdentity(
                             check.kind(), check.table(), check.finalName(), check.finalName())
                         : check)
-            .toList());
+            .toList(),
+        revision,
+        rebuild);
+  }
+
+  ColumnPlan withObjects(List<TableObject> newObjects, List<TableObject> newReplacedObjects) {
+    return new ColumnPlan(
+        version,
+        added,
+        dropped,
+        widenedTypes,
+        newObjects,
+        newReplacedObjects,
+        recreatedChecks,
+        CURRENT_REVISION,
+        rebuild);
+  }
+
+  ColumnPlan withRebuild(Rebuild newRebuild) {
+    return new ColumnPlan(
+        version,
+        added,
+        dropped,
+        widenedTypes,
+        objects,
+        replacedObjects,
+        recreatedChecks,
+        revision,
+        newRebuild);
+  }
+
+  /** Returns the part of this plan whose objects remain to be created. */
+  ColumnPlan selectUnfinishedObjects() {
+    return rebuild.isNeeded()
+        ? new ColumnPlan(
+            version,
+            added,
+            dropped,
+            widenedTypes,
+            rebuild.created(),
+            replacedObjects,
+            List.of(),
+            revision,
+            rebuild)
+        : this;
+  }
+
+  /** The name sorts after the original one, so a violation of both names the original. */
+  String createTemporaryName(String finalName) {
+    return SqlNames.appendSuffix(finalName, "_phasegate_v" + version);
+  }
+
+  Optional<TableObject> findCopy(TableObject original) {
+    return objects.stream().filter(original::hasSameFinalName).findFirst();
+  }
+
+  Optional<TableObject> findReplacedObject(TableName owner, String name) {
+    return replacedObjects.stream()
+        .filter(
+            object ->
+                object.table().equals(owner)
+                    && List.of(object.name(), object.finalName()).contains(name))
+        .findFirst();
+  }
+
+  /** Returns the added columns that {@code down} of a dropped column reads. */
+  List<Column> listInputs(Column droppedColumn) {
+    return added.stream()
+        .filter(column -> droppedColumn.value().usesAny(List.of(column.name())))
+        .toList();
+  }
+
+  /** Returns whether the new version has the value of a dropped column, in any form. */
+  boolean keepsValue(Column droppedColumn) {
+    return !listInputs(droppedColumn).isEmpty()
+        || (!droppedColumn.acceptsLoss() && !droppedColumn.value().listColumns().isEmpty());
+  }
+
+  /** Returns whether {@code column}, added or dropped, has the same value under another name. */
+  boolean isRenamed(Column column) {
+    return Stream.concat(added.stream(), dropped.stream())
+        .anyMatch(
+            other ->
+                other.value().equals(RowExpression.ofColumn(column.name()))
+                    && column.value().equals(RowExpression.ofColumn(other.name()))
+                    && column.definition().type().equals(other.definition().type()));
   }
 
   /** Returns the SET list that fills the added columns. */

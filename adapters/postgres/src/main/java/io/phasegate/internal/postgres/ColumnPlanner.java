@@ -7,9 +7,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -28,6 +29,8 @@ final class ColumnPlanner {
   /** The objects of the version that the scratch table has. */
   private final List<TableObject> objects = new ArrayList<>();
 
+  private final Set<String> existingNames = new HashSet<>();
+
   private ColumnPlanner(ScratchTable scratch, TableName table) {
     this.scratch = scratch;
     this.table = table;
@@ -45,26 +48,20 @@ final class ColumnPlanner {
       throws SQLException {
     Pipeline pipeline = new Pipeline(connection, List.of());
     for (ColumnChange change : changes) {
-      List<String> refusals = ColumnRefusals.listRefusals(pipeline, table, change);
-      if (!refusals.isEmpty()) {
-        throw createRefusal(String.join("; ", refusals));
-      }
+      ColumnRefusals.throwIfAny(ColumnRefusals.listRefusals(pipeline, table, change));
     }
-    List<TableObjectQuery.Row> rows =
-        pipeline.commitQuery(
-            TableObjectQuery.createQuery(table),
-            row -> TableObjectQuery.readRow(row, RowExpression::new));
+    List<TableObjectQuery.Row> rows = TableObjectQuery.loadRows(pipeline, table);
     // A BEFORE trigger cannot read a generated column.
     List<String> generatedColumns =
         pipeline.commitTextQuery(
             Sql.of(
                 "SELECT attname FROM pg_attribute WHERE attrelid = $1 AND attgenerated <> ''",
                 table.getTableId()));
+    List<ColumnPlan> plans = new ArrayList<>();
     try (ScratchTable scratch = new ScratchTable(connection, table)) {
       scratch.copyColumns(table);
       ColumnPlanner planner = new ColumnPlanner(scratch, table);
       planner.loadObjects(rows, earlierPlans, changes);
-      List<ColumnPlan> plans = new ArrayList<>();
       for (ColumnChange change : changes) {
         ColumnPlan plan = planner.planChange(change);
         for (ColumnPlan.Column column :
@@ -82,8 +79,11 @@ final class ColumnPlanner {
         }
         plans.add(plan);
       }
-      return plans;
     }
+    for (ColumnPlan plan : plans) {
+      ColumnRefusals.throwIfAny(ColumnRefusals.listUnversionedInserts(pipeline, table, plan));
+    }
+    return plans;
   }
 
   private void loadObjects(
@@ -102,6 +102,9 @@ final class ColumnPlanner {
                         ColumnRefusals.listWidenedNames(change).stream()))
             .toList();
     dropColumns(earlierColumns);
+    rows.forEach(row -> existingNames.add(row.object().name()));
+    earlierPlans.forEach(
+        plan -> plan.objects().forEach(copy -> existingNames.add(copy.finalName())));
     for (TableObjectQuery.Row row : rows) {
       TableObject object = row.object();
       if (Collections.disjoint(row.columns(), changedColumns)
@@ -111,37 +114,20 @@ final class ColumnPlanner {
       if (!row.valid()) {
         throw createRefusal(object.describeObject() + " is not valid; validate it or drop it");
       }
-      String finalName =
+      Optional<TableObject> earlierCopy =
           earlierPlans.stream()
               .flatMap(plan -> plan.objects().stream())
               .filter(
                   copy -> copy.table().equals(object.table()) && copy.name().equals(object.name()))
-              .map(TableObject::finalName)
-              .findFirst()
-              .orElse(object.name());
+              .findFirst();
+      TableObject named =
+          object.withIdentity(
+              object.kind(), object.table(), object.name(), earlierCopy.orElse(object).finalName());
       objects.add(
-          parseObject(
-              object.withIdentity(object.kind(), object.table(), object.name(), finalName)));
+          earlierCopy.filter(TableObject::isDeferredOnRequest).isPresent()
+              ? earlierCopy.get()
+              : runTrial(named.describeObject(), () -> scratch.parseObject(named)));
     }
-  }
-
-  /** Returns {@code object} as the server prints it, with markers. */
-  private TableObject parseObject(TableObject object) throws SQLException {
-    if (object.kind() == TableObject.Kind.FOREIGN_KEY) {
-      return object;
-    }
-    return runTrial(
-        object.describeObject(),
-        () ->
-            scratch.rollBackAfter(
-                () -> {
-                  scratch.createObject(object, "phasegate_trial");
-                  return scratch
-                      .readObjects()
-                      .get(0)
-                      .withIdentity(
-                          object.kind(), object.table(), object.name(), object.finalName());
-                }));
   }
 
   private ColumnPlan planChange(ColumnChange change) throws SQLException {
@@ -185,35 +171,45 @@ final class ColumnPlanner {
               column.getAcceptsLoss()));
     }
 
-    ObjectCopier copier = new ObjectCopier(change.getVersion(), added, dropped);
-    List<TableObject> created = new ArrayList<>();
-    List<TableObject> replaced = new ArrayList<>();
-    for (TableObject object :
-        objects.stream().filter(object -> object.usesAny(droppedNames)).toList()) {
-      if (copier.canCopy(object)) {
-        if (object.kind() == TableObject.Kind.FOREIGN_KEY && !copier.keepsValues(object)) {
-          throw createRefusal(
-              object.describeObject()
-                  + " is a foreign key, whose columns can only be renamed or cast");
-        }
-        created.add(parseObject(copier.copyObject(object)));
-        replaced.add(object);
-      } else if (droppedNames.containsAll(object.listColumns())) {
-        replaced.add(object);
-      }
-    }
-    for (TableObject object :
-        Stream.concat(declaredObjects.stream(), planNotNull(added, dropped).stream()).toList()) {
-      created.add(
-          object.withIdentity(
-              object.kind(), table, copier.createTemporaryName(object.name()), object.name()));
+    ColumnPlan plan =
+        new ColumnPlan(
+            change.getVersion(),
+            added,
+            dropped,
+            widenedTypes,
+            List.of(),
+            List.of(),
+            recreatedChecks,
+            ColumnPlan.CURRENT_REVISION,
+            ColumnPlan.Rebuild.NONE);
+    ObjectPlanner.Result copies =
+        new ObjectPlanner(scratch, table, plan)
+            .planObjects(objects.stream().filter(object -> object.usesAny(droppedNames)).toList());
+    List<TableObject> created = new ArrayList<>(copies.created());
+    for (TableObject object : declaredObjects) {
+      String name = selectFreeName(object.name(), created);
+      created.add(object.withIdentity(object.kind(), table, plan.createTemporaryName(name), name));
     }
     objects.removeIf(object -> object.usesAny(droppedNames));
     created.stream()
         .filter(object -> object.kind() != TableObject.Kind.NOT_NULL)
         .forEach(objects::add);
-    return new ColumnPlan(
-        change.getVersion(), added, dropped, widenedTypes, created, replaced, recreatedChecks);
+    return plan.withObjects(created, copies.replaced());
+  }
+
+  /** The scratch table has no other constraint, so the server's name can be that of one. */
+  private String selectFreeName(String name, List<TableObject> created) {
+    String candidate = name;
+    for (int number = 1; isNameUsed(candidate, created); number++) {
+      candidate = SqlNames.appendSuffix(name, Integer.toString(number));
+    }
+    return candidate;
+  }
+
+  private boolean isNameUsed(String name, List<TableObject> created) {
+    return existingNames.contains(name)
+        || Stream.concat(objects.stream(), created.stream())
+            .anyMatch(object -> object.finalName().equals(name));
   }
 
   private String widenColumn(ColumnChange.WidenedColumn column) throws SQLException {
@@ -329,51 +325,6 @@ final class ColumnPlanner {
     return constraints;
   }
 
-  /**
-   * Carries NOT NULL to each added column whose NULL would make the dropped column NULL, and as a
-   * check if there is none. So the new version permits exactly the rows that the old one does.
-   */
-  private List<TableObject> planNotNull(
-      List<ColumnPlan.Column> added, List<ColumnPlan.Column> dropped) throws SQLException {
-    List<TableObject> constraints = new ArrayList<>();
-    Set<String> notNullNames =
-        new LinkedHashSet<>(
-            ColumnPlan.listNames(
-                added.stream().filter(column -> column.definition().notNull()).toList()));
-    for (ColumnPlan.Column old :
-        dropped.stream().filter(column -> column.definition().notNull()).toList()) {
-      List<ColumnPlan.Column> inputs =
-          added.stream().filter(column -> old.value().usesAny(List.of(column.name()))).toList();
-      boolean isCarried = inputs.isEmpty();
-      for (ColumnPlan.Column input : inputs) {
-        ColumnPlan.Column nullInput =
-            new ColumnPlan.Column(input.name(), input.definition(), new RowExpression("NULL"));
-        if (scratch.isAlwaysNull(ColumnPlan.substituteValues(old.value(), List.of(nullInput)))) {
-          notNullNames.add(input.name());
-          isCarried = true;
-        }
-      }
-      if (!isCarried) {
-        constraints.add(
-            TableObject.createConstraint(
-                TableObject.Kind.CHECK,
-                table,
-                SqlNames.appendSuffix(table.table() + "_" + old.name(), "_required"),
-                new RowExpression(old.castValue().text() + " IS DISTINCT FROM NULL")));
-      }
-    }
-    for (String name : notNullNames) {
-      scratch.alterTable("ALTER " + SqlNames.quoteName(name) + " SET NOT NULL");
-      constraints.add(
-          TableObject.createConstraint(
-              TableObject.Kind.NOT_NULL,
-              table,
-              SqlNames.appendSuffix(name, "_not_null"),
-              RowExpression.ofColumn(name)));
-    }
-    return constraints;
-  }
-
   private void dropColumns(List<String> names) throws SQLException {
     for (String name : names) {
       scratch.alterTable("DROP " + SqlNames.quoteName(name));
@@ -393,18 +344,23 @@ final class ColumnPlanner {
     try {
       return trial.runTrial();
     } catch (SQLException e) {
-      PhasegateException failure = SqlErrors.createRefusal(e);
-      if (failure.isRetryable()) {
-        throw e;
-      }
-      throw createRefusal(
-          subject
-              + ": "
-              + failure
-                  .getFailure()
-                  .getMessage()
-                  .replaceAll("(column )?generation expression", "the expression"));
+      throw createRefusal(subject, e);
     }
+  }
+
+  /** Throws {@code error} itself if a retry can succeed. */
+  static PhasegateException createRefusal(String subject, SQLException error) throws SQLException {
+    PhasegateException failure = SqlErrors.createRefusal(error);
+    if (failure.isRetryable()) {
+      throw error;
+    }
+    return createRefusal(
+        subject
+            + ": "
+            + failure
+                .getFailure()
+                .getMessage()
+                .replaceAll("(column )?generation expression", "the expression"));
   }
 
   private static PhasegateException createRefusal(String message) {

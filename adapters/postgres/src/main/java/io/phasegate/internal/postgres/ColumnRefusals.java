@@ -5,7 +5,6 @@ import io.phasegate.protocol.ColumnChange;
 import io.phasegate.protocol.ErrorCode;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /** Finds, in the catalog, what keeps a column change from starting or from dropping columns. */
@@ -27,17 +26,125 @@ final class ColumnRefusals {
   /** Returns why the triggers could not keep both versions of {@code change} correct. */
   static List<String> listRefusals(Pipeline pipeline, TableName table, ColumnChange change)
       throws SQLException {
+    List<String> addedNames =
+        change.getAddedColumnsList().stream().map(ColumnChange.AddedColumn::getName).toList();
     List<String> refusals =
-        new ArrayList<>(pipeline.commitTextQuery(createTableQuery(table, change)));
+        listTableRefusals(pipeline, table, listDroppedNames(change), !addedNames.isEmpty());
     refusals.addAll(
-        TableProperties.listAdditionProblems(pipeline, table, change.getAddedColumnsCount()));
-    for (String column : listDroppedNames(change)) {
-      refusals.addAll(pipeline.commitTextQuery(createDroppedColumnQuery(table, column)));
-    }
+        pipeline.commitTextQuery(
+            Sql.of(
+                "SELECT 'column=' || attname || ' exists already' FROM pg_attribute WHERE attrelid = $1 AND attname = ANY($2)",
+                table.getTableId(),
+                Sql.bindTexts(addedNames))));
+    refusals.addAll(TableProperties.listAdditionProblems(pipeline, table, addedNames.size()));
+    refusals.addAll(WidenedColumnUsers.listRefusals(pipeline, table, listWidenedNames(change)));
     for (String column : listWidenedNames(change)) {
       refusals.addAll(pipeline.commitTextQuery(createWidenedColumnQuery(table, column)));
     }
     return refusals;
+  }
+
+  /** Repeats the checks for the objects that were created after {@code plan}. */
+  static List<String> listRefusals(Pipeline pipeline, TableName table, ColumnPlan plan)
+      throws SQLException {
+    List<String> refusals =
+        listTableRefusals(
+            pipeline, table, ColumnPlan.listNames(plan.dropped()), !plan.added().isEmpty());
+    refusals.addAll(listUnversionedInserts(pipeline, table, plan));
+    return refusals;
+  }
+
+  static void throwIfAny(List<String> refusals) {
+    if (!refusals.isEmpty()) {
+      throw new PhasegateException(ErrorCode.FAILED_PRECONDITION, String.join("; ", refusals));
+    }
+  }
+
+  private static List<String> listTableRefusals(
+      Pipeline pipeline, TableName table, List<String> droppedNames, boolean addsColumns)
+      throws SQLException {
+    List<String> refusals = new ArrayList<>(pipeline.commitTextQuery(createTableQuery(table)));
+    refusals.addAll(listDropRefusals(pipeline, table, droppedNames));
+    if (addsColumns || !droppedNames.isEmpty()) {
+      refusals.addAll(pipeline.commitTextQuery(createGeneratedColumnQuery(table)));
+      refusals.addAll(RowTypeUsers.listProblems(pipeline, table));
+    }
+    return refusals;
+  }
+
+  /** Returns the properties and the constraints of {@code columns} that cannot be copied. */
+  static List<String> listDropRefusals(Pipeline pipeline, TableName table, List<String> columns)
+      throws SQLException {
+    List<String> refusals = new ArrayList<>();
+    for (String column : columns) {
+      refusals.addAll(pipeline.commitTextQuery(createDroppedColumnQuery(table, column)));
+    }
+    return refusals;
+  }
+
+  /**
+   * Returns the functions and rules whose INSERT would be taken for one of their caller's version.
+   */
+  static List<String> listUnversionedInserts(Pipeline pipeline, TableName table, ColumnPlan plan)
+      throws SQLException {
+    List<String> refusals = new ArrayList<>();
+    for (ColumnPlan.Column column : plan.dropped()) {
+      String word = ColumnDependent.createWordPattern(column.name());
+      refusals.addAll(
+          pipeline.commitTextQuery(
+              createInsertQuery(
+                  table,
+                  "column=" + column.name() + " is inserted by ",
+                  "(\\([^)]*"
+                      + word
+                      + "|\\(\\s*select|values|select|with|overriding|table|from)")));
+    }
+    for (ColumnPlan.Column column : plan.added()) {
+      if (!plan.isRenamed(column) && !column.value().text().matches("NULL(::.*)?")) {
+        refusals.addAll(
+            pipeline.commitTextQuery(
+                createInsertQuery(
+                    table,
+                    "column=" + column.name() + " would not be computed for the rows of ",
+                    "")));
+      }
+    }
+    return refusals;
+  }
+
+  /** {@code columnList} is the pattern of what follows the target of the INSERT. */
+  private static Sql createInsertQuery(TableName table, String prefix, String columnList) {
+    String target =
+        "(\"?%s\"?\\.)?\"?%s\"?\\s*"
+            .formatted(
+                ColumnDependent.createWordPattern(table.schema()),
+                ColumnDependent.createWordPattern(table.table()));
+    return Sql.of(
+        """
+        SELECT $1 || 'function=' || oid::regprocedure
+            || ', which would run with the version of its caller; make it set phasegate.versions'
+          FROM pg_proc WHERE pronamespace::regnamespace::text NOT IN ('pg_catalog', 'information_schema', 'phasegate')
+            AND concat(prosrc, pg_get_function_sqlbody(oid)) ~* $2
+            AND strpos(concat(prosrc, proconfig), 'phasegate.versions') = 0
+        UNION SELECT $1 || 'rule=' || rulename || ', which would run with the version of its caller'
+          FROM pg_rewrite WHERE CASE WHEN ev_type <> '1' THEN pg_get_ruledef(oid) ~* $2 END
+        """,
+        prefix,
+        "(insert\\s+into|copy)\\s+%1$s(as\\s+\\w+\\s*)?%2$s|merge\\s+into\\s+%1$s.*insert\\s*%2$s"
+            .formatted(target, columnList));
+  }
+
+  /** With a BEFORE UPDATE row trigger, the server counts every generated column as updated. */
+  private static Sql createGeneratedColumnQuery(TableName table) {
+    return Sql.of(
+        """
+        SELECT DISTINCT 'trigger=' || tgname || ' has the generated column=' || attname
+            || ' in its column list, and would fire for every UPDATE; use a WHEN condition'
+        FROM pg_trigger JOIN pg_attribute ON attrelid = tgrelid AND attnum = ANY(tgattr)
+        WHERE tgrelid IN $1 AND attgenerated <> '' AND NOT EXISTS (SELECT FROM pg_trigger other
+          WHERE other.tgrelid = attrelid AND other.tgtype & 19 = 19 AND other.tgname !~ '^.?phasegate_')
+        """,
+        table.selectTree());
   }
 
   /**
@@ -57,7 +164,7 @@ final class ColumnRefusals {
     }
   }
 
-  private static Sql createTableQuery(TableName table, ColumnChange change) {
+  private static Sql createTableQuery(TableName table) {
     return Sql.of(
         """
         SELECT 'the table does not exist' WHERE $1 IS NULL
@@ -73,45 +180,47 @@ final class ColumnRefusals {
           ) checks(problem, found) WHERE oid IN $2 AND found
         UNION SELECT 'rule=' || rulename || ' would rewrite the statements of the backfill'
           FROM pg_rewrite WHERE ev_class IN $2 AND ev_type <> '1'
-        UNION SELECT 'column=' || attname || ' exists already'
-          FROM pg_attribute WHERE attrelid = $1 AND attname = ANY($3)
         UNION SELECT 'trigger=' || tgname || ' would run outside the conversion; start its name with an ASCII letter'
-          FROM pg_trigger WHERE tgrelid IN $2 AND tgtype & 3 = 3 AND tgname NOT BETWEEN $4 AND $5
+          FROM pg_trigger WHERE tgrelid IN $2 AND tgtype & 3 = 3 AND tgname NOT BETWEEN $3 AND $4
             AND tgname !~ '^.?phasegate_'
         """,
         table.getTableId(),
         table.selectTree(),
-        Sql.bindTexts(
-            change.getAddedColumnsList().stream().map(ColumnChange.AddedColumn::getName).toList()),
         ConversionTrigger.FIRST_NAME,
         ConversionTrigger.LAST_NAME);
   }
 
+  /** Lists the kinds of constraint that are copied, and refuses every other. */
   private static Sql createDroppedColumnQuery(TableName table, String column) {
-    String target =
-        "into\\s+(\\S+\\.)?\"?" + ColumnDependent.createWordPattern(table.table()) + "\"?\\s*";
-    String word = ColumnDependent.createWordPattern(column);
     return Sql.of(
         """
-        WITH columns AS (SELECT * FROM pg_attribute WHERE attname = $2 AND attrelid IN $1)
+        WITH columns AS (SELECT * FROM pg_attribute WHERE attname = $2 AND attrelid IN $1),
+        dependents AS (SELECT classid, objid FROM columns JOIN pg_depend
+          ON refclassid = 'pg_class'::regclass AND refobjid = attrelid AND refobjsubid = attnum),
+        indexes AS (SELECT indexrelid FROM columns JOIN pg_index ON indrelid = attrelid
+          WHERE attnum = ANY(indkey) OR ('pg_class'::regclass::oid, indexrelid) IN (TABLE dependents))
         SELECT 'column=' || $2 || ' ' || problem FROM (
-          SELECT 'belongs to constraint=' || conname || ', which is '
-              || CASE contype WHEN 'p' THEN 'a primary key' WHEN 'x' THEN 'an exclusion constraint'
-                WHEN 'u' THEN 'DEFERRABLE' ELSE 'a foreign key with a column list in its action' END
-            FROM columns JOIN pg_constraint k ON conrelid = attrelid AND attnum = ANY(conkey)
-            WHERE conparentid = 0 AND (contype IN ('p', 'x') OR contype = 'u' AND condeferrable
-              OR to_jsonb(k) ->> 'confdelsetcols' IS NOT NULL)
-          UNION SELECT 'is referenced by constraint=' || conname || ' of table=' || conrelid::regclass
-            FROM columns JOIN pg_constraint ON confrelid = attrelid AND attnum = ANY(confkey)
+          SELECT CASE WHEN contype = 'f' AND conindid IN (TABLE indexes)
+              THEN 'is referenced by constraint=' || conname || ' of table=' || conrelid::regclass
+              ELSE 'belongs to constraint=' || conname || ', which is ' || CASE
+                WHEN contype = 'p' THEN 'a primary key' WHEN contype = 'x' THEN 'an exclusion constraint'
+                WHEN contype = 'u' AND condeferrable THEN 'DEFERRABLE'
+                WHEN to_jsonb(k) ->> 'confdelsetcols' IS NOT NULL THEN 'a foreign key with a column list in its action'
+                ELSE 'of a kind that cannot be copied' END END
+            FROM pg_constraint k
             WHERE conparentid = 0
+              AND (conindid IN (TABLE indexes) OR ('pg_constraint'::regclass::oid, oid) IN (TABLE dependents))
+              AND NOT (conrelid IN $1 AND to_jsonb(k) ->> 'conperiod' IS DISTINCT FROM 'true'
+                AND (contype IN ('c', 'n') OR contype = 'u' AND NOT condeferrable OR contype = 'f'
+                  AND conindid NOT IN (TABLE indexes) AND to_jsonb(k) ->> 'confdelsetcols' IS NULL))
           UNION SELECT 'is in the column list of trigger=' || tgname
               || ', which the writes of a new build would not fire; use a WHEN condition'
             FROM columns JOIN pg_trigger ON tgrelid = attrelid AND attnum = ANY(tgattr)
-          UNION SELECT 'is inserted by function=' || oid::regprocedure
-              || ', which would run with the version of its caller; make it set phasegate.versions'
-            FROM pg_proc WHERE pronamespace::regnamespace::text NOT IN ('pg_catalog', 'information_schema', 'phasegate')
-              AND concat(prosrc, pg_get_function_sqlbody(oid)) ~* $3
-              AND strpos(concat(prosrc, proconfig), 'phasegate.versions') = 0
+          UNION SELECT 'is an argument of trigger=' || tgname
+              || ', which ignores an UPDATE that does not name it; call to_tsvector in a trigger function'
+            FROM columns JOIN pg_trigger ON tgrelid = attrelid JOIN pg_proc p ON p.oid = tgfoid
+            WHERE starts_with(prosrc, 'tsvector_update_trigger')
+              AND position(decode('00', 'hex') || textsend($2) || decode('00', 'hex') IN tgargs) > 0
           UNION SELECT problem FROM columns, LATERAL (VALUES
               ('is generated', attgenerated <> ''),
               ('owns a sequence', pg_get_serial_sequence(attrelid::regclass::text, attname) IS NOT NULL),
@@ -129,9 +238,7 @@ final class ColumnRefusals {
         ) problems(problem) ORDER BY 1
         """,
         table.selectTree(),
-        column,
-        "insert\\s+%1$s(as\\s+\\w+\\s*)?(\\([^)]*%2$s|values|select)|merge\\s+%1$s.*insert\\s*\\([^)]*%2$s"
-            .formatted(target, word));
+        column);
   }
 
   private static Sql createWidenedColumnQuery(TableName table, String column) {
@@ -151,47 +258,6 @@ final class ColumnRefusals {
         """,
         table.selectTree(),
         column);
-  }
-
-  /**
-   * Describes the objects that dropping {@code columns} would break, or remove without a copy.
-   *
-   * @param replacedObjects the indexes and constraints that may be removed
-   * @param earlierColumns columns that an earlier contract drops, with their objects
-   */
-  static List<String> listDropBlockers(
-      Pipeline pipeline,
-      TableName table,
-      List<String> columns,
-      List<TableObject> replacedObjects,
-      List<String> earlierColumns)
-      throws SQLException {
-    List<String> blockers = new ArrayList<>(listUsers(pipeline, table, columns));
-    for (TableObjectQuery.Row row :
-        pipeline.commitQuery(
-            TableObjectQuery.createQuery(table),
-            result -> TableObjectQuery.readRow(result, RowExpression::new))) {
-      TableObject object = row.object();
-      if (Collections.disjoint(row.columns(), earlierColumns)
-          && replacedObjects.stream()
-              .noneMatch(
-                  replaced ->
-                      replaced.table().equals(object.table())
-                          && List.of(replaced.name(), replaced.finalName())
-                              .contains(object.name()))) {
-        row.columns().stream()
-            .filter(columns::contains)
-            .findFirst()
-            .ifPresent(
-                column ->
-                    blockers.add(
-                        object.describeObject()
-                            + " depends on column="
-                            + column
-                            + " and has no copy"));
-      }
-    }
-    return blockers;
   }
 
   /**

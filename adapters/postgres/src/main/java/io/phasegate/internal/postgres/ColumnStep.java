@@ -23,12 +23,21 @@ sealed interface ColumnStep {
   /** Drops the new columns of an attempt that was rolled back or replaced. */
   record Undo(StoredColumnChange change) implements ColumnStep {}
 
+  /** Corrects a change that release 0.2.0 has planned. */
+  record Upgrade(StoredColumnChange change) implements ColumnStep {}
+
+  /** Replaces a trigger function that is not the one that the changes and the fence call for. */
+  record ReplaceFunction(int version) implements ColumnStep {}
+
   /**
    * Returns the next step, if there is one. {@code stored} must have been read before {@code
    * state}, so that an attempt which the state lacks has ended.
    */
   static Optional<ColumnStep> findNextStep(
-      FormatState state, List<StoredColumnChange> stored, int maxVersion) {
+      FormatState state,
+      List<StoredColumnChange> stored,
+      int maxVersion,
+      boolean isFunctionOutdated) {
     int oldestVersion = state.getLiveVersions(0);
     // A restored database can have changes that are older than any in the state.
     if (stored.stream()
@@ -37,8 +46,17 @@ sealed interface ColumnStep {
                 change.getVersion() >= oldestVersion && findAttempt(state, change).isEmpty())) {
       return Optional.of(new Undo(stored.get(stored.size() - 1)));
     }
+    if (isFunctionOutdated) {
+      return Optional.of(new ReplaceFunction(stored.get(stored.size() - 1).getVersion()));
+    }
     for (StoredColumnChange change : stored) {
-      if (!change.isReady()) {
+      if (change.plan().revision() < ColumnPlan.CURRENT_REVISION
+          && change.stage() != StoredColumnChange.Stage.CONTRACTED) {
+        return Optional.of(new Upgrade(change));
+      }
+    }
+    for (StoredColumnChange change : stored) {
+      if (!change.hasAllObjects()) {
         return change.getVersion() <= maxVersion
             ? Optional.of(new Advance(change))
             : Optional.empty();

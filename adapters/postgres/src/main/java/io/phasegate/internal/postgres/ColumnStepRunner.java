@@ -16,13 +16,13 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Runs one {@link ColumnStep}. Its DDL commits together with the next stage, on condition that the
- * table's changes are still {@code stored}, so any leader can repeat or continue it.
+ * table's changes are still those of {@code snapshot}, so any leader can repeat or continue it.
  */
 record ColumnStepRunner(
     Connection connection,
     Pipeline pipeline,
     AdvanceColumnsRequest request,
-    List<StoredColumnChange> stored) {
+    SqlTableSnapshot snapshot) {
 
   /** No statement under the exclusive lock should read rows. This ends one that does. */
   private static final String LOCKED_STATEMENT_TIMEOUT = "1s";
@@ -45,19 +45,20 @@ record ColumnStepRunner(
       return advanceChange(advance.change());
     } else if (step instanceof ColumnStep.Contract contract) {
       return contractChange(contract.change());
+    } else if (step instanceof ColumnStep.Upgrade upgrade) {
+      return upgradeChange(upgrade.change());
+    } else if (step instanceof ColumnStep.ReplaceFunction replacement) {
+      return replaceFunction(replacement.version());
     }
     return undoChange(((ColumnStep.Undo) step).change());
   }
 
   private Result startChange(ColumnStep.Start start) throws SQLException {
     ColumnChange change = start.change();
-    List<ColumnPlan> earlierPlans =
-        stored.stream()
-            .filter(StoredColumnChange::hasColumns)
-            .map(StoredColumnChange::plan)
-            .toList();
     ColumnPlan plan =
-        ColumnPlanner.planChanges(connection, getTable(), earlierPlans, List.of(change)).get(0);
+        ColumnPlanner.planChanges(
+                connection, getTable(), listEarlierPlans(change.getVersion()), List.of(change))
+            .get(0);
     if (!start.live()) {
       ColumnRefusals.checkEnforced(pipeline, request.getFormat());
     }
@@ -68,6 +69,42 @@ record ColumnStepRunner(
             change.getStartEpoch(),
             RowCheck.isNeeded(plan) ? Stage.CHECK_ROWS : Stage.ADD_COLUMNS,
             plan));
+  }
+
+  private List<ColumnPlan> listEarlierPlans(int version) {
+    return snapshot.stored().stream()
+        .filter(change -> change.hasColumns() && change.getVersion() < version)
+        .map(StoredColumnChange::plan)
+        .toList();
+  }
+
+  private Result upgradeChange(StoredColumnChange change) throws SQLException {
+    Optional<StoredColumnChange> upgraded =
+        new PlanUpgrade(pipeline, getTable())
+            .upgradeChange(change, listEarlierPlans(change.getVersion()));
+    if (upgraded.isEmpty()) {
+      return undoChange(change);
+    }
+    List<String> additions =
+        ColumnDdl.load(pipeline, getTable(), change.plan()).listAttachCheckAdditions();
+    if (change.isBackfilled() && !additions.isEmpty()) {
+      addExclusiveLocks(change.plan());
+      addStatements(additions);
+    } else {
+      addUnchangedCondition();
+    }
+    // Unlike commitStage, this keeps the progress of a backfill.
+    upgraded.get().addUpdate(pipeline);
+    pipeline.commit();
+    return new Result(change.getVersion(), "upgraded the plan");
+  }
+
+  private Result replaceFunction(int version) throws SQLException {
+    addUnchangedCondition();
+    TableDdl.addTableLocks(pipeline, List.of(getTable()));
+    addStatements(List.of(snapshot.createTrigger(snapshot.stored()).formatFunctionUpdate()));
+    pipeline.commit();
+    return new Result(version, "replaced the trigger function");
   }
 
   private Result advanceChange(StoredColumnChange change) throws SQLException {
@@ -91,9 +128,14 @@ record ColumnStepRunner(
           describeStage(change.stage()) + ", " + round.percentDone() + "%",
           Optional.of(round));
     }
-    addUnchangedCondition();
     if (change.hasColumns()) {
+      ColumnDdl ddl = ColumnDdl.load(pipeline, getTable(), change.plan());
+      addExclusiveLocks(change.plan());
+      PageRound.addVisitedCondition(pipeline, change);
       addFunctionUpdate(change.withStage(nextStage));
+      addStatements(ddl.listAttachCheckAdditions());
+    } else {
+      addUnchangedCondition();
     }
     return commitStage(change.withStage(nextStage));
   }
@@ -102,15 +144,23 @@ record ColumnStepRunner(
     StoredColumnChange next =
         change.withStage(change.plan().added().isEmpty() ? Stage.BUILD_INDEXES : Stage.BACKFILL);
     ColumnDdl ddl = ColumnDdl.load(pipeline, getTable(), change.plan());
+    ColumnRefusals.throwIfAny(ColumnRefusals.listRefusals(pipeline, getTable(), change.plan()));
+    List<String> recompilations =
+        WidenedColumnUsers.listRecompilations(
+            pipeline, getTable(), change.plan().widenedTypes().keySet());
     addExclusiveLocks(change.plan());
     addFunctionUpdate(next);
     addStatements(ddl.listColumnAdditions());
+    addStatements(recompilations);
+    if (next.isBackfilled()) {
+      addStatements(ddl.listAttachCheckAdditions());
+    }
     return commitStage(next);
   }
 
   /** Each call looks for missing objects again, because a partition can be added at any time. */
   private Result createObjects(StoredColumnChange change) throws SQLException {
-    ColumnDdl ddl = ColumnDdl.load(pipeline, getTable(), change.plan());
+    ColumnDdl ddl = ColumnDdl.load(pipeline, getTable(), change.plan().selectUnfinishedObjects());
     IndexBuilder builder = new IndexBuilder(connection, pipeline);
     List<ColumnDdl.LeafObject> indexes = builder.listUnbuiltIndexes(ddl.listLeafIndexes());
     if (!indexes.isEmpty()) {
@@ -162,25 +212,34 @@ record ColumnStepRunner(
 
   private Result contractChange(StoredColumnChange change) throws SQLException {
     ColumnPlan plan = change.plan();
-    checkUnused(
-        "old",
-        ColumnRefusals.listDropBlockers(
-            pipeline,
-            getTable(),
-            ColumnPlan.listNames(plan.dropped()),
-            plan.replacedObjects(),
-            List.of()));
+    // It precedes the checks, so that it lacks every object that they have not seen.
+    TableInventory inventory = TableInventory.load(pipeline, getTable());
+    checkUnused("old", new ContractBlockers(pipeline, getTable(), plan).listBlockers());
     Set<List<String>> existingNames = loadObjectNames();
     ColumnDdl ddl = ColumnDdl.load(pipeline, getTable(), plan);
-    addExclusiveLocks(plan, () -> RowCheck.addContractCondition(pipeline, plan, getTable()));
+    addExclusiveLocks(
+        plan,
+        () -> {
+          // That function refuses a loss in the rows that are written after the scan.
+          pipeline.addCondition(
+              "the trigger function changed",
+              Sql.of(
+                  "NOT $1", snapshot.createTrigger(snapshot.stored()).createOutdatedCondition()));
+          RowCheck.addContractCondition(pipeline, plan, getTable());
+        });
+    pipeline.addCondition("the objects of the table changed", inventory.createCondition());
     addFunctionUpdate(change.withStage(Stage.CONTRACTED));
     addStatements(
         ddl.listContractStatements(
             object -> existingNames.contains(List.of(object.table().toString(), object.name()))));
-    for (StoredColumnChange other : stored) {
+    pipeline.addCondition(
+        RowCheck.CONTRACT_REFUSAL_PREFIX
+            + "that would remove a constraint, an index or a trigger that the plan keeps",
+        inventory.removeContracted(plan).createCondition());
+    for (StoredColumnChange other : snapshot.stored()) {
       if (other.getVersion() < change.getVersion()) {
         other.addDeletion(pipeline);
-      } else if (!other.isReady() && !other.plan().recreatedChecks().isEmpty()) {
+      } else if (!other.hasAllObjects() && !other.plan().recreatedChecks().isEmpty()) {
         new StoredColumnChange(
                 other.format(),
                 other.startEpoch(),
@@ -216,7 +275,7 @@ record ColumnStepRunner(
       }
       addExclusiveLocks(plan);
       addFunctionUpdate(change.withStage(Stage.ADD_COLUMNS));
-      addStatements(ddl.listColumnDrops(plan.added()));
+      addStatements(ddl.listUndoStatements());
     } else {
       addUnchangedCondition();
     }
@@ -274,17 +333,20 @@ record ColumnStepRunner(
     pipeline.addSetting("statement_timeout", LOCKED_STATEMENT_TIMEOUT);
   }
 
+  /**
+   * Needs the exclusive lock. A transaction that already has its locks would keep running the
+   * previous function.
+   */
   private void addFunctionUpdate(StoredColumnChange updated) {
     List<StoredColumnChange> changes =
-        stored.stream()
+        snapshot.stored().stream()
             .map(change -> change.getVersion() == updated.getVersion() ? updated : change)
-            .filter(StoredColumnChange::hasColumns)
             .toList();
-    addStatements(List.of(new ConversionTrigger(getTable(), changes).formatFunctionUpdate()));
+    addStatements(List.of(snapshot.createTrigger(changes).formatFunctionUpdate()));
   }
 
   private void addUnchangedCondition() {
-    StoredColumnChange.addUnchangedCondition(pipeline, request.getFormat(), stored);
+    StoredColumnChange.addUnchangedCondition(pipeline, request.getFormat(), snapshot.stored());
   }
 
   private void addStatements(List<String> statements) {

@@ -16,8 +16,9 @@ import java.util.stream.Stream;
  * of any version, and after them, to convert what they have changed.
  *
  * @param changes the changes whose columns exist, ascending
+ * @param oldestVersion the oldest live one. The changes up to it await their contract.
  */
-record ConversionTrigger(TableName table, List<StoredColumnChange> changes) {
+record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int oldestVersion) {
   /** Triggers run in the byte order of their names. */
   static final String FIRST_NAME = "!phasegate_convert";
 
@@ -97,12 +98,23 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes) {
             SqlNames.appendSuffix("convert_" + table.schema() + "." + table.table(), ""));
   }
 
-  /** Returns the statement that replaces the function, or drops it and its triggers. */
+  /**
+   * Returns the statement that replaces the function, or drops it and its triggers. Its settings
+   * give different values different texts, and the same as in the backfill.
+   */
   String formatFunctionUpdate() {
     return listColumns().isEmpty()
         ? "DROP FUNCTION IF EXISTS " + formatFunctionName(table) + " CASCADE"
-        : "CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS %s"
+        : "CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql SET extra_float_digits = 3 SET bytea_output = hex AS %s"
             .formatted(formatFunctionName(table), SqlNames.quoteLiteral(formatBody()));
+  }
+
+  /** Returns the condition that the function exists with another body. */
+  Sql createOutdatedCondition() {
+    return Sql.of(
+        "EXISTS (SELECT FROM pg_proc WHERE oid = to_regprocedure($1) AND prosrc <> $2)",
+        formatFunctionName(table) + "()",
+        listColumns().isEmpty() ? "" : formatBody());
   }
 
   static List<String> listTriggerCreations(TableName table, boolean partitioned) {
@@ -141,9 +153,17 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes) {
           formatInsertConversion("writer_version < " + group.version(), group.added()));
       updateStatements.addFirst(
           formatDirection(group, index)
-              + formatUpdateConversion("direction[" + index + "] = 'down'", group.dropped()));
+              + formatUpdateConversion(
+                  "direction[" + index + "] = 'down'",
+                  group.dropped(),
+                  group.added(),
+                  ">= " + group.version()));
       updateStatements.addLast(
-          formatUpdateConversion("coalesce(direction[" + index + "], 'up') = 'up'", group.added()));
+          formatUpdateConversion(
+              "coalesce(direction[" + index + "], 'up') = 'up'",
+              group.added(),
+              group.dropped(),
+              "< " + group.version()));
     }
     // Until the backfill ends, every write converts its row, which it may move to a finished page.
     List<ColumnPlan.Column> unfilledColumns =
@@ -162,8 +182,36 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes) {
             .collect(Collectors.joining("\n")),
         changes.stream()
             .filter(StoredColumnChange::isBackfilled)
-            .flatMap(change -> UniqueValueLocks.listStatements(change.plan()).stream())
+            .map(StoredColumnChange::plan)
+            .flatMap(
+                plan ->
+                    Stream.concat(
+                        streamLossChecks(plan), UniqueValueLocks.listStatements(plan).stream()))
             .collect(Collectors.joining("\n")));
+  }
+
+  /** The contract scans the rows without blocking writers, so these must not add a loss. */
+  private Stream<String> streamLossChecks(ColumnPlan plan) {
+    return plan.dropped().stream()
+        .filter(
+            column ->
+                plan.version() <= oldestVersion && !column.acceptsLoss() && !plan.isRenamed(column))
+        .map(
+            column ->
+                """
+                IF %1$s THEN
+                  IF TG_OP = 'INSERT' OR NOT (%2$s) OR NEW.%3$s::text COLLATE "C" IS DISTINCT FROM OLD.%3$s::text THEN
+                    RAISE USING ERRCODE = 'PG011', MESSAGE = %4$s;
+                  END IF;
+                END IF;
+                """
+                    .formatted(
+                        column.formatDiffersFrom(column.castValue(), "NEW."),
+                        column.formatDiffersFrom(column.castValue(), "OLD."),
+                        SqlNames.quoteName(column.name()),
+                        SqlNames.quoteLiteral(
+                            "column=%s of table=%s is being dropped, and down does not restore the written value"
+                                .formatted(column.name(), table.table()))));
   }
 
   private static List<Group> splitGroups(ColumnPlan plan) {
@@ -256,15 +304,37 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes) {
             group.version());
   }
 
-  /** Converts only the columns whose inputs changed, and so keeps what the writer cannot see. */
-  private String formatUpdateConversion(String condition, List<ColumnPlan.Column> columns) {
-    return columns.stream()
-        .map(
-            column ->
-                "IF %s THEN %s END IF;\n"
-                    .formatted(
-                        formatAnyChanged(column.value().listColumns()), formatAssignment(column)))
-        .collect(Collectors.joining("", "IF " + condition + " THEN\n", "END IF;"));
+  /**
+   * Converts only the columns whose inputs changed, and so keeps what the writer cannot see. A
+   * column that none of {@code sources} is computed from has a value of its own. If the writer's
+   * version has that column, a trigger has changed the input, and the writer's value stays.
+   *
+   * @param sourceVersions the comparison that the versions with {@code sources} satisfy
+   */
+  private String formatUpdateConversion(
+      String condition,
+      List<ColumnPlan.Column> columns,
+      List<ColumnPlan.Column> sources,
+      String sourceVersions) {
+    StringBuilder code = new StringBuilder("IF " + condition + " THEN\n");
+    for (ColumnPlan.Column column : columns) {
+      String assignment = formatAssignment(column);
+      if (column.value().usesAny(ColumnPlan.listNames(sources))
+          && sources.stream().noneMatch(source -> source.value().usesAny(List.of(column.name())))) {
+        // Before the application's triggers, the changed columns show an absent version.
+        assignment =
+            "IF (CASE WHEN TG_ARGV[0] = 'first' THEN phasegate.find_writer_version(%s) ELSE %s END %s) IS NOT FALSE THEN %s END IF;"
+                .formatted(
+                    SqlNames.quoteLiteral(changes.get(0).format()),
+                    formatWriterVersion(),
+                    sourceVersions,
+                    assignment);
+      }
+      code.append(
+          "IF %s THEN %s END IF;\n"
+              .formatted(formatAnyChanged(column.value().listColumns()), assignment));
+    }
+    return code.append("END IF;").toString();
   }
 
   private static String formatAssignment(ColumnPlan.Column column) {

@@ -69,19 +69,7 @@ record PageRound(
                     pacing.maxRowsPerSecond() / ASSUMED_ROWS_PER_PAGE));
 
     TableName table = TableName.ofSqlTable(change.format());
-    // A rewrite such as VACUUM FULL moves rows, and its new file is visited from the start. The
-    // triggers have converted every row beyond the size that is recorded here.
-    Sql files =
-        Sql.of(
-            """
-        pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-          LEFT JOIN phasegate.remaining_pages ON start_epoch = $1 AND stage = $2
-            AND file_id = relfilenode AND copy_id = phasegate.get_copy_id()::text
-        WHERE c.oid IN $3 AND relkind = 'r'
-        """,
-            change.startEpoch(),
-            change.stage().name(),
-            table.selectTree());
+    Sql files = selectFiles(change);
     pipeline.addStatement(Sql.of("LOCK $1 IN ACCESS SHARE MODE", table.quoteTableName()));
     pipeline.addStatement(
         Sql.of(
@@ -137,6 +125,28 @@ record PageRound(
         percentDone.get(0),
         pacing,
         keyColumns);
+  }
+
+  /** Fails the transaction if the table has a file with pages that the stage has not visited. */
+  static void addVisitedCondition(Pipeline pipeline, StoredColumnChange change) {
+    pipeline.addCondition(
+        "the partitions or the stage changed",
+        Sql.of("NOT EXISTS (SELECT FROM $1 AND isempty(pages) IS NOT TRUE)", selectFiles(change)));
+  }
+
+  private static Sql selectFiles(StoredColumnChange change) {
+    // A rewrite such as VACUUM FULL moves rows, and its new file is visited from the start. The
+    // triggers have converted every row beyond the size that is recorded here.
+    return Sql.of(
+        """
+        pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+          LEFT JOIN phasegate.remaining_pages ON start_epoch = $1 AND stage = $2
+            AND file_id = relfilenode AND copy_id = phasegate.get_copy_id()::text
+        WHERE c.oid IN $3 AND relkind = 'r'
+        """,
+        change.startEpoch(),
+        change.stage().name(),
+        TableName.ofSqlTable(change.format()).selectTree());
   }
 
   /**

@@ -107,16 +107,8 @@ final class RowCheck {
                             old ->
                                 column.value().equals(RowExpression.ofColumn(old.name()))
                                     && column.definition().equals(old.definition())))
-        || plan.dropped().stream().anyMatch(old -> !old.acceptsLoss() && !isRenamed(plan, old))
+        || plan.dropped().stream().anyMatch(old -> !old.acceptsLoss() && !plan.isRenamed(old))
         || plan.objects().stream().anyMatch(object -> object.kind() == TableObject.Kind.CHECK);
-  }
-
-  private static boolean isRenamed(ColumnPlan plan, ColumnPlan.Column old) {
-    return plan.added().stream()
-        .anyMatch(
-            added ->
-                added.value().equals(RowExpression.ofColumn(old.name()))
-                    && old.value().equals(RowExpression.ofColumn(added.name())));
   }
 
   /**

@@ -28,6 +28,10 @@ record RowExpression(String text) {
     return MARKER.matcher(text).results().map(RowExpression::decodeName).distinct().toList();
   }
 
+  boolean isColumn() {
+    return MARKER.matcher(text).matches();
+  }
+
   boolean usesAny(Collection<String> columns) {
     return !Collections.disjoint(listColumns(), columns);
   }

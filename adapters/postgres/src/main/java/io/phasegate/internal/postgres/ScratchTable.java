@@ -30,6 +30,9 @@ final class ScratchTable implements AutoCloseable {
     R runTrial() throws SQLException;
   }
 
+  /** A type without its domains. {@code name} has no length or precision. */
+  record BaseType(String name, String nameWithModifier) {}
+
   /** The copy has the table's own name, from which the server derives those of new constraints. */
   ScratchTable(Connection connection, TableName source) {
     this.connection = connection;
@@ -38,7 +41,7 @@ final class ScratchTable implements AutoCloseable {
 
   void copyColumns(TableName source) throws SQLException {
     executeStatement(
-        "BEGIN; SET LOCAL lock_timeout = '1500ms'; SET LOCAL idle_in_transaction_session_timeout = '10s'; SET LOCAL jit = off");
+        "BEGIN; SET LOCAL lock_timeout = '1500ms'; SET LOCAL idle_in_transaction_session_timeout = '10s'; SET LOCAL jit = off; SET LOCAL extra_float_digits = 3");
     executeStatement(
         "CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS INCLUDING COMMENTS)".formatted(name, source));
   }
@@ -56,6 +59,39 @@ final class ScratchTable implements AutoCloseable {
     TableObject copy = object.withIdentity(object.kind(), name, objectName, objectName);
     executeStatement(
         copy.hasIndex() ? copy.formatIndexCreation(name, "") : copy.formatConstraintAddition(name));
+  }
+
+  /** Returns {@code object} as the server prints it, with markers. */
+  TableObject parseObject(TableObject object) throws SQLException {
+    if (object.kind() == TableObject.Kind.FOREIGN_KEY) {
+      return object;
+    }
+    return rollBackAfter(
+        () -> {
+          createObject(object, "phasegate_trial");
+          return readObjects()
+              .get(0)
+              .withIdentity(object.kind(), object.table(), object.name(), object.finalName());
+        });
+  }
+
+  /** Returns false also if a column or a function of either definition no longer exists. */
+  boolean haveSameDefinition(TableObject first, TableObject second) throws SQLException {
+    if (first.kind() != second.kind()) {
+      return false;
+    }
+    try {
+      // The server prints some casts differently once it has parsed its own text.
+      TableObject parsedFirst = parseObject(parseObject(first));
+      TableObject parsedSecond = parseObject(parseObject(second));
+      return parsedFirst.definition().equals(parsedSecond.definition())
+          && parsedFirst.predicate().equals(parsedSecond.predicate());
+    } catch (SQLException e) {
+      if (SqlErrors.createRefusal(e).isRetryable()) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /** Returns whether {@code action} rewrites the table or an index. */
@@ -76,18 +112,26 @@ final class ScratchTable implements AutoCloseable {
   }
 
   /**
-   * Fails unless {@code expression} is immutable, reads only one row, and is assignable to {@code
-   * type}.
+   * Fails unless {@code expression} reads only one row, is assignable to {@code type}, and is
+   * immutable together with that assignment.
    */
   RowExpression parseExpression(String expression, String type) throws SQLException {
     return rollBackAfter(
         () -> {
+          String addition = "ADD %s %s GENERATED ALWAYS AS (%s) STORED";
+          alterTable(addition.formatted(PROBE_COLUMN, type, expression));
+          RowExpression parsed =
+              rollBackAfter(
+                  () -> {
+                    Function<String, RowExpression> parser = renameColumns();
+                    List<ColumnDefinition> columns = List.copyOf(readColumns().values());
+                    return parser.apply(columns.get(columns.size() - 1).defaultValue());
+                  });
+          // The server checks the expression before it adds the cast, which can depend on TimeZone.
           alterTable(
-              "ADD %s %s GENERATED ALWAYS AS (%s) STORED"
-                  .formatted(PROBE_COLUMN, type, expression));
-          Function<String, RowExpression> parser = renameColumns();
-          List<ColumnDefinition> columns = List.copyOf(readColumns().values());
-          return parser.apply(columns.get(columns.size() - 1).defaultValue());
+              addition.formatted(
+                  PROBE_COLUMN + "_cast", type, "CAST(%s AS %s)".formatted(parsed.toSql(), type)));
+          return parsed;
         });
   }
 
@@ -100,6 +144,39 @@ final class ScratchTable implements AutoCloseable {
             row -> row.getString(1))
         .stream()
         .anyMatch(line -> line.strip().equals("One-Time Filter: false"));
+  }
+
+  String readType(RowExpression expression) throws SQLException {
+    return queryRows(
+            Sql.ofVerbatim(
+                "SELECT format_type(pg_typeof((SELECT %s FROM %s)), -1)"
+                    .formatted(expression.toSql(), name)),
+            row -> row.getString(1))
+        .get(0);
+  }
+
+  /** The names are independent of the search path. */
+  BaseType readBaseType(String type) throws SQLException {
+    Sql query =
+        Sql.of(
+            """
+        WITH RECURSIVE types(id, modifier, depth) AS (
+          SELECT atttypid, atttypmod, 0 FROM pg_attribute WHERE attrelid = $1 AND attname = $2
+          UNION ALL SELECT typbasetype, typtypmod, depth + 1 FROM types JOIN pg_type ON oid = id AND typtype = 'd')
+        SELECT format_type(id, -1), format_type(id, modifier) FROM types ORDER BY depth DESC LIMIT 1
+        """,
+            name.getTableId(),
+            PROBE_COLUMN);
+    return rollBackAfter(
+        () -> {
+          alterTable("ADD " + PROBE_COLUMN + " " + type);
+          clearSearchPath();
+          return queryRows(query, row -> new BaseType(row.getString(1), row.getString(2))).get(0);
+        });
+  }
+
+  boolean supportsEqualNulls() throws SQLException {
+    return connection.getMetaData().getDatabaseMajorVersion() >= 15;
   }
 
   boolean areSameBaseType(String firstType, String secondType) throws SQLException {

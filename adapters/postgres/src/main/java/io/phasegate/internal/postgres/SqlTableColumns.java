@@ -31,7 +31,12 @@ record SqlTableColumns(Database database) {
 
   CompletableFuture<AdvanceColumnsResponse> advanceColumns(AdvanceColumnsRequest request) {
     AdvanceColumnsResponse.Builder response = AdvanceColumnsResponse.newBuilder();
-    return submitCall(connection -> runStep(connection, request, response))
+    // A report must not queue behind the steps of other tables.
+    return database
+        .submitCall(
+            request.getReportOnly() ? CallClass.BACKGROUND : CallClass.COLUMNS,
+            Repetition.NEVER,
+            connection -> runStep(connection, request, response))
         .thenCompose(
             round ->
                 round.map(this::visitPages).orElseGet(() -> CompletableFuture.completedFuture(0)))
@@ -49,12 +54,15 @@ record SqlTableColumns(Database database) {
         .setLiveVersionsReady(
             snapshot.areVersionsReady(
                 Catalog.getLiveVersions(snapshot.fence(), request.getFormat())));
-    Optional<ColumnStep> step = snapshot.findNextStep(request.getMaxVersion());
+    Optional<ColumnStep> step =
+        request.getReportOnly()
+            ? Optional.empty()
+            : snapshot.findNextStep(pipeline, request.getMaxVersion());
     if (step.isEmpty()) {
       return Optional.empty();
     }
     ColumnStepRunner.Result result =
-        new ColumnStepRunner(connection, pipeline, request, snapshot.stored()).runStep(step.get());
+        new ColumnStepRunner(connection, pipeline, request, snapshot).runStep(step.get());
     response
         .setVersion(result.version())
         .setActivity(result.activity())

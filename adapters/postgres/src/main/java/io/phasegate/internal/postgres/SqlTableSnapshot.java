@@ -24,10 +24,25 @@ record SqlTableSnapshot(String format, List<StoredColumnChange> stored, FleetSta
         format, stored, Catalog.load(pipeline, StoreKind.TABLE).drainedFence());
   }
 
-  Optional<ColumnStep> findNextStep(int maxVersion) {
-    return getState().getSqlTable()
-        ? ColumnStep.findNextStep(getState(), stored, maxVersion)
-        : Optional.empty();
+  Optional<ColumnStep> findNextStep(Pipeline pipeline, int maxVersion) throws SQLException {
+    if (!getState().getSqlTable()) {
+      return Optional.empty();
+    }
+    boolean isFunctionOutdated =
+        !stored.isEmpty()
+            && pipeline
+                .commitQuery(
+                    Sql.of("SELECT $1", createTrigger(stored).createOutdatedCondition()),
+                    row -> row.getBoolean(1))
+                .get(0);
+    return ColumnStep.findNextStep(getState(), stored, maxVersion, isFunctionOutdated);
+  }
+
+  ConversionTrigger createTrigger(List<StoredColumnChange> changes) {
+    return new ConversionTrigger(
+        TableName.ofSqlTable(format),
+        changes.stream().filter(StoredColumnChange::hasColumns).toList(),
+        getState().getLiveVersions(0));
   }
 
   List<ColumnChange> listReadyChanges() {
@@ -106,14 +121,16 @@ record SqlTableSnapshot(String format, List<StoredColumnChange> stored, FleetSta
 
   private List<String> listContractBlockers(Pipeline pipeline, List<ColumnPlan> plans, int index)
       throws SQLException {
-    return ColumnRefusals.listDropBlockers(
-        pipeline,
-        TableName.ofSqlTable(format),
-        ColumnPlan.listNames(plans.get(index).dropped()),
-        plans.get(index).replacedObjects(),
-        plans.subList(0, index).stream()
-            .flatMap(plan -> ColumnPlan.listNames(plan.dropped()).stream())
-            .toList());
+    ColumnPlan plan = plans.get(index);
+    ContractBlockers blockers = new ContractBlockers(pipeline, TableName.ofSqlTable(format), plan);
+    return index == 0
+            && stored.stream()
+                .anyMatch(change -> change.plan().equals(plan) && change.hasAllObjects())
+        ? blockers.listBlockers()
+        : blockers.listPlannedBlockers(
+            plans.subList(0, index).stream()
+                .flatMap(earlier -> ColumnPlan.listNames(earlier.dropped()).stream())
+                .toList());
   }
 
   private List<ColumnPlan> listAppliedPlans() {

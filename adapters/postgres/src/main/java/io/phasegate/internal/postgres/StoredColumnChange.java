@@ -54,11 +54,13 @@ record StoredColumnChange(String format, long startEpoch, Stage stage, ColumnPla
     pipeline.addCondition(
         "another process advanced the column changes",
         Sql.of(
-            "ARRAY(SELECT start_epoch || stage FROM phasegate.column_changes WHERE format = $1 ORDER BY version) = $2",
+            "ARRAY(SELECT start_epoch || stage || coalesce(plan::json ->> 'revision', '0') FROM phasegate.column_changes WHERE format = $1 ORDER BY version) = $2",
             format,
             Sql.bindTexts(
                 expected.stream()
-                    .map(change -> change.startEpoch() + change.stage().name())
+                    .map(
+                        change ->
+                            change.startEpoch() + change.stage().name() + change.plan().revision())
                     .toList())));
   }
 
@@ -74,12 +76,21 @@ record StoredColumnChange(String format, long startEpoch, Stage stage, ColumnPla
     return stage.compareTo(Stage.BACKFILL) > 0;
   }
 
+  /** Returns whether builds may use the columns. */
   boolean isReady() {
+    return hasAllObjects() || plan.rebuild().isNeeded();
+  }
+
+  boolean hasAllObjects() {
     return stage.compareTo(Stage.READY) >= 0;
   }
 
   StoredColumnChange withStage(Stage nextStage) {
-    return new StoredColumnChange(format, startEpoch, nextStage, plan);
+    return new StoredColumnChange(
+        format,
+        startEpoch,
+        nextStage,
+        nextStage == Stage.READY ? plan.withRebuild(ColumnPlan.Rebuild.NONE) : plan);
   }
 
   /** Returns the condition that this attempt is still at this stage. */
@@ -101,6 +112,16 @@ record StoredColumnChange(String format, long startEpoch, Stage stage, ColumnPla
             startEpoch,
             stage.name(),
             MAPPER.valueToTree(plan).toString()));
+  }
+
+  void addUpdate(Pipeline pipeline) {
+    pipeline.addStatement(
+        Sql.of(
+            "UPDATE phasegate.column_changes SET stage = $1, plan = $2 WHERE format = $3 AND version = $4",
+            stage.name(),
+            MAPPER.valueToTree(plan).toString(),
+            format,
+            getVersion()));
   }
 
   void addDeletion(Pipeline pipeline) {

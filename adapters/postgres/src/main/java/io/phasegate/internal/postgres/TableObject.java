@@ -63,6 +63,17 @@ record TableObject(
         newKind, newTable, newName, newFinalName, definition, predicate, uniqueKeys);
   }
 
+  boolean hasSameFinalName(TableObject other) {
+    return table.equals(other.table) && finalName.equals(other.finalName);
+  }
+
+  /**
+   * SET CONSTRAINTS names the original, so the copy of such a key is deferred until the contract.
+   */
+  boolean isDeferredOnRequest() {
+    return kind == Kind.FOREIGN_KEY && definition.text().endsWith(" DEFERRABLE");
+  }
+
   /** Returns the name of the part of this object that {@code leaf} has. */
   String getNameOn(TableName leaf) {
     return leaf.equals(table)
@@ -93,7 +104,8 @@ record TableObject(
   String formatConstraintAddition(TableName target) {
     String clause =
         switch (kind) {
-          case FOREIGN_KEY -> definition.toSql();
+          case FOREIGN_KEY ->
+              definition.toSql() + (isDeferredOnRequest() ? " INITIALLY DEFERRED" : "");
           case UNIQUE_CONSTRAINT ->
               "UNIQUE"
                   + (definition.text().contains(" NULLS NOT DISTINCT") ? " NULLS NOT DISTINCT" : "")

@@ -17,6 +17,11 @@ final class TableObjectQuery {
 
   private TableObjectQuery() {}
 
+  /** The expressions have no markers. */
+  static List<Row> loadRows(Pipeline pipeline, TableName table) throws SQLException {
+    return pipeline.commitQuery(createQuery(table), row -> readRow(row, RowExpression::new));
+  }
+
   /** Expressions are printed with the present names of the columns, and under the search path. */
   static Sql createQuery(TableName table) {
     return Sql.of(
@@ -51,14 +56,15 @@ final class TableObjectQuery {
               substring(pg_get_constraintdef(oid) FROM '^(?:"[^"]*"|[^")])*[)](.*)')),
             '', '{}', '{}', convalidated, conkey
           FROM pg_constraint
-          WHERE conrelid = ANY(ARRAY$1) AND contype IN ('c', 'f') AND coninhcount = 0 AND conparentid = 0)
+          WHERE conrelid = ANY(ARRAY$1) AND contype IN ('c', 'f') AND coninhcount = 0 AND conparentid = 0
+            AND NOT starts_with(conname, $2))
         SELECT kind, nspname, relname, name, definition, predicate, keys, comparisons, valid,
           ARRAY(SELECT attname::text FROM unnest(column_numbers) WITH ORDINALITY u(number, position)
             JOIN pg_attribute ON attrelid = table_id AND attnum = number ORDER BY position)
         FROM objects JOIN pg_class t ON t.oid = table_id JOIN pg_namespace n ON n.oid = relnamespace
         ORDER BY name
         """,
-        table.selectTree());
+        table.selectTree(), ColumnDdl.ATTACH_CHECK_PREFIX);
   }
 
   /** {@code parser} finds the columns in an expression. */

@@ -61,8 +61,18 @@ final class UniqueValueLocks {
             String.join(" AND ", conditions),
             index.table(),
             String.join(" AND ", matches),
-            SqlNames.quoteLiteral(index.table().qualifyName(index.name())),
-            formatKey(index, "NEW."));
+            SqlNames.quoteLiteral(index.table().qualifyName(index.finalName())),
+            index.uniqueKeys().stream()
+                .map(UniqueValueLocks::formatLockedValue)
+                .collect(Collectors.joining(", ", "ROW(", ")::text")));
+  }
+
+  /** The type of an extension, such as citext, or a collation can ignore case. */
+  private static String formatLockedValue(TableObject.UniqueKey key) {
+    String value = key.expression().toSql("NEW.");
+    return key.comparison().matches("(COLLATE \"(default|C|POSIX)\" )?OPERATOR\\(pg_catalog\\..*")
+        ? value
+        : "lower((" + value + ")::text COLLATE \"default\")";
   }
 
   private static String formatKey(TableObject index, String prefix) {

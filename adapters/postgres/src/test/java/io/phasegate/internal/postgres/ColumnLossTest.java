@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.core.format.ColumnChanges;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,7 +25,7 @@ class ColumnLossTest extends SqlTableFixture {
         "CREATE TABLE items (id int PRIMARY KEY, price numeric(8,2)) PARTITION BY LIST (id); CREATE TABLE early PARTITION OF items FOR VALUES IN (1)");
     applyChange(columns -> convertToEuros(columns, acceptsLoss));
     executeSql(
-        "CREATE TABLE late (LIKE items); INSERT INTO late VALUES (2, 7); ALTER TABLE items ATTACH PARTITION late DEFAULT");
+        "ALTER TABLE items DROP CONSTRAINT phasegate_converted_v2; CREATE TABLE late (LIKE items); INSERT INTO late VALUES (2, 7); ALTER TABLE items ATTACH PARTITION late DEFAULT");
 
     assertThatThrownBy(this::contractOldestVersion)
         .hasMessageContaining("column=price of table=late");
@@ -79,5 +80,60 @@ class ColumnLossTest extends SqlTableFixture {
         .hasMessageContaining("sets column=name of another version");
     assertThat(executeAs(1, "INSERT INTO items VALUES (1, 'c') RETURNING name"))
         .containsExactly("c");
+  }
+
+  @Test
+  void attachesOnlyPartitionWhoseRowsHaveBothVersions() throws Exception {
+    executeSql("CREATE TABLE items (id int PRIMARY KEY, price int) PARTITION BY LIST (id)");
+    applyChange(columns -> convertToEuros(columns, false).addColumn("note", "text", "'none'"));
+    executeSql("CREATE TABLE bare (LIKE items); CREATE TABLE late (LIKE items INCLUDING ALL)");
+
+    assertThatThrownBy(
+            () ->
+                executeSql(
+                    "INSERT INTO bare VALUES (2, 7); ALTER TABLE items ATTACH PARTITION bare DEFAULT"))
+        .hasMessageContaining("phasegate_converted_v2");
+    for (String row : List.of("2, 7, NULL, 'a'", "2, NULL, 7, 'a'", "2, 7, 7, NULL")) {
+      assertThatThrownBy(() -> executeSql("INSERT INTO late VALUES (" + row + ")"))
+          .hasMessageContaining("phasegate_converted_v2");
+    }
+    executeSql(
+        "INSERT INTO late VALUES (2, 7, 7, 'a'); ALTER TABLE items ATTACH PARTITION late DEFAULT");
+    executeAs(2, "UPDATE items SET note = NULL");
+    contractOldestVersion();
+    assertThat(executeSql("SELECT items FROM items")).containsExactly("(2,7,)");
+    assertThat(executeSql("SELECT conname FROM pg_constraint WHERE conname ~ 'phasegate_conv'"))
+        .isEmpty();
+  }
+
+  @Test
+  void refusesLossThatContractScanCannotSee() throws Exception {
+    executeSql("CREATE TABLE items (id int PRIMARY KEY, price numeric(8,2), stock int)");
+    applyChange(columns -> convertToEuros(columns, false));
+    executeAs(1, "INSERT INTO items VALUES (1, 7.25), (2, 7)");
+    assertThatThrownBy(this::contractOldestVersion).hasMessageContaining("column=price");
+
+    for (String write :
+        List.of("UPDATE items SET price = 7.5 WHERE id = 2", "INSERT INTO items VALUES (3, 0.5)")) {
+      assertThatThrownBy(() -> executeAs(1, write))
+          .hasMessageContaining("does not restore the written value");
+    }
+    executeAs(2, "UPDATE items SET stock = 1");
+    executeAs(2, "UPDATE items SET euros = 8");
+    advanceUntilIdle();
+    assertThat(describeTable()).noneMatch(line -> line.startsWith("price"));
+  }
+
+  @Test
+  void refusesCastThatDependsOnTimeZone() throws Exception {
+    executeSql("CREATE TABLE items (ends timestamp, starts timestamptz)");
+    assertRefused(
+        columns -> columns.addColumn("ends_at", "timestamptz", "ends"), "is not immutable");
+    rollBackAllChanges();
+    assertRefused(columns -> columns.addColumn("day", "date", "starts"), "is not immutable");
+    rollBackAllChanges();
+    assertRefused(columns -> columns.dropColumnAcceptingLoss("ends", "starts"), "is not immutable");
+    rollBackAllChanges();
+    applyChange(columns -> columns.addColumn("ends_at", "timestamptz", "ends AT TIME ZONE 'UTC'"));
   }
 }

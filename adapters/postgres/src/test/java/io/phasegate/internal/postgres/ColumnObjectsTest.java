@@ -8,7 +8,6 @@ import io.phasegate.core.format.SqlTable;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,7 +78,7 @@ class ColumnObjectsTest extends SqlTableFixture {
             "items_pkey PRIMARY KEY (id)",
             "items_sku_id_key UNIQUE (code, id)",
             "items_seller_fkey FOREIGN KEY (seller_id) REFERENCES sellers(id) ON DELETE SET NULL",
-            "items_price_check CHECK ((cents::numeric / 100.0)::numeric(8,2) >= 0::numeric)",
+            "items_price_check CHECK ((cents::numeric / 100.0)::numeric(1000,2) >= 0::numeric)",
             "items_currency_check CHECK (length(currency) = 3)",
             "CREATE INDEX by_sku ON "
                 + (partitioned ? "ONLY " : "")
@@ -303,14 +302,5 @@ class ColumnObjectsTest extends SqlTableFixture {
     assertRefused(
         columns -> columns.addColumn("next", "int", "seller + 1").dropColumn("seller", "next - 1"),
         "constraint=items_seller_fkey is a foreign key");
-  }
-
-  private void assertRefused(UnaryOperator<ColumnChanges> declaration, String expectedMessage)
-      throws SQLException {
-    List<String> original = describeTable();
-    assertThatThrownBy(() -> planChanges(ITEMS.addVersion(2, declaration)))
-        .hasMessageContaining(expectedMessage);
-    assertThatThrownBy(() -> applyChange(declaration)).hasMessageContaining(expectedMessage);
-    assertThat(describeTable()).isEqualTo(original);
   }
 }

@@ -1,6 +1,7 @@
 package io.phasegate.internal.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.ColumnChanges;
@@ -83,11 +84,15 @@ abstract class SqlTableFixture {
   }
 
   final void contractOldestVersion() throws Exception {
+    fenceOldestVersion();
+    advanceUntilIdle();
+  }
+
+  final void fenceOldestVersion() {
     List<Integer> remaining = state.getLiveVersionsList().stream().skip(1).toList();
     TestDatabase.awaitResult(POSTGRES.table.prepareVersions("items", remaining));
     state.clearLiveVersions().addAllLiveVersions(remaining);
     raiseFence();
-    advanceUntilIdle();
   }
 
   final void rollBackAllChanges() throws Exception {
@@ -148,6 +153,15 @@ abstract class SqlTableFixture {
           AND tgname !~ '^phasegate_'
         ORDER BY 1
         """);
+  }
+
+  final void assertRefused(UnaryOperator<ColumnChanges> declaration, String expectedMessage)
+      throws SQLException {
+    List<String> original = describeTable();
+    assertThatThrownBy(() -> planChanges(ITEMS.addVersion(2, declaration)))
+        .hasMessageContaining(expectedMessage);
+    assertThatThrownBy(() -> applyChange(declaration)).hasMessageContaining(expectedMessage);
+    assertThat(describeTable()).isEqualTo(original);
   }
 
   private void raiseFence() {

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SqlTableDriver {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration VERIFICATION_INTERVAL = Duration.ofMillis(200);
   private static final int FAILURE_DELAY_FACTOR = 10;
 
   /** What the store's work depends on. A database of a new generation may have lost some of it. */
@@ -49,6 +50,7 @@ final class SqlTableDriver {
   private final @Nullable SchemaStore store;
   private final BackfillService backfill;
   private final Set<String> activeTables = new HashSet<>();
+  private final Set<String> verifyingTables = new HashSet<>();
   private final Set<String> backfillingTables = new HashSet<>();
 
   /** The targets that need no call now: reached ones, and failed ones until their retry. */
@@ -75,8 +77,36 @@ final class SqlTableDriver {
                 if (!target.equals(idleTargets.get(table)) && activeTables.add(table)) {
                   callStore(store, table, target);
                 }
+                if (isUnverified(table) && verifyingTables.add(table)) {
+                  verifyTable(store, table);
+                }
               }
             });
+  }
+
+  private boolean isUnverified(String table) {
+    return term.getState()
+        .getSteps()
+        .getCommittedState()
+        .getUnverifiedSqlTablesList()
+        .contains(table);
+  }
+
+  /** All SQL waits for this proof, so it is independent of the steps, which can fail or block. */
+  private void verifyTable(SchemaStore tableStore, String table) {
+    tableStore
+        .advanceColumns(
+            AdvanceColumnsRequest.newBuilder().setFormat(table).setReportOnly(true).build())
+        .thenComposeAsync(response -> recordProofs(table, response), term)
+        .whenCompleteAsync(
+            (unused, error) ->
+                term.schedule(
+                    VERIFICATION_INTERVAL,
+                    () -> {
+                      verifyingTables.remove(table);
+                      term.requestEvaluation();
+                    }),
+            term);
   }
 
   /** Forgets the failures and retries at once, because an operator may have removed their cause. */
@@ -220,6 +250,10 @@ final class SqlTableDriver {
               createProgress(
                   table, "version=" + response.getVersion() + ": " + response.getActivity())));
     }
+    return recordProofs(table, response);
+  }
+
+  private CompletableFuture<Void> recordProofs(String table, AdvanceColumnsResponse response) {
     List<Integer> unreadyVersions =
         term.getState().getChanges().listUnfinishedChanges(table).stream()
             .filter(change -> !change.getColumnsReady())
@@ -227,13 +261,7 @@ final class SqlTableDriver {
             .toList();
     ColumnsReady liveProof =
         ColumnsReady.newBuilder().setFormat(table).setFenceEpoch(response.getFenceEpoch()).build();
-    boolean needsLiveProof =
-        response.getLiveVersionsReady()
-            && term.getState()
-                .getSteps()
-                .getCommittedState()
-                .getUnverifiedSqlTablesList()
-                .contains(table);
+    boolean needsLiveProof = response.getLiveVersionsReady() && isUnverified(table);
     return CompletableFuture.allOf(
         Stream.concat(
                 needsLiveProof ? Stream.of(liveProof) : Stream.empty(),

@@ -1,0 +1,110 @@
+package io.phasegate.internal.postgres;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Finds what dropping the old columns of {@code plan} would break, or remove without a copy. */
+record ContractBlockers(Pipeline pipeline, TableName table, ColumnPlan plan) {
+
+  /** For the oldest change of the table, once its copies exist. */
+  List<String> listBlockers() throws SQLException {
+    List<String> blockers = listPlannedBlockers(List.of());
+    if (plan.dropped().isEmpty()) {
+      return blockers;
+    }
+    List<TableObjectQuery.Row> rows = TableObjectQuery.loadRows(pipeline, table);
+    try (ScratchTable scratch = new ScratchTable(pipeline.getConnection(), table)) {
+      scratch.copyColumns(table);
+      for (TableObject planned : plan.replacedObjects()) {
+        compareWithPlan(scratch, planned, rows).ifPresent(blockers::add);
+      }
+      Map<String, ColumnDefinition> columns = scratch.readColumns();
+      for (ColumnPlan.Column column : plan.dropped()) {
+        if (!column.definition().notNull()
+            && isNotNull(columns, column.name())
+            && !column.value().listColumns().stream().allMatch(name -> isNotNull(columns, name))) {
+          blockers.add(
+              "NOT NULL of column=%s has no copy; set it for columns=%s, or drop it"
+                  .formatted(column.name(), column.value().listColumns()));
+        }
+      }
+    }
+    return blockers;
+  }
+
+  /**
+   * Returns the blockers that are known before the copies exist.
+   *
+   * @param earlierColumns columns that an earlier contract drops, with their objects
+   */
+  List<String> listPlannedBlockers(List<String> earlierColumns) throws SQLException {
+    List<String> columns = ColumnPlan.listNames(plan.dropped());
+    List<String> blockers = new ArrayList<>(ColumnRefusals.listUsers(pipeline, table, columns));
+    if (columns.isEmpty()) {
+      return blockers;
+    }
+    blockers.addAll(ColumnRefusals.listDropRefusals(pipeline, table, columns));
+    blockers.addAll(RowTypeUsers.listProblems(pipeline, table));
+    for (TableObjectQuery.Row row : TableObjectQuery.loadRows(pipeline, table)) {
+      TableObject object = row.object();
+      if (Collections.disjoint(row.columns(), earlierColumns)
+          && plan.findReplacedObject(object.table(), object.name()).isEmpty()) {
+        row.columns().stream()
+            .filter(columns::contains)
+            .findFirst()
+            .ifPresent(
+                column ->
+                    blockers.add(
+                        "%s depends on column=%s and has no copy"
+                            .formatted(object.describeObject(), column)));
+      }
+    }
+    return blockers;
+  }
+
+  /** Returns how a migration has changed {@code planned} or its copy since the plan, if it has. */
+  private Optional<String> compareWithPlan(
+      ScratchTable scratch, TableObject planned, List<TableObjectQuery.Row> rows)
+      throws SQLException {
+    Optional<TableObjectQuery.Row> original = findRow(rows, planned.table(), planned.finalName());
+    Optional<TableObject> plannedCopy = plan.findCopy(planned);
+    Optional<TableObjectQuery.Row> copy =
+        plannedCopy.flatMap(found -> findRow(rows, found.table(), found.name()));
+    String copyName = plannedCopy.map(TableObject::name).orElse("");
+    if (original.isPresent()
+        && !Collections.disjoint(original.get().columns(), ColumnPlan.listNames(plan.dropped()))) {
+      if (!scratch.haveSameDefinition(planned, original.get().object())) {
+        return Optional.of(
+            "%s was replaced after the change began, and has no copy; create it on the new columns, and drop it%s"
+                .formatted(
+                    planned.describeObject(), copy.isPresent() ? " and copy=" + copyName : ""));
+      }
+      return plannedCopy.isEmpty() || copy.filter(TableObjectQuery.Row::valid).isPresent()
+          ? Optional.empty()
+          : Optional.of(
+              "copy=%s of %s is missing or not valid; create it, or drop the original"
+                  .formatted(copyName, planned.describeObject()));
+    }
+    // Only a plain index accepts the same rows whether or not it was meant to go.
+    return copy.isPresent() && (original.isPresent() || planned.kind() != TableObject.Kind.INDEX)
+        ? Optional.of(
+            "%s was dropped after the change began; drop copy=%s too, or rename it to keep it"
+                .formatted(planned.describeObject(), copyName))
+        : Optional.empty();
+  }
+
+  private static Optional<TableObjectQuery.Row> findRow(
+      List<TableObjectQuery.Row> rows, TableName owner, String name) {
+    return rows.stream()
+        .filter(row -> row.object().table().equals(owner) && row.object().name().equals(name))
+        .findFirst();
+  }
+
+  private static boolean isNotNull(Map<String, ColumnDefinition> columns, String name) {
+    return Optional.ofNullable(columns.get(name)).filter(ColumnDefinition::notNull).isPresent();
+  }
+}

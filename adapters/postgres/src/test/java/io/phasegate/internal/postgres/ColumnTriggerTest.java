@@ -1,0 +1,210 @@
+package io.phasegate.internal.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.phasegate.core.format.ColumnChanges;
+import java.sql.Connection;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A column change beside the application's triggers, functions and settings. */
+class ColumnTriggerTest extends SqlTableFixture {
+  private static final String TABLES =
+      """
+      CREATE TABLE items (id int PRIMARY KEY, title text, terms tsvector, twice int GENERATED ALWAYS AS (id * 2) STORED);
+      CREATE TABLE history (id int, title text, terms tsvector, twice int);
+      CREATE TABLE log (entry text);
+      CREATE SCHEMA IF NOT EXISTS audit;
+      """;
+
+  private static ColumnChanges addSize(ColumnChanges columns) {
+    return columns.addColumn("size", "int", "length(title)");
+  }
+
+  private static String formatTrigger(String event, String body) {
+    return "CREATE FUNCTION run() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$; CREATE TRIGGER run %s EXECUTE FUNCTION run()"
+        .formatted(body, event);
+  }
+
+  @Test
+  void staysInBackfillWhileTransactionCanRunItsFunction() throws Exception {
+    executeSql(
+        "CREATE TABLE items (id int PRIMARY KEY, stock int); INSERT INTO items VALUES (1, 0), (2, 0)");
+    startChange(columns -> columns.addColumn("currency", "text", "'USD'"));
+    advanceUntil(activity -> activity.startsWith("converting rows, "));
+    try (Connection unused =
+        POSTGRES.database.beginTransaction(
+            "READ COMMITTED", "UPDATE items SET stock = 1 WHERE id = 1")) {
+      assertThatThrownBy(this::advanceOnce).hasMessageContaining(" timeout");
+    }
+    finishChange();
+    assertThat(executeSql("SELECT currency FROM items")).containsExactly("USD", "USD");
+  }
+
+  @Test
+  void keepsWritersOwnColumnWhenTriggerChangesItsInput() throws Exception {
+    executeSql(
+        "CREATE TABLE items (id int PRIMARY KEY, email text, alias text);"
+            + formatTrigger(
+                "BEFORE INSERT OR UPDATE ON items FOR EACH ROW", "NEW.email := lower(NEW.email)"));
+    applyChange(
+        columns ->
+            columns
+                .renameColumn("email", "login")
+                .addColumn("contact", "text", "email")
+                .dropColumnAcceptingLoss("alias", "login"));
+    String returning = " RETURNING (email, login, contact)";
+
+    assertThat(
+            executeAs(
+                2, "INSERT INTO items (id, login, contact) VALUES (1, 'A', 'own')" + returning))
+        .containsExactly("(a,a,own)");
+    assertThat(executeAs(2, "UPDATE items SET login = 'B'" + returning))
+        .containsExactly("(b,b,own)");
+    assertThat(executeAs(1, "UPDATE items SET email = 'C'" + returning)).containsExactly("(c,c,c)");
+
+    executeSql(
+        "CREATE OR REPLACE FUNCTION run() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.login := lower(NEW.login); RETURN NEW; END'");
+    assertThat(executeAs(1, "INSERT INTO items VALUES (2, 'D', 'own') RETURNING (email, alias)"))
+        .containsExactly("(d,own)");
+  }
+
+  @Test
+  void convertsChangeThatSessionDoesNotPrint() throws Exception {
+    executeSql("CREATE TABLE items (score real); INSERT INTO items VALUES (1234567)");
+    applyChange(columns -> columns.renameColumn("score", "points"));
+    executeSql("SET extra_float_digits = 0; UPDATE items SET score = score + 1");
+    assertThat(executeSql("SELECT points::int FROM items")).containsExactly("1234568");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      AFTER INSERT ON items FOR EACH ROW | INSERT INTO history SELECT NEW.* | order of the table's columns
+      AFTER DELETE ON items FOR EACH ROW | INSERT INTO history VALUES (OLD.*) | order of the table's columns
+      AFTER INSERT ON items FOR EACH ROW | EXECUTE 'INSERT INTO history SELECT ($1).*' USING NEW | order of the table's columns
+      AFTER INSERT ON items REFERENCING NEW TABLE AS added | INSERT INTO history SELECT * FROM added | order of the table's columns
+      AFTER INSERT ON log | INSERT INTO history SELECT i.* FROM items i | order of the table's columns
+      AFTER INSERT ON log | INSERT INTO items (id, title) VALUES (1, 'a') | column=size would not be computed
+      AFTER UPDATE OF twice ON items FOR EACH ROW | NULL | would fire for every UPDATE
+      """)
+  void refusesTriggerThatAddedColumnWouldBreak(String event, String body, String expectedMessage)
+      throws Exception {
+    executeSql(TABLES + formatTrigger(event, body));
+    assertRefused(ColumnTriggerTest::addSize, expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      CREATE FUNCTION f() RETURNS SETOF items LANGUAGE sql AS 'SELECT id, title, terms, twice FROM items' | function=f()
+      CREATE FUNCTION f() RETURNS SETOF items LANGUAGE sql BEGIN ATOMIC SELECT * FROM items; END | function=f()
+      CREATE FUNCTION f() RETURNS SETOF history LANGUAGE sql AS 'SELECT * FROM items' | function=f()
+      CREATE TABLE copies (item items) | column item of table copies depends on the row type
+      ALTER TABLE items ADD CONSTRAINT whole CHECK (items IS NOT NULL) | constraint=whole reads the whole row
+      CREATE RULE relay AS ON INSERT TO log DO ALSO INSERT INTO items (id, title) VALUES (1, 'a') | rule=relay
+      CREATE TRIGGER search BEFORE UPDATE ON items FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger(terms, 'pg_catalog.english', title) | argument of trigger=search
+      ALTER TABLE items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (id) INCLUDE (title) | which is a primary key
+      ALTER TABLE items ADD EXCLUDE (lower(title) WITH =) | which is an exclusion constraint
+      ALTER TABLE items ADD UNIQUE (twice) INCLUDE (title) DEFERRABLE | which is DEFERRABLE
+      ALTER TABLE items ADD UNIQUE (twice) INCLUDE (title); ALTER TABLE history ADD FOREIGN KEY (id) REFERENCES items (twice) | is referenced by
+      """)
+  void refusesObjectThatRenameWouldBreak(String creation, String expectedMessage) throws Exception {
+    executeSql(TABLES + creation);
+    assertRefused(columns -> columns.renameColumn("title", "name"), expectedMessage);
+  }
+
+  @Test
+  void refusesTriggerThatIsCreatedDuringRowCheck() throws Exception {
+    executeSql(TABLES);
+    startChange(ColumnTriggerTest::addSize);
+    advanceUntil("adding columns"::equals);
+    executeSql(
+        formatTrigger("AFTER INSERT ON items FOR EACH ROW", "INSERT INTO history SELECT NEW.*"));
+    assertThatThrownBy(this::advanceUntilIdle).hasMessageContaining("function=run()");
+  }
+
+  @Test
+  void acceptsFunctionsThatUseRowAsOneValue() throws Exception {
+    executeSql(
+        TABLES
+            + formatTrigger(
+                "AFTER INSERT OR UPDATE ON items FOR EACH ROW",
+                """
+                IF NEW.* IS DISTINCT FROM OLD.* AND ROW(NEW.*) IS DISTINCT FROM ROW(OLD.*) THEN
+                  INSERT INTO log VALUES (to_jsonb(NEW.*)), (ROW(NEW.*)::text); -- not NEW.*
+                  INSERT INTO log SELECT count(*) * 2 FROM items WHERE EXISTS (SELECT * FROM items);
+                END IF
+                """)
+            + """
+            ;CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'SELECT * FROM items;';
+            CREATE FUNCTION get_item() RETURNS items LANGUAGE plpgsql
+              AS 'DECLARE item items; BEGIN SELECT * INTO item FROM items; RETURN item; END';
+            CREATE OR REPLACE FUNCTION audit.record_item() RETURNS void LANGUAGE plpgsql
+              AS 'BEGIN INSERT INTO audit.items VALUES (1); END'
+            """);
+    applyChange(ColumnTriggerTest::addSize);
+    executeAs(1, "INSERT INTO items VALUES (1, 'abc')");
+    assertThat(executeSql("SELECT size FROM list_items() UNION ALL SELECT size FROM get_item()"))
+        .containsExactly("3", "3");
+    assertThat(executeSql("SELECT count(*) FROM log")).containsExactly("3");
+  }
+
+  @Test
+  void holdsContractForFunctionThatTriggerPassesRowTo() throws Exception {
+    executeSql(
+        TABLES
+            + "CREATE FUNCTION label(item jsonb) RETURNS text LANGUAGE sql AS $$ SELECT item ->> 'title' $$;"
+            + formatTrigger(
+                "AFTER INSERT ON items FOR EACH ROW",
+                "INSERT INTO log VALUES (label(to_jsonb(NEW)))"));
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    assertThatThrownBy(this::contractOldestVersion).hasMessageContaining("function label(jsonb)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE low DISABLE TRIGGER run",
+        "ALTER TABLE items DISABLE TRIGGER run; ALTER TABLE high ENABLE TRIGGER run"
+      })
+  void keepsTriggerStateOfEachPartition(String alteration) throws Exception {
+    executeSql(
+        """
+        CREATE TABLE items (id int, title text, edits int DEFAULT 0) PARTITION BY LIST (id);
+        CREATE TABLE low PARTITION OF items FOR VALUES IN (1);
+        CREATE TABLE high PARTITION OF items DEFAULT;
+        INSERT INTO items VALUES (1, 'a'), (2, 'b');
+        """
+            + formatTrigger("BEFORE UPDATE ON items FOR EACH ROW", "NEW.edits := OLD.edits + 1")
+            + ";"
+            + alteration);
+    applyChange(ColumnTriggerTest::addSize);
+    executeAs(1, "UPDATE items SET title = 'c'");
+    assertThat(executeSql("SELECT edits FROM items ORDER BY id")).containsExactly("0", "1");
+  }
+
+  @Test
+  void widensColumnForTriggerThatSessionHasRun() throws Exception {
+    executeSql(
+        "CREATE TABLE items (title varchar(2)); INSERT INTO items VALUES ('a');"
+            + formatTrigger("BEFORE UPDATE ON items FOR EACH ROW", "NEW.title := trim(NEW.title)"));
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      TestDatabase.executeSql(connection, "UPDATE items SET title = 'b'");
+      applyChange(columns -> columns.widenColumn("title", "varchar(9)"));
+      assertThat(
+              TestDatabase.executeSql(
+                  connection, "UPDATE items SET title = ' longer' RETURNING title"))
+          .containsExactly("longer");
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.phasegate.internal.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.phasegate.core.format.ColumnChanges;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A column change that release 0.2.0 has left unfinished. */
+class PlanUpgradeTest extends SqlTableFixture {
+  private static ColumnChanges convertToText(ColumnChanges columns) {
+    return columns.addColumn("address", "text", "url").dropColumn("url", "address");
+  }
+
+  /** Gives the plan that release's fields and cast, and the function other settings and text. */
+  private static void downgradeChange() throws SQLException {
+    executeSql(
+        """
+        UPDATE phasegate.column_changes SET plan = replace((plan::jsonb - 'revision' - 'rebuild')::text,
+          '_)::character varying)', '_)::character varying(3))');
+        UPDATE pg_proc SET proconfig = NULL, prosrc = prosrc || '-- 0.2.0' WHERE proname = 'convert_public.items'
+        """);
+  }
+
+  @Test
+  void replacesFunctionAndCopyOfReadyChangeWhileBuildsUseIt() throws Exception {
+    executeSql(
+        "CREATE TABLE items (url varchar(3)); CREATE UNIQUE INDEX by_url ON items (lower(url))");
+    applyChange(PlanUpgradeTest::convertToText);
+    downgradeChange();
+    executeSql(
+        "DROP INDEX by_url_phasegate_v2; CREATE UNIQUE INDEX by_url_phasegate_v2 ON items (lower(address::varchar(3)))");
+
+    advanceUntil(
+        activity -> {
+          assertThat(
+                  TestDatabase.awaitResult(
+                          POSTGRES.table.advanceColumns(
+                              createRequest().setReportOnly(true).build()))
+                      .getLiveVersionsReady())
+              .isTrue();
+          return activity.isEmpty();
+        });
+    assertThat(
+            executeSql("SELECT proconfig[1] FROM pg_proc WHERE proname = 'convert_public.items'"))
+        .containsExactly("extra_float_digits=3");
+    contractOldestVersion();
+    executeSql("INSERT INTO items VALUES ('abcd'), ('abce')");
+    assertThatThrownBy(() -> executeSql("INSERT INTO items VALUES ('ABCD')"))
+        .hasMessageContaining("\"by_url\"");
+    assertThat(describeTable()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checking rows", "adding columns", "converting rows", "building indexes"})
+  void restartsChangeWithFaultyCopyThatNoBuildUses(String activity) throws Exception {
+    executeSql(
+        "CREATE TABLE items (url varchar(3) CHECK (url <> '')); CREATE UNIQUE INDEX by_url ON items (lower(url)); INSERT INTO items VALUES ('a')");
+    startChange(PlanUpgradeTest::convertToText);
+    advanceUntil(activity::equals);
+    downgradeChange();
+
+    finishChange();
+    contractOldestVersion();
+    executeSql("INSERT INTO items VALUES ('abcd'), ('abce')");
+    assertThat(executeSql("SELECT address FROM items"))
+        .containsExactlyInAnyOrder("a", "abcd", "abce");
+  }
+
+  @Test
+  void continuesBackfillOfCorrectPlan() throws Exception {
+    executeSql("CREATE TABLE items (url text NOT NULL UNIQUE); INSERT INTO items VALUES ('a')");
+    startChange(PlanUpgradeTest::convertToText);
+    advanceUntil(activity -> activity.startsWith("converting rows, "));
+    String rowVersionQuery = "SELECT xmin FROM items WHERE address = 'a'";
+    List<String> rowVersion = executeSql(rowVersionQuery);
+    downgradeChange();
+
+    finishChange();
+    assertThat(executeSql(rowVersionQuery)).hasSize(1).isEqualTo(rowVersion);
+  }
+}

@@ -1,0 +1,23 @@
+# A change altered what the application's triggers store
+
+Found by an independent tester (a model), area columns. Cases: `tsvector-trigger-stale`, `function-insert-skips-added-column`, `backfill-enables-partition-trigger`, `update-of-trigger-fires-for-other-column`.
+
+## How it showed
+
+A search vector was stale, an added column stayed NULL, a disabled trigger fired, and an `UPDATE OF` trigger fired for another column.
+
+## Cause
+
+Three kinds of dependence on the statement's columns or version were not refused. Recreating a trigger with the backfill's guard restored only the state of its root.
+
+## Fix
+
+The planner refuses `tsvector_update_trigger` on a dropped column, an unversioned `INSERT` of a function or a rule if a column is computed, and `UPDATE OF` a generated column. A trigger gets the guard if any partition has it enabled, and each partition keeps its state.
+
+## Cost
+
+Those functions and triggers must be rewritten before a change.
+
+## Tests
+
+`ColumnTriggerTest`

@@ -1,0 +1,23 @@
+# A function that uses the row type made every write fail
+
+Found by an independent tester (a model), area columns. Cases: `audit-trigger-whole-row`, `contract-breaks-row-function`.
+
+## How it showed
+
+Writes failed once a column was added beside `INSERT ... SELECT NEW.*`, and once a column was dropped that a function read from its row argument.
+
+## Cause
+
+Only functions that name both the table and the column were found.
+
+## Fix
+
+`RowTypeUsers` refuses every object that depends on the row type in the catalog, and every function that expands the row into positions. It runs in the plan, before the columns are added, and before the contract. Functions that take or return the row, or get it from a trigger as a record or JSON, are searched for the dropped columns.
+
+## Cost
+
+The search is textual. It can refuse a harmless function, which a comment then exempts, and it cannot see SQL that is assembled at run time.
+
+## Tests
+
+`ColumnTriggerTest`
