@@ -11,6 +11,7 @@ import io.phasegate.client.cache.ReadThroughCache;
 import io.phasegate.client.queue.ConsumerOptions;
 import io.phasegate.client.queue.Queue;
 import io.phasegate.client.queue.QueueConsumer;
+import io.phasegate.client.table.RowMutation;
 import io.phasegate.client.table.Table;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
@@ -35,7 +36,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -702,6 +705,153 @@ class SqlTransactionTest {
             String.join(
                 "", cluster.executeSql("SELECT encode(cache_keys, 'escape') FROM recorded_keys")))
         .contains("tag:", "written", "deleted");
+  }
+
+  @Test
+  void refusesUnwrappedCommitOfStatementPreparedInAutocommitMode() throws Exception {
+    try (PreparedStatement update = connection.prepareStatement("UPDATE items SET title = 'new'")) {
+      connection.setAutoCommit(false);
+      update.executeUpdate();
+      assertThatThrownBy(((Connection) connection.unwrap(PGConnection.class))::commit)
+          .hasFieldOrPropertyWithValue("SQLState", "2D000");
+    }
+  }
+
+  @Test
+  void returnsWrappersFromMetadataAndResultSet() throws Exception {
+    assertThat(connection.getMetaData().getConnection()).isSameAs(connection);
+    try (Statement statement = connection.createStatement()) {
+      assertThat(statement.executeQuery("SELECT 1").getStatement()).isSameAs(statement);
+    }
+  }
+
+  @Test
+  void invalidatesAutocommitStatementWhoseResultDriverRejects() throws Exception {
+    try (Statement statement = connection.createStatement()) {
+      assertThatThrownBy(
+              () -> statement.executeUpdate("UPDATE items SET title = 'new' RETURNING id"))
+          .hasFieldOrPropertyWithValue("SQLState", "0100E");
+    }
+    assertThat(getCachedTitle("1")).contains("new");
+  }
+
+  @Test
+  void returnsOutParameterOfProcedure() throws Exception {
+    cluster.executeSql(
+        """
+        CREATE PROCEDURE rename_item(new_title text, OUT item_id bigint) LANGUAGE plpgsql
+          AS 'BEGIN item_id := set_title(new_title); END'
+        """);
+    try (CallableStatement call = connection.prepareCall("CALL rename_item(?, ?)")) {
+      call.setString(1, "new");
+      call.registerOutParameter(2, Types.BIGINT);
+      call.execute();
+      assertThat(call.getLong(2)).isOne();
+    }
+    assertThat(getCachedTitle("1")).contains("new");
+  }
+
+  @Test
+  void commitsMessageWhileOtherCommitWaitsForDeferredConstraint() throws Exception {
+    Queue<Item> queue = client.getQueue(JOBS, "deferred");
+    joinTransaction();
+    executeSql(connection, "SELECT id FROM sellers FOR UPDATE");
+    FutureTask<Boolean> waiting =
+        new FutureTask<>(
+            () -> {
+              try (Connection other = client.getDataSource().getConnection()) {
+                other.setAutoCommit(false);
+                client.joinTransaction(other);
+                executeSql(other, "INSERT INTO items VALUES (2, 'waits', 1)");
+                queue.enqueue(new Item("second")).getOrThrow();
+                other.commit();
+                return true;
+              }
+            });
+    new Thread(waiting).start();
+    waitUntil(
+        () ->
+            !cluster
+                .executeSql(
+                    "SELECT pid FROM pg_locks WHERE NOT granted AND locktype = 'transactionid'")
+                .isEmpty());
+    queue.enqueue(new Item("first")).getOrThrow();
+    connection.commit();
+
+    assertThat(waiting.get()).isTrue();
+    assertThat(drainQueue(queue)).containsExactlyInAnyOrder("first", "second");
+  }
+
+  @Test
+  void boundsLocksOfJoinedWritesAndBlocksNoOtherKeyBelowBound() throws Exception {
+    joinTransaction();
+    for (int batch = 1; batch <= 30; batch++) {
+      int size = batch == 1 ? 100 : 50;
+      client
+          .writeBatch(
+              IntStream.range(batch * 100, batch * 100 + size)
+                  .mapToObj(id -> RowMutation.put(ITEMS, Integer.toString(id), new Item("import")))
+                  .toList())
+          .getOrThrow();
+      if (batch == 1) {
+        CompletableFuture.supplyAsync(
+                () -> items.put("2", new Item("other")), task -> new Thread(task).start())
+            .join()
+            .getOrThrow();
+      }
+    }
+    assertThat(
+            executeSql(
+                connection,
+                "SELECT count(*) < 1010 FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()"))
+        .containsExactly("t");
+    connection.rollback();
+  }
+
+  @Test
+  void failsCommitWhoseSnapshotPrecedesResumption() throws Exception {
+    joinTransaction();
+    // The transaction's own write stands for a snapshot that has the row from before a restart.
+    executeSql(
+        connection,
+        """
+        SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;
+        LOCK phasegate.heartbeats IN EXCLUSIVE MODE;
+        UPDATE phasegate.heartbeats SET run_id = 'earlier'
+        """);
+    assertThatThrownBy(connection::commit).hasFieldOrPropertyWithValue("SQLState", "40001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void altersTableAfterWritingItInOneTransaction(boolean isOneString) throws Exception {
+    List<String> statements =
+        List.of(
+            "UPDATE items SET title = 'new'",
+            "CREATE INDEX by_title ON items (title)",
+            "UPDATE items SET title = title || '+1'",
+            "DROP INDEX by_title",
+            "ALTER TABLE items ALTER title SET NOT NULL");
+    cluster.executeSql(
+        "ALTER TABLE items ALTER CONSTRAINT items_seller_id_fkey INITIALLY IMMEDIATE");
+    try {
+      joinTransaction();
+      for (String sql : isOneString ? List.of(String.join(";", statements)) : statements) {
+        executeSql(connection, sql);
+      }
+      items.delete("2").getOrThrow();
+      executeSql(connection, "INSERT INTO sellers VALUES (2)");
+      connection.commit();
+      assertThat(getCachedTitle("1")).contains("new+1");
+
+      executeSql(connection, String.join(";", statements));
+      assertThatThrownBy(((Connection) connection.unwrap(PGConnection.class))::commit)
+          .hasFieldOrPropertyWithValue("SQLState", "2D000");
+    } finally {
+      connection.rollback();
+      cluster.executeSql(
+          "ALTER TABLE items ALTER CONSTRAINT items_seller_id_fkey INITIALLY DEFERRED");
+    }
   }
 
   private void joinTransaction() throws SQLException {

@@ -1,5 +1,6 @@
 package io.phasegate.spring;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,13 +25,17 @@ final class DataSourcePostProcessor implements DestructionAwareBeanPostProcessor
     if (bean instanceof ConfigurableTransactionManager manager) {
       manager.addListener(new SpringTransactions());
     }
-    if (bean instanceof DataSource pool
-        && beanName.equals(beans.getBean(PhasegateProperties.class).dataSource())) {
+    if (bean instanceof DataSource pool && isConfiguredPool(beanName)) {
       SessionFactory sessions = beans.getBean(SessionFactory.class);
       sessionsByPoolName.put(beanName, sessions);
       return sessions.wrapPool(pool);
     }
     return bean;
+  }
+
+  private boolean isConfiguredPool(String beanName) {
+    String name = beans.getBean(PhasegateProperties.class).dataSource();
+    return beanName.equals(name) || List.of(beans.getAliases(beanName)).contains(name);
   }
 
   @Override

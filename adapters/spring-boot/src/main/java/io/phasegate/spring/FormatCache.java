@@ -40,12 +40,16 @@ abstract class FormatCache extends AbstractValueAdaptingCache {
       try {
         value = loader.call();
       } catch (Exception e) {
+        discardMiss();
         throw new ValueRetrievalException(key, loader, e);
       }
       put(key, value);
     }
     return value;
   }
+
+  /** Called if the value of the thread's last miss will not arrive. */
+  void discardMiss() {}
 
   @Override
   public final void clear() {

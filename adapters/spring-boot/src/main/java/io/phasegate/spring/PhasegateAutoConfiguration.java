@@ -10,14 +10,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import javax.sql.DataSource;
+import org.springframework.aop.Advisor;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.config.BeanDefinition;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.actuate.health.Health;
 import org.springframework.boot.actuate.health.HealthIndicator;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.availability.ApplicationAvailabilityAutoConfiguration;
 import org.springframework.boot.autoconfigure.cache.CacheAutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
@@ -29,12 +32,14 @@ import org.springframework.boot.context.properties.EnableConfigurationProperties
 import org.springframework.boot.context.properties.bind.Bindable;
 import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.cache.CacheManager;
+import org.springframework.cache.interceptor.CacheAspectSupport;
 import org.springframework.cache.support.SimpleCacheManager;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Condition;
 import org.springframework.context.annotation.ConditionContext;
 import org.springframework.context.annotation.Conditional;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.context.annotation.Role;
 import org.springframework.core.env.Environment;
 import org.springframework.core.type.AnnotatedTypeMetadata;
 
@@ -105,6 +110,11 @@ public final class PhasegateAutoConfiguration {
     if (!properties.dataSource().isEmpty()
         && beans.getBeanNamesForType(DataSource.class).length > 0) {
       beans.getBean(properties.dataSource(), DataSource.class);
+      if (!sessions.hasPool()) {
+        throw new IllegalStateException(
+            "bean=%s was created before Phasegate could wrap it; make its injection into a BeanPostProcessor lazy"
+                .formatted(properties.dataSource()));
+      }
       beans.registerDependentBean(properties.dataSource(), "phasegate");
     }
     return sessions.getSession();
@@ -139,6 +149,14 @@ public final class PhasegateAutoConfiguration {
     SimpleCacheManager manager = new SimpleCacheManager();
     manager.setCaches(caches);
     return manager;
+  }
+
+  @Bean
+  @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
+  @Conditional(HasCaches.class)
+  @ConditionalOnBean(CacheAspectSupport.class)
+  static Advisor phasegateMissScopeAdvisor() {
+    return MissScopes.createAdvisor();
   }
 
   @Bean

@@ -6,11 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A Spring cache whose keys are the primary keys of a SQL table. */
 final class RowCache<T> extends FormatCache {
-  private record Miss<T>(String key, Consumer<T> filler) {}
-
-  /** Spring calls get, the cached method and put on one thread. */
-  @SuppressWarnings("ThreadLocalUsage")
-  private final ThreadLocal<Miss<T>> lastMiss = new ThreadLocal<>();
+  record Miss<T>(String key, Consumer<T> filler) {}
 
   private final SqlCache<T> rows;
 
@@ -22,13 +18,15 @@ final class RowCache<T> extends FormatCache {
   @Override
   protected @Nullable Object lookup(Object key) {
     String rowKey = formatKey(key);
-    lastMiss.remove();
+    MissScopes.removeMiss(this);
     if (PersistenceContexts.hasLoadedEntities()) {
-      return rows.getIfPresent(rowKey).orElse(null);
+      return PersistenceContexts.hasUnflushedChanges()
+          ? null
+          : rows.getIfPresent(rowKey).orElse(null);
     }
     SqlCache.Lookup<T> lookup = rows.lookUp(rowKey);
     if (lookup.value().isEmpty()) {
-      lastMiss.set(new Miss<>(rowKey, lookup.filler()));
+      MissScopes.recordMiss(this, new Miss<>(rowKey, lookup.filler()));
     }
     return lookup.value().orElse(null);
   }
@@ -37,14 +35,18 @@ final class RowCache<T> extends FormatCache {
   @Override
   @SuppressWarnings("unchecked") // The format's codec checks the type.
   public void put(Object key, @Nullable Object value) {
-    Miss<T> miss = lastMiss.get();
-    lastMiss.remove();
+    Miss<T> miss = (Miss<T>) MissScopes.removeMiss(this);
     if (value != null
         && miss != null
         && miss.key().equals(formatKey(key))
         && !PersistenceContexts.hasUnflushedChanges()) {
       miss.filler().accept((T) value);
     }
+  }
+
+  @Override
+  void discardMiss() {
+    MissScopes.removeMiss(this);
   }
 
   @Override

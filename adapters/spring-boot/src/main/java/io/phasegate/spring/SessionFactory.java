@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class SessionFactory implements AutoCloseable {
   private final Phasegate.Builder builder;
   private @Nullable Phasegate session;
+  private boolean hasPool;
 
   SessionFactory(Phasegate.Builder builder) {
     this.builder = builder;
@@ -18,7 +19,12 @@ final class SessionFactory implements AutoCloseable {
         .dataSource(pool)
         .transactionLookup(SpringTransactions::findConnection)
         .heldConnectionLookup(SpringTransactions::listHeldConnections);
+    hasPool = true;
     return getSession().getDataSource();
+  }
+
+  synchronized boolean hasPool() {
+    return hasPool;
   }
 
   synchronized Phasegate getSession() {

@@ -51,6 +51,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.SpringBootConfiguration;
 import org.springframework.boot.actuate.health.HealthIndicator;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
@@ -60,10 +61,12 @@ import org.springframework.boot.availability.ReadinessState;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
+import org.springframework.cache.annotation.CachePut;
 import org.springframework.cache.annotation.Cacheable;
 import org.springframework.cache.annotation.EnableCaching;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Import;
+import org.springframework.core.Ordered;
 import org.springframework.dao.DataIntegrityViolationException;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
@@ -122,6 +125,11 @@ class StarterTest {
       Title title = new Title(entities.find(Book.class, id).title);
       afterLoad.run();
       return title;
+    }
+
+    @CachePut(cacheNames = "titles", key = "#id")
+    public Title putTitle(long id) {
+      return new Title("put");
     }
 
     @QueueListener(format = "title", queue = "announcements")
@@ -342,6 +350,50 @@ class StarterTest {
                 }));
     waitUntilCached(addBook("later fill"));
     assertThat(getTitle(id)).isEqualTo("after snapshot");
+  }
+
+  @Test
+  void ignoresCachePutAfterFailedLoad() {
+    waitUntilCached(addBook("put binding"));
+    assertThatThrownBy(() -> getTitle(404_000)).isInstanceOf(NullPointerException.class);
+    library.putTitle(404_000);
+    waitUntilCached(addBook("fill after put"));
+    assertThat(context.getBean(CacheManager.class).getCache("titles").get(404_000)).isNull();
+  }
+
+  @Test
+  void missesWhileEntityHasUnflushedChange() {
+    long id = addBook("flushed");
+    waitUntilCached(id);
+    transactions.executeWithoutResult(
+        status -> {
+          entities.find(Book.class, id).title = "unflushed";
+          assertThat(getTitle(id)).isEqualTo("unflushed");
+        });
+  }
+
+  static class EarlyPostProcessor implements BeanPostProcessor, Ordered {
+    final DataSource dataSource;
+
+    EarlyPostProcessor(DataSource dataSource) {
+      this.dataSource = dataSource;
+    }
+
+    @Override
+    public int getOrder() {
+      return 0;
+    }
+  }
+
+  @Test
+  void refusesPoolThatExistsBeforeWrapper() {
+    assertThatThrownBy(
+            () ->
+                startApplication(
+                        "--spring.main.sources=" + EarlyPostProcessor.class.getName(),
+                        "--library.enabled=false")
+                    .close())
+        .hasStackTraceContaining("bean=dataSource was created before");
   }
 
   static class SerializableListener {

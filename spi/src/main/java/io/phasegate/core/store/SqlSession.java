@@ -41,7 +41,9 @@ public interface SqlSession {
     MAY_COMMIT_PARTLY,
     ROLLS_BACK,
     /** The last statement rolls back the whole transaction, not only to a savepoint. */
-    ENDS_TRANSACTION
+    ENDS_TRANSACTION,
+    /** A statement can be DDL, which needs {@link #prepareSchemaChange} in a transaction. */
+    MAY_CHANGE_SCHEMA
   }
 
   /** An application's SQL with the version comment in each statement. */
@@ -78,6 +80,17 @@ public interface SqlSession {
    * by its text. Returns false while a type can change, when no statement may be prepared.
    */
   boolean adoptColumnTypes(FleetState state);
+
+  /**
+   * Lets the open transaction alter the tables that it writes. Returns a warning that {@link
+   * #readChangedRows} needs after the commit, or null.
+   */
+  default @Nullable SQLWarning prepareSchemaChange() throws SQLException {
+    return null;
+  }
+
+  /** Stops the epoch in an earlier statement's comment from letting the open transaction commit. */
+  default void revokeAutocommitEpoch() throws SQLException {}
 
   /** Stops the server from keeping the result type of {@code statement}. */
   void disableServerPreparation(Statement statement) throws SQLException;

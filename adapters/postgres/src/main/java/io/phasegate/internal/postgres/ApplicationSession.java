@@ -33,6 +33,7 @@ import org.postgresql.PGStatement;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.AutoSave;
 import org.postgresql.jdbc.PreferQueryMode;
+import org.postgresql.util.PSQLState;
 
 /**
  * Runs the library's statements in an application's transactions. They hold no lock on an epoch
@@ -47,6 +48,9 @@ final class ApplicationSession implements SqlSession {
           SELECT pg_current_xact_id_if_assigned() IS NOT NULL
             OR current_setting('transaction_isolation') <> 'read committed'
           """);
+
+  /** The index of the outbox insertion among the statements of a commit. */
+  private static final int INSERTION_RESULT_INDEX = 3;
 
   private final PostgresTable table;
   private final Connection connection;
@@ -129,6 +133,23 @@ final class ApplicationSession implements SqlSession {
   }
 
   @Override
+  public @Nullable SQLWarning prepareSchemaChange() throws SQLException {
+    try (PreparedStatement query =
+            connection.prepareStatement("SELECT phasegate.start_early_recording()");
+        ResultSet row = query.executeQuery()) {
+      String label = row.next() ? row.getString(1) : null;
+      return label == null ? null : ChangedRowNotices.createLabelNotice(label);
+    }
+  }
+
+  @Override
+  public void revokeAutocommitEpoch() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("SET LOCAL phasegate.autocommit_header = ''");
+    }
+  }
+
+  @Override
   public void disableServerPreparation(Statement statement) throws SQLException {
     statement.unwrap(PGStatement.class).setPrepareThreshold(0);
   }
@@ -175,8 +196,14 @@ final class ApplicationSession implements SqlSession {
       throws SQLException {
     Sql statements =
         Sql.of(
-            "SAVEPOINT phasegate; $1 SELECT phasegate.check_commit($2, $3, $4, $5); COMMIT",
-            messages.isEmpty() ? Sql.of("") : Sql.of("$1;", Outbox.createInsertion(messages)),
+            "SAVEPOINT phasegate; SELECT phasegate.check_commit($2, $3, $4, $5) $1; COMMIT",
+            // The check needs a transaction ID. A deferred constraint can wait for another
+            // transaction, so it runs before the insertion locks the counter.
+            messages.isEmpty()
+                ? Sql.of("")
+                : Sql.of(
+                    "WHERE pg_current_xact_id() IS NOT NULL; SET CONSTRAINTS ALL IMMEDIATE; $1",
+                    Outbox.createInsertion(messages)),
             header.getEpoch(),
             header.getClusterId(),
             state.getCacheBindingsList().stream()
@@ -190,8 +217,13 @@ final class ApplicationSession implements SqlSession {
       statements.bindParameters(prepared);
       prepared.execute();
       long firstSequence = 0;
-      if (!messages.isEmpty() && prepared.getMoreResults() && prepared.getResultSet().next()) {
-        firstSequence = prepared.getResultSet().getLong(1);
+      if (!messages.isEmpty()) {
+        for (int index = 0; index < INSERTION_RESULT_INDEX; index++) {
+          prepared.getMoreResults();
+        }
+        ResultSet row = prepared.getResultSet();
+        row.next();
+        firstSequence = row.getLong(1);
       }
       return new Commit(firstSequence, prepared.getWarnings());
     } catch (SQLException e) {
@@ -201,6 +233,7 @@ final class ApplicationSession implements SqlSession {
       try (Statement rollback = connection.createStatement()) {
         rollback.execute("ROLLBACK TO phasegate; RELEASE phasegate");
       }
+      checkSnapshotCanServe(e);
       throw createFenceRefusal(
           e, Catalog.load(Pipeline.createNested(connection), StoreKind.TABLE).getFence());
     }
@@ -255,7 +288,12 @@ final class ApplicationSession implements SqlSession {
         } else if (attemptCount == 2 || catalog == null) {
           catalog = table.refreshCatalog(Pipeline.createNested(connection));
         }
-        return work.run(FencedSession.openNested(connection, catalog, header));
+        try {
+          return work.run(FencedSession.openNested(connection, catalog, header));
+        } catch (SQLException e) {
+          checkSnapshotCanServe(e);
+          throw e;
+        }
       } catch (SQLException e) {
         if (attemptCount == 3 || !SqlErrors.suggestsOutdatedCatalog(e)) {
           throw isFenceRefusal(e)
@@ -269,6 +307,17 @@ final class ApplicationSession implements SqlSession {
           throw e;
         }
       }
+    }
+  }
+
+  /** A transaction with one snapshot never sees the coordinator resume the database. */
+  private void checkSnapshotCanServe(SQLException error) throws SQLException {
+    if (SqlErrors.awaitsCoordinator(error)
+        && connection.getTransactionIsolation() > Connection.TRANSACTION_READ_COMMITTED) {
+      throw new SQLException(
+          "the transaction's snapshot precedes the resumption of the database; repeat the transaction",
+          PSQLState.SERIALIZATION_FAILURE.getState(),
+          error);
     }
   }
 

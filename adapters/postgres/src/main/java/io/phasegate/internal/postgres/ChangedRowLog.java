@@ -21,7 +21,7 @@ final class ChangedRowLog {
 
   private ChangedRowLog() {}
 
-  /** Fires the deferred triggers, so add it last. The commit fills the result. */
+  /** Fires the deferred triggers, so add it after the row writes. The commit fills the result. */
   static List<Entry> addTransactionQuery(Pipeline pipeline) {
     if (pipeline.isNested()) {
       // The application's constraints stay deferred, and its commit reports the rows.

@@ -27,6 +27,11 @@ final class ChangedRowNotices {
     return ROW_STATE.equals(warning.getSQLState()) || OVERFLOW_STATE.equals(warning.getSQLState());
   }
 
+  /** Returns a notice for the rows with {@code label}, which the server does not report. */
+  static SQLWarning createLabelNotice(String label) {
+    return new SQLWarning(label, OVERFLOW_STATE);
+  }
+
   static void readRows(
       Connection connection, List<SQLWarning> warnings, Consumer<ChangedRows> consumer)
       throws SQLException {

@@ -1,8 +1,10 @@
 package io.phasegate.internal.postgres;
 
 import io.phasegate.protocol.RowWrite;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
 /**
  * Allocates the revision of a transaction after locking its keys, so that the revisions of a key
@@ -15,6 +17,9 @@ final class Revisions {
   /** The default of max_locks_per_transaction. A larger commit locks its formats instead. */
   private static final int MAX_KEY_LOCK_COUNT = 64;
 
+  /** For all calls of an application's transaction, whose format locks would last much longer. */
+  private static final int MAX_JOINED_KEY_LOCK_COUNT = 1_000;
+
   // The high 32 bits of lock IDs, which separate them from an application's advisory locks.
   private static final long FORMAT_LOCK_PREFIX = 0x5047_4654L << Integer.SIZE;
   private static final long KEY_LOCK_PREFIX = 0x5047_4B59L << Integer.SIZE;
@@ -23,19 +28,30 @@ final class Revisions {
 
   /** Locks the keys of {@code writes}. After the commit, the result holds the revision. */
   static List<Long> addKeyAllocation(Pipeline pipeline, List<RowWrite> writes) {
-    Stream<String> formats = writes.stream().map(RowWrite::getFormat);
-    if (writes.size() > MAX_KEY_LOCK_COUNT) {
-      return addFormatAllocation(pipeline, formats);
+    List<String> formats = writes.stream().map(RowWrite::getFormat).toList();
+    if (writes.size() > MAX_KEY_LOCK_COUNT && !pipeline.isNested()) {
+      return addFormatAllocation(pipeline, formats.stream());
     }
-    pipeline.addStatement(
-        Sql.of(
-            "SELECT pg_advisory_xact_lock_shared(unnest($1))",
-            bindLockIds(FORMAT_LOCK_PREFIX, formats)));
-    return addAllocation(
-        pipeline,
+    Sql formatLockIds = bindLockIds(FORMAT_LOCK_PREFIX, formats.stream());
+    Sql lockIds =
         bindLockIds(
             KEY_LOCK_PREFIX,
-            writes.stream().map(write -> write.getFormat() + "/" + write.getKey())));
+            writes.stream().map(write -> write.getFormat() + "/" + write.getKey()));
+    if (pipeline.isNested()) {
+      lockIds =
+          Sql.of(
+              """
+              CASE WHEN set_config('phasegate.key_lock_count', ($1 + coalesce(
+                nullif(current_setting('phasegate.key_lock_count', true), ''), '0')::integer)::text, true)::integer <= $2
+              THEN $3 ELSE $4 END
+              """,
+              writes.size(),
+              MAX_JOINED_KEY_LOCK_COUNT,
+              lockIds,
+              formatLockIds);
+    }
+    pipeline.addStatement(Sql.of("SELECT pg_advisory_xact_lock_shared(unnest($1))", formatLockIds));
+    return addAllocation(pipeline, lockIds);
   }
 
   /** Locks every key of {@code formats}. After the commit, the result holds the revision. */
@@ -56,13 +72,16 @@ final class Revisions {
         row -> row.getLong(1));
   }
 
+  /** Unlike {@code String.hashCode}, it is rarely equal for similar short keys. */
+  private static long computeChecksum(String name) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(name.getBytes(StandardCharsets.UTF_8));
+    return checksum.getValue();
+  }
+
   /** Sorts the IDs, so that two transactions cannot deadlock. */
   private static Sql bindLockIds(long prefix, Stream<String> names) {
     return Sql.bindLongs(
-        names
-            .map(name -> prefix | Integer.toUnsignedLong(name.hashCode()))
-            .distinct()
-            .sorted()
-            .toList());
+        names.map(name -> prefix | computeChecksum(name)).distinct().sorted().toList());
   }
 }

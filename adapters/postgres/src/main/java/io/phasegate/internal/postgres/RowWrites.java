@@ -88,11 +88,12 @@ record RowWrites(FencedSession session) {
       addWrite(request.getWrites(index), Integer.toString(index), existenceByIndex.get(index));
     }
     PendingWork.addInvalidation(pipeline, request.getInvalidationsList());
+    // A deferred constraint can wait, so it runs before the outbox locks its counter.
+    List<ChangedRowLog.Entry> changedRows = ChangedRowLog.addTransactionQuery(pipeline);
     List<Long> firstOutboxSequence =
         request.getOutboxMessagesCount() == 0
             ? List.of(0L)
             : Outbox.addMessages(pipeline, request.getOutboxMessagesList());
-    List<ChangedRowLog.Entry> changedRows = ChangedRowLog.addTransactionQuery(pipeline);
     pipeline.commit();
     return addChangedRows(CommitResponse.newBuilder(), changedRows)
         .setOutcome(CommitResponse.Outcome.COMMITTED)

@@ -81,6 +81,10 @@ final class SqlErrors {
         .contains(getState(error));
   }
 
+  static boolean awaitsCoordinator(SQLException error) {
+    return List.of(SUSPENDED, UNCHECKED_SERVER).contains(getState(error));
+  }
+
   static boolean isLockTimeout(SQLException error) {
     return getState(error).equals(LOCK_NOT_AVAILABLE);
   }

@@ -16,6 +16,10 @@ final class StatementTagger {
   /** An asterisk before one of these is not a multiplication. */
   private static final Set<String> COLUMN_LIST_ENDS = Set.of("", ",", "FROM", ")");
 
+  /** With CREATE INDEX, these can fail for a table whose deferred triggers are pending. */
+  private static final Set<String> SCHEMA_COMMANDS =
+      Set.of("ALTER", "DROP", "CLUSTER", "REINDEX", "DO");
+
   private StatementTagger() {}
 
   /**
@@ -27,6 +31,7 @@ final class StatementTagger {
     StringBuilder text = new StringBuilder();
     Set<Property> properties = EnumSet.noneOf(Property.class);
     int copiedLength = 0;
+    boolean setsTransactionMode = false;
     for (SqlLexer.LexedStatement statement :
         SqlLexer.splitStatements(sql, standardConformingStrings)) {
       if (properties.contains(Property.ENDS_TRANSACTION)) {
@@ -39,9 +44,24 @@ final class StatementTagger {
         // The driver may send a long string in several transactions, and any query can write.
         properties.add(Property.MAY_COMMIT_PARTLY);
       }
+      setsTransactionMode |=
+          getText(statement.tokens(), 0).equals("SET")
+              && getText(statement.tokens(), 1).equals("TRANSACTION");
+      Token first = statement.tokens().get(0);
+      if (first.text().equals("CALL")) {
+        // The driver recognizes a call by its first word, and the server's check needs lower case.
+        text.append(sql, copiedLength, statement.offset()).append("call ").append(comment);
+        text.append(sql, statement.offset(), first.offset());
+        copiedLength = first.offset() + first.text().length();
+        continue;
+      }
       int offset = findCommentOffset(statement);
       text.append(sql, copiedLength, offset).append(comment);
       copiedLength = offset;
+    }
+    if (setsTransactionMode) {
+      // No query may precede SET TRANSACTION.
+      properties.remove(Property.MAY_CHANGE_SCHEMA);
     }
     return new TaggedSql(text.append(sql, copiedLength, sql.length()).toString(), properties);
   }
@@ -74,6 +94,10 @@ final class StatementTagger {
       case "CALL", "DO", "{" ->
           Collections.addAll(properties, Property.MAY_COMMIT_PARTLY, Property.MAY_WRITE);
       default -> properties.add(Property.MAY_WRITE);
+    }
+    if (SCHEMA_COMMANDS.contains(command)
+        || (command.equals("CREATE") && Set.of("INDEX", "UNIQUE").contains(getText(tokens, 1)))) {
+      properties.add(Property.MAY_CHANGE_SCHEMA);
     }
     if (command.equals("PREPARE") && getText(tokens, 1).equals("TRANSACTION")) {
       throw createRefusal("PREPARE TRANSACTION");

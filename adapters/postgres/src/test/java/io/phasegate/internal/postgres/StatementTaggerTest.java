@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.core.store.SqlSession.Property;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +27,12 @@ class StatementTaggerTest {
   void tagsEachStatement(String expected) throws SQLException {
     assertThat(StatementTagger.tagStatements(expected.replace("#", ""), "#", true).text())
         .isEqualTo(expected);
+  }
+
+  @Test
+  void keepsCallAsFirstWord() throws SQLException {
+    assertThat(StatementTagger.tagStatements("/* a */ CALL p(?);Call q()", "#", true).text())
+        .isEqualTo("call #/* a */  p(?);call # q()");
   }
 
   @ParameterizedTest

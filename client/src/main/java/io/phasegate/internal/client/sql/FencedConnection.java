@@ -12,6 +12,7 @@ import io.phasegate.internal.spi.SqlTableRules;
 import io.phasegate.protocol.RequestHeader;
 import java.lang.reflect.Method;
 import java.sql.Connection;
+import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
@@ -84,6 +85,9 @@ public final class FencedConnection extends JdbcProxy<Connection> {
     switch (method.getName()) {
       case "createStatement", "prepareStatement", "prepareCall" -> {
         return createStatement(method, arguments);
+      }
+      case "getMetaData" -> {
+        return new OwnedProxy<>(DatabaseMetaData.class, delegate.getMetaData(), proxy).proxy;
       }
       case "nativeSQL" -> {
         TaggedSql tagged = session.tagStatements((String) arguments[0], null);

@@ -8,6 +8,7 @@ import io.phasegate.protocol.RequestHeader;
 import java.io.InputStream;
 import java.io.Reader;
 import java.lang.reflect.Method;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
@@ -29,6 +30,7 @@ final class FencedStatement extends JdbcProxy<Statement> {
   private final FencedConnection connection;
   private final SqlSession session;
   private final Set<Property> batchProperties = EnumSet.noneOf(Property.class);
+  private final boolean isPreparedWithEpoch;
   private Set<Property> properties;
 
   /** Null if the comment has no epoch with which the statement may run in autocommit mode. */
@@ -45,10 +47,18 @@ final class FencedStatement extends JdbcProxy<Statement> {
     this.session = connection.session;
     this.properties = properties;
     this.commentHeader = commentHeader;
+    this.isPreparedWithEpoch = commentHeader != null && delegate instanceof PreparedStatement;
   }
 
   @Override
   @Nullable Object handleCall(Method method, Object[] arguments) throws SQLException {
+    Object result = interceptCall(method, arguments);
+    return result instanceof ResultSet rows && method.getReturnType() == ResultSet.class
+        ? new OwnedProxy<>(ResultSet.class, rows, proxy).proxy
+        : result;
+  }
+
+  private @Nullable Object interceptCall(Method method, Object[] arguments) throws SQLException {
     switch (method.getName()) {
       case "execute", "executeQuery", "executeUpdate", "executeLargeUpdate" -> {
         if (arguments.length > 0 && arguments[0] instanceof String sql) {
@@ -75,8 +85,10 @@ final class FencedStatement extends JdbcProxy<Statement> {
       case "executeBatch", "executeLargeBatch" -> {
         // The driver clears a batch when it runs, and may commit a long one in several parts.
         commentHeader = null;
-        connection.getTransaction().recordStatement(batchProperties);
-        batchProperties.clear();
+        if (!(delegate instanceof PreparedStatement)) {
+          properties = EnumSet.copyOf(batchProperties);
+          batchProperties.clear();
+        }
         return executeStatement(method, arguments);
       }
       case "getConnection" -> {
@@ -99,7 +111,11 @@ final class FencedStatement extends JdbcProxy<Statement> {
   private @Nullable Object executeStatement(Method method, Object[] arguments) throws SQLException {
     long generation = Generations.getGeneration(connection.getAdmittedHeader().getEpoch());
     if (!connection.delegate.getAutoCommit()) {
-      return executeDelegate(method, arguments);
+      Object result = executeDelegate(method, arguments);
+      if (isPreparedWithEpoch) {
+        session.revokeAutocommitEpoch();
+      }
+      return result;
     }
     // A former primary would accept an epoch of its own generation.
     if (commentHeader == null
@@ -112,6 +128,7 @@ final class FencedStatement extends JdbcProxy<Statement> {
       result = executeDelegate(method, arguments);
     } catch (SQLException e) {
       if (!session.isFenceRefusal(e)) {
+        invalidateAfterFailure(e);
         throw e;
       }
       commentHeader = null;
@@ -121,9 +138,27 @@ final class FencedStatement extends JdbcProxy<Statement> {
     return result;
   }
 
+  /** The driver can reject the result of a statement that has committed. */
+  private void invalidateAfterFailure(SQLException failure) {
+    try {
+      if (hasChangedRowNotice(delegate.getWarnings())) {
+        SqlTransaction transaction = connection.getTransaction();
+        transaction.addWarnings(delegate.getWarnings());
+        transaction.finishCommit();
+      }
+    } catch (SQLException e) {
+      failure.addSuppressed(e);
+    }
+  }
+
   private @Nullable Object executeDelegate(Method method, Object[] arguments) throws SQLException {
     SqlTransaction transaction = connection.getTransaction();
     transaction.recordStatement(properties);
+    if (properties.contains(Property.MAY_CHANGE_SCHEMA)
+        && !connection.delegate.getAutoCommit()
+        && session.getTransactionState() != SqlSession.TransactionState.FAILED) {
+      transaction.addWarnings(session.prepareSchemaChange());
+    }
     if (delegate.getFetchSize() > 0
         || delegate.getResultSetConcurrency() == ResultSet.CONCUR_UPDATABLE) {
       transaction.recordCursor(delegate);
