@@ -36,6 +36,9 @@ final class AttachmentFetcher {
   /** By sender, so that a fetch from a failed leader does not delay its successor. */
   private final Map<String, PeerMessage> deferredMessages = new HashMap<>();
 
+  /** The log's last index when a fetch last failed. */
+  private long failedLastIndex = -1;
+
   AttachmentFetcher(
       GroupContext group, AttachmentWriter writer, Consumer<PeerMessage> messageHandler) {
     this.group = group;
@@ -88,6 +91,11 @@ final class AttachmentFetcher {
     return null;
   }
 
+  /** Returns why the latest fetch could not be stored, unless the log has grown since. */
+  Optional<String> findWriteFailure() {
+    return failedLastIndex == group.log().getLastIndex() ? writer.findFailure() : Optional.empty();
+  }
+
   private boolean needsAttachments(Entry entry) {
     return entry.getAttachmentsCount() > 0 && entry.getIndex() > group.log().getCommitIndex();
   }
@@ -111,6 +119,7 @@ final class AttachmentFetcher {
               if (error == null) {
                 messageHandler.accept(message);
               } else {
+                failedLastIndex = group.log().getLastIndex();
                 // The leader sends the entries again after the next heartbeat.
                 LOGGER.debug(
                     "Fetching attachments of group={} from leader={} failed",

@@ -126,9 +126,20 @@ public final class AttachmentFiles implements AutoCloseable {
   public synchronized List<Attachment> appendAttachments(Map<Long, ByteString> dataById) {
     int offset = appendOffset < TARGET_FILE_BYTES ? appendOffset : 0;
     appendOffset = 0; // Stays 0 if a write fails.
-    if (offset == 0) {
-      appendFileId = fileIdSource.getAsLong();
+    if (offset > 0) {
+      return writeFrames(dataById, offset);
     }
+    appendFileId = fileIdSource.getAsLong();
+    try {
+      return writeFrames(dataById, 0);
+    } catch (UncheckedIOException e) {
+      deleteFile(appendFileId);
+      throw e;
+    }
+  }
+
+  private List<Attachment> writeFrames(Map<Long, ByteString> dataById, int startOffset) {
+    int offset = startOffset;
     DiskFile file =
         files.computeIfAbsent(appendFileId, fileId -> disk.openFile(getPath(directory, fileId)));
     List<Attachment> attachments = new ArrayList<>();

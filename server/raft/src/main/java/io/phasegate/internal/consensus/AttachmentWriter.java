@@ -15,12 +15,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes a replica's attachments, with one fsync for those that arrived during the previous one. It
  * remembers their locations for the entries that follow. Thread-safe.
  */
 final class AttachmentWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AttachmentWriter.class);
   private static final int MAX_QUEUED_BYTES = 16 << 20;
 
   private record Write(long attachmentId, ByteString data, CompletableFuture<Attachment> result) {}
@@ -34,6 +38,7 @@ final class AttachmentWriter {
   private final Set<Long> idleIds = ConcurrentHashMap.newKeySet();
   private final Set<Long> proposedIds = ConcurrentHashMap.newKeySet();
   private final Object appendLock = new Object();
+  private volatile @Nullable String failureReason;
 
   // Guarded by this.
   private List<Write> queue = new ArrayList<>();
@@ -60,6 +65,11 @@ final class AttachmentWriter {
       scheduleNextBatch();
     }
     return write.result();
+  }
+
+  /** Returns why the latest write failed, if it did. */
+  Optional<String> findFailure() {
+    return Optional.ofNullable(failureReason);
   }
 
   /** Returns a durable attachment, whose file then stays pinned for a whole collection interval. */
@@ -120,11 +130,15 @@ final class AttachmentWriter {
     List<Write> batch = takeBatch();
     try {
       Map<Long, Attachment> attachments = appendAbsentAttachments(batch);
+      failureReason = null;
       batch.forEach(write -> write.result().complete(attachments.get(write.attachmentId())));
     } catch (UncheckedIOException e) {
-      PhasegateException failure =
-          new PhasegateException(
-              ErrorCode.UNAVAILABLE, "attachment write failed: " + e.getMessage());
+      String reason = "attachment write failed: " + e.getMessage();
+      if (failureReason == null) {
+        LOGGER.error("Writing an attachment of group={} failed", group.groupId(), e);
+      }
+      failureReason = reason;
+      PhasegateException failure = new PhasegateException(ErrorCode.UNAVAILABLE, reason);
       batch.forEach(write -> write.result().completeExceptionally(failure));
     } finally {
       scheduleNextBatch();

@@ -5,6 +5,7 @@ import io.phasegate.internal.runtime.Disk;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +79,12 @@ public final class HeapStateMachine<R> implements StateMachine<R> {
   @Override
   public Runnable prepareFlush() {
     return prepareWrite(file);
+  }
+
+  /** Applying a command does no I/O, so the state on the heap is intact after a storage failure. */
+  @Override
+  public Optional<Runnable> prepareReopen() {
+    return Optional.of(prepareFlush());
   }
 
   @Override

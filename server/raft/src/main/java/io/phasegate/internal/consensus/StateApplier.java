@@ -50,6 +50,7 @@ final class StateApplier<R> {
   void loadState() {
     long storedIndex = stateMachine.loadAppliedIndex();
     GroupState.Builder state = log.getState().toBuilder();
+    long corruptIndex = log.takeCorruptIndex();
     if (storedIndex < Math.min(state.getRequiredAppliedIndex(), state.getBaseIndex())) {
       LOGGER.error(
           "State of group={} has appliedIndex={}, below the log's baseIndex={}; it needs a copy",
@@ -57,9 +58,11 @@ final class StateApplier<R> {
           storedIndex,
           state.getBaseIndex());
       log.resetLog(state.setBaseIndex(storedIndex).setBaseTerm(0).setDataLost(true));
-    } else if (!hasIntactAttachments()) {
+    } else if (corruptIndex > Math.max(storedIndex, state.getBaseIndex())
+        || !hasIntactAttachments()) {
       LOGGER.error(
-          "Log of group={} has a missing or corrupt attachment; it needs a copy", group.groupId());
+          "Log of group={} has a corrupt entry, or a missing or corrupt attachment; it needs a copy",
+          group.groupId());
       log.resetLog(
           state
               .setBaseIndex(storedIndex)
@@ -70,6 +73,16 @@ final class StateApplier<R> {
       // The state machine saved committed entries before the log did.
       state.setBaseTerm(log.getTerm(log.getLastIndex()));
       log.resetLog(state.setBaseIndex(storedIndex).setRequiredAppliedIndex(storedIndex));
+    } else if (corruptIndex > state.getBaseIndex()) {
+      LOGGER.warn(
+          "Removing the applied entries of group={}, because index={} is corrupt",
+          group.groupId(),
+          corruptIndex);
+      log.saveState(
+          state
+              .setBaseIndex(storedIndex)
+              .setBaseTerm(log.getTerm(storedIndex))
+              .setRequiredAppliedIndex(storedIndex));
     }
     int minimumTerm = RecoveryTerms.getFirstTerm(stateMachine.loadRecoveryId());
     if (log.getState().getTerm() < minimumTerm) {

@@ -10,6 +10,7 @@ import io.phasegate.internal.consensus.protocol.PeerMessage;
 import io.phasegate.internal.consensus.protocol.ReplicaReport;
 import io.phasegate.internal.consensus.protocol.TrustDiskRequest;
 import io.phasegate.internal.rpc.RpcChannel;
+import io.phasegate.internal.runtime.DiskFile;
 import io.phasegate.rpc.Transport;
 import io.phasegate.simulator.SimulatedDisk;
 import java.nio.ByteBuffer;
@@ -53,6 +54,22 @@ final class RestartTest {
 
       assertThat(cluster.getGroup(C).findUnreadyReason()).as("valueCount=" + valueCount).isEmpty();
     }
+  }
+
+  @Test
+  void leaderRecoversFromCorruptEntryThatFollowerNeeds() {
+    SimulatedCluster cluster = new SimulatedCluster(3, RaftOptions.DEFAULT);
+    cluster.commitValues(50);
+    cluster.runForSeconds(1);
+    Path directory = HostResources.getLogDirectory(cluster.getDataDirectory(A));
+    SimulatedDisk disk = cluster.disks.get(A);
+    DiskFile segment = disk.openFile(directory.resolve(disk.listNames(directory).get(0)));
+    segment.write(500, ByteBuffer.wrap(new byte[] {-1, -1, -1, -1}));
+
+    replaceDisk(cluster, C, new SimulatedDisk());
+
+    cluster.waitUntil(() -> cluster.getUnreadyReason(A).contains("corrupt record"));
+    cluster.verifyGroups();
   }
 
   @Test

@@ -5,6 +5,8 @@ import io.phasegate.internal.consensus.protocol.Entry;
 import io.phasegate.internal.consensus.protocol.GroupState;
 import io.phasegate.internal.consensus.protocol.LogPosition;
 import io.phasegate.internal.consensus.protocol.LogRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,6 +31,7 @@ public final class GroupLog {
   private final NavigableMap<Long, LogWriter.Append> cache = new TreeMap<>();
   private long cachedBytes;
   private long commitIndex;
+  private long corruptIndex;
   private CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
 
   GroupLog(int groupId, LogIndex index, LogWriter writer, SegmentFiles files, Executor loop) {
@@ -78,8 +81,28 @@ public final class GroupLog {
   /** Returns the entry at {@code entryIndex} from the heap, or else from the disk. */
   public Entry readEntry(long entryIndex) {
     LogWriter.Append cached = cache.get(entryIndex);
-    return (cached != null ? cached.record() : files.readRecord(index.getLocation(entryIndex)))
-        .getEntry();
+    if (cached != null) {
+      return cached.record().getEntry();
+    }
+    RecordLocation location = index.getLocation(entryIndex);
+    Optional<LogRecord> record = files.readRecord(location);
+    if (record.isEmpty()) {
+      corruptIndex = entryIndex;
+      throw new UncheckedIOException(
+          new IOException(
+              "corrupt record in file="
+                  + files.getPath(location.segment())
+                  + " at offset="
+                  + location.offset()));
+    }
+    return record.get().getEntry();
+  }
+
+  /** Returns the index of the entry that a read has found corrupt since the previous call, or 0. */
+  public long takeCorruptIndex() {
+    long result = corruptIndex;
+    corruptIndex = 0;
+    return result;
   }
 
   /** Returns the attachments of the entries that have any, by ascending index. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The numbered files of a log directory. Thread-safe. */
@@ -42,17 +43,13 @@ final class SegmentFiles implements AutoCloseable {
     return openFiles.computeIfAbsent(segment, number -> disk.openFile(getPath(number)));
   }
 
-  LogRecord readRecord(RecordLocation location) {
+  /** Returns the record at {@code location}, or empty if it fails its checksum. */
+  Optional<LogRecord> readRecord(RecordLocation location) {
     ByteString bytes = getFile(location.segment()).read(location.offset(), location.length());
-    if (RecordFormat.getIntactLength(bytes.asReadOnlyByteBuffer().slice(), 0, location.segment())
-        == 0) {
-      throw new IllegalStateException(
-          "corrupt record in file="
-              + getPath(location.segment())
-              + " at offset="
-              + location.offset());
-    }
-    return RecordFormat.decodeRecord(bytes);
+    return RecordFormat.getIntactLength(bytes.asReadOnlyByteBuffer().slice(), 0, location.segment())
+            == 0
+        ? Optional.empty()
+        : Optional.of(RecordFormat.decodeRecord(bytes));
   }
 
   /**

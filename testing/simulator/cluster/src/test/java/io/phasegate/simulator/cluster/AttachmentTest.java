@@ -158,6 +158,21 @@ class AttachmentTest {
   }
 
   @Test
+  void followerReportsFailedFetchAndKeepsNoFileOfIt() {
+    SimulatedNode follower = nodes.get(2);
+    follower.getProcess().kill();
+    runUntilStage(Stage.CONTRACTED);
+    follower.getDisk().setFull(file -> file.toString().endsWith(".attachments"));
+    follower.restart();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(follower.findUnreadyReason().orElse("")).contains("attachment write failed");
+    assertThat(listFiles(follower)).isEmpty();
+    follower.getDisk().setFull(false);
+    simulation.runUntil(follower::isReady, TIMEOUT);
+  }
+
+  @Test
   void deletesFilesOfDiscardedCopyAndRestartsWithoutThem() {
     runUntilStage(Stage.MIGRATED);
     simulation.runFor(COLLECTION_TIME);

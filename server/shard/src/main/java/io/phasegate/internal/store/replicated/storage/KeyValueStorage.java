@@ -39,10 +39,16 @@ public interface KeyValueStorage extends AutoCloseable {
   /** Makes every earlier write durable. */
   void flush();
 
-  /** Creates {@code directory} with files that hold at least every earlier write. */
+  /**
+   * Creates {@code directory} with files that hold at least every earlier write. Throws if one of
+   * them is corrupt.
+   */
   void createSnapshot(Path directory);
 
-  /** Durably replaces all data with the snapshot in {@code directory}, whose files it may move. */
+  /**
+   * Durably replaces all data with the snapshot in {@code directory}, whose files it may move.
+   * Throws, and keeps the data, if the snapshot is corrupt.
+   */
   void restoreSnapshot(Path directory);
 
   /** Throws the first failure since the storage was opened, if there was one. */

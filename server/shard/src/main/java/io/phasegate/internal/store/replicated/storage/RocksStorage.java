@@ -166,6 +166,12 @@ final class RocksStorage implements KeyValueStorage {
             checkpoint.createCheckpoint(snapshotDirectory.toString());
           }
         });
+    // The snapshot's files are links, so their corruption is that of this database.
+    try {
+      verifyChecksums(snapshotDirectory);
+    } catch (RocksDBException e) {
+      throw convertFailure(e);
+    }
   }
 
   @Override
@@ -175,7 +181,15 @@ final class RocksStorage implements KeyValueStorage {
         file.sync();
       }
     }
+    try {
+      verifyChecksums(snapshotDirectory);
+    } catch (RocksDBException e) {
+      throw new UncheckedIOException(
+          new IOException(
+              "the snapshot in directory=" + snapshotDirectory + " is not usable: " + e, e));
+    }
     closeDatabase();
+    disk.deleteRecursively(getSiblingDirectory("replaced"));
     // Renaming first keeps a crash from leaving a partly deleted database.
     disk.renameFile(directory, getSiblingDirectory("replaced"));
     disk.renameFile(snapshotDirectory, directory);
@@ -218,7 +232,13 @@ final class RocksStorage implements KeyValueStorage {
     rangeCompaction.close();
   }
 
+  private void verifyChecksums(Path snapshotDirectory) throws RocksDBException {
+    DatabaseFiles.verifyChecksums(snapshotDirectory, options, familyDescriptors, BULK_FAMILY_INDEX);
+  }
+
   private RocksDB openDatabase() {
+    DatabaseFiles.findMissingManifest(disk, directory)
+        .ifPresent(name -> writeCorruptionMarker("file=" + name + " is missing"));
     if (disk.exists(directory.resolve(CORRUPTION_MARKER))) {
       Path corruptDirectory = getSiblingDirectory("corrupt");
       LOGGER.error(
@@ -231,13 +251,30 @@ final class RocksStorage implements KeyValueStorage {
     boolean existed = disk.exists(directory);
     disk.createDirectories(directory);
     try {
-      return RocksDB.open(options, directory.toString(), familyDescriptors, families);
+      return openCompleteDatabase();
     } catch (RocksDBException e) {
       if (!existed || !isCorruption(e)) {
         throw convertFailure(e);
       }
       writeCorruptionMarker(e.toString());
       return openDatabase();
+    }
+  }
+
+  private RocksDB openCompleteDatabase() throws RocksDBException {
+    RocksDB opened = RocksDB.open(options, directory.toString(), familyDescriptors, families);
+    try {
+      Optional<String> missingName = DatabaseFiles.findMissingBlobFile(disk, directory, opened);
+      if (missingName.isPresent()) {
+        String message = "file=" + missingName.get() + " is missing";
+        throw new RocksDBException(
+            message, new Status(Status.Code.Corruption, Status.SubCode.None, message));
+      }
+      return opened;
+    } catch (RocksDBException e) {
+      opened.close();
+      families.clear();
+      throw e;
     }
   }
 

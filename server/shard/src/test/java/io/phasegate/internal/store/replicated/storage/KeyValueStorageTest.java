@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyValueStorageTest {
   private final Disk disk = new SystemDisk();
@@ -219,6 +222,75 @@ class KeyValueStorageTest {
       reopenStorage();
       assertThat(countEntries(createKey(0), createKey(5000))).isZero();
       assertThat(directory.resolve("shard.corrupt").resolve(name)).exists();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", ".blob"})
+    void exportsNoCorruptFileAndReopensEmpty(String suffix) {
+      writeBlobsAndEntries();
+      corruptLargestFile(directory.resolve("shard"), suffix);
+
+      assertThatThrownBy(() -> storage.createSnapshot(directory.resolve("snapshot")))
+          .isInstanceOf(UncheckedIOException.class);
+      assertThatThrownBy(storage::checkHealth).isInstanceOf(UncheckedIOException.class);
+      reopenStorage();
+      assertThat(countEntries(createKey(0), createKey(5000))).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", ".blob"})
+    void keepsDataInsteadOfCorruptSnapshot(String suffix) {
+      writeBlobsAndEntries();
+      storage.createSnapshot(directory.resolve("snapshot"));
+      corruptLargestFile(directory.resolve("snapshot"), suffix);
+
+      try (KeyValueStorage peer = engine.openStorage(disk, directory.resolve("peer"))) {
+        peer.write(List.of(new Mutation.Put(createKey(0), new byte[] {7})));
+        assertThatThrownBy(() -> peer.restoreSnapshot(directory.resolve("snapshot")))
+            .hasMessageContaining("is not usable");
+        peer.reopen();
+        assertThat(peer.get(createKey(0))).containsExactly(7);
+      }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".blob", "MANIFEST"})
+    void reopensEmptyIfFileIsMissing(String namePart) {
+      writeBlobsAndEntries();
+      storage.close();
+      Path shardDirectory = directory.resolve("shard");
+      disk.listNames(shardDirectory).stream()
+          .filter(name -> name.contains(namePart))
+          .forEach(name -> disk.deleteRecursively(shardDirectory.resolve(name)));
+
+      storage = engine.openStorage(disk, shardDirectory);
+
+      assertThat(countEntries(createKey(0), createKey(5000))).isZero();
+      assertThat(directory.resolve("shard.corrupt")).exists();
+    }
+
+    private void writeBlobsAndEntries() {
+      for (byte index = 0; index < 20; index++) {
+        storage.write(
+            List.of(
+                new Mutation.Put(new byte[] {KeyValueStorage.BULK_KIND, index}, new byte[8000])));
+      }
+      writeEntries(5000);
+      storage.flush();
+    }
+
+    private void corruptLargestFile(Path parent, String suffix) {
+      Path largest =
+          disk.listNames(parent).stream()
+              .filter(name -> name.endsWith(suffix))
+              .map(parent::resolve)
+              .max(Comparator.comparingLong(path -> path.toFile().length()))
+              .orElseThrow();
+      try (DiskFile file = disk.openFile(largest)) {
+        long offset = file.getSize() / 3;
+        file.write(
+            offset, ByteBuffer.wrap(new byte[] {(byte) (file.read(offset, 1).byteAt(0) ^ 1)}));
+      }
     }
 
     @Test
