@@ -8,6 +8,7 @@ import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.rpc.Role;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +23,7 @@ import java.util.function.Supplier;
  */
 public final class RpcHandlers {
   private final Map<Integer, Binding<?, ?>> bindings = new ConcurrentHashMap<>();
+  private final Set<Integer> readMethodIds = ConcurrentHashMap.newKeySet();
 
   /** Serves calls of {@code method}. */
   public <Q extends MessageLite, R extends MessageLite> void register(
@@ -36,6 +38,20 @@ public final class RpcHandlers {
               + " is already registered for "
               + existing.method().name());
     }
+  }
+
+  /**
+   * Serves calls of a {@code method} that changes no data, so that dropping its response is a
+   * refusal.
+   */
+  public <Q extends MessageLite, R extends MessageLite> void registerRead(
+      RpcMethod<Q, R> method, BiFunction<Peer, Q, CompletableFuture<R>> handler) {
+    readMethodIds.add(method.id());
+    register(method, handler);
+  }
+
+  public boolean isReadMethod(int methodId) {
+    return readMethodIds.contains(methodId);
   }
 
   /** Serves messages of {@code method} that have no response. */

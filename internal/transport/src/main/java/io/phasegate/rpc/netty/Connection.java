@@ -197,19 +197,54 @@ class Connection extends ByteToMessageDecoder implements Peer {
     }
     result.whenComplete(
         (response, error) -> {
-          Frame reply =
-              error == null ? new Frame(Frame.RESPONSE, header.methodId(), response) : null;
-          runInEventLoop(
-              () -> {
-                releaseMemory.run();
-                if (reply == null) {
-                  sendFailure(header, PhasegateException.from(error));
-                } else {
-                  readThrottle.recordAcceptedRequest();
-                  sendReply(header, reply);
-                }
-              });
+          if (error == null) {
+            queueResponse(binding.method().priority(), header, response, releaseMemory);
+          } else {
+            queueFailure(header, PhasegateException.from(error), releaseMemory);
+          }
         });
+  }
+
+  /** A small request can have a large response, which is dropped if too many are unsent. */
+  private void queueResponse(
+      Priority priority, Frame.Header header, MessageLite response, Runnable releaseMemory) {
+    Frame reply = new Frame(Frame.RESPONSE, header.methodId(), response);
+    int replyBytes = reply.getSize();
+    boolean isLarge = replyBytes > AdmissionControl.REQUEST_OVERHEAD_BYTES;
+    if (isLarge && !admissionControl.tryQueueResponse(priority, replyBytes)) {
+      queueFailure(header, createOverloadFailure(header, replyBytes), releaseMemory);
+      return;
+    }
+    runInEventLoop(
+        () -> {
+          releaseMemory.run();
+          if (isLarge) {
+            admissionControl.releaseResponse(priority, replyBytes);
+          }
+          if (isLarge && writer.isOverloaded()) {
+            sendFailure(header, createOverloadFailure(header, replyBytes));
+          } else {
+            readThrottle.recordAcceptedRequest();
+            sendReply(header, reply);
+          }
+        });
+  }
+
+  private void queueFailure(
+      Frame.Header header, PhasegateException failure, Runnable releaseMemory) {
+    runInEventLoop(
+        () -> {
+          releaseMemory.run();
+          sendFailure(header, failure);
+        });
+  }
+
+  private PhasegateException createOverloadFailure(Frame.Header header, int responseBytes) {
+    PhasegateException failure =
+        new PhasegateException(
+            ErrorCode.OVERLOADED,
+            "the unsent responses leave no memory for responseBytes=" + responseBytes);
+    return handlers.isReadMethod(header.methodId()) ? failure : failure.withUnknownOutcome();
   }
 
   private void sendFailure(Frame.Header header, PhasegateException failure) {

@@ -18,7 +18,8 @@ final class FrameWriter {
   private static final WriteBufferWaterMark REDUCED_LIMIT =
       new WriteBufferWaterMark(32 << 10, 64 << 10);
 
-  static final long MAX_TOTAL_UNSENT_BYTES = 256 << 20;
+  static final long MAX_TOTAL_UNSENT_BYTES =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 3);
   private static final AtomicLong TOTAL_UNSENT_BYTES = new AtomicLong();
   private static final int BUFFER_BYTES = 8 << 10;
 
@@ -28,6 +29,11 @@ final class FrameWriter {
 
   FrameWriter(Channel channel) {
     this.channel = channel;
+  }
+
+  /** Returns whether this connection is congested while the process has too many unsent bytes. */
+  boolean isOverloaded() {
+    return !channel.isWritable() && TOTAL_UNSENT_BYTES.get() > MAX_TOTAL_UNSENT_BYTES;
   }
 
   void writeFrame(Frame frame, int callId) {

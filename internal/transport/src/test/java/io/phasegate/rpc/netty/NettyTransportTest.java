@@ -94,6 +94,42 @@ class NettyTransportTest extends TransportFixture {
   }
 
   @Test
+  void refusesReadsWhoseResponsesExceedMemoryLimit() {
+    RpcMethod<StringValue, StringValue> read =
+        createMethod(2, Priority.FOREGROUND, Role.APPLICATION);
+    RpcMethod<StringValue, StringValue> blocking =
+        createMethod(3, Priority.CONTROL, Role.APPLICATION);
+    CompletableFuture<StringValue> row = new CompletableFuture<>();
+    CompletableFuture<Void> blocked = new CompletableFuture<>();
+    CompletableFuture<StringValue> released = new CompletableFuture<>();
+    handlers.registerRead(read, (peer, request) -> row);
+    handlers.register(
+        blocking,
+        (peer, request) -> {
+          blocked.complete(null);
+          return CompletableFuture.completedFuture(released.join());
+        });
+    List<CompletableFuture<Integer>> calls =
+        IntStream.range(0, 200)
+            .mapToObj(index -> callMethod(channel, read).thenApply(StringValue::getSerializedSize))
+            .toList();
+    callMethod(channel, blocking);
+    blocked.join();
+
+    row.complete(StringValue.of("x".repeat(1 << 20)));
+    released.complete(StringValue.of(""));
+
+    List<CompletableFuture<Integer>> failed =
+        calls.stream().filter(call -> call.handle((size, error) -> error != null).join()).toList();
+    assertThat(failed)
+        .hasSize(200 - 127)
+        .allSatisfy(
+            call ->
+                assertThat(assertFailure(call, ErrorCode.OVERLOADED).isOutcomeUnknown()).isFalse());
+    assertThat(callMethod(channel, read).join().getValue()).hasSize(1 << 20);
+  }
+
+  @Test
   void answersEveryRequestOfThrottledStaleClient() {
     RpcMethod<StringValue, StringValue> stale =
         createMethod(2, Priority.FOREGROUND, Role.APPLICATION);

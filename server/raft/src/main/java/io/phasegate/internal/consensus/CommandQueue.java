@@ -35,6 +35,10 @@ final class CommandQueue<R> {
       return command.size() + attachments.stream().mapToInt(Attachment::getLength).sum();
     }
 
+    Proposal<R> withoutResult() {
+      return new Proposal<>(command, attachments, priority, new CompletableFuture<>(), limit);
+    }
+
     void complete(R value) {
       limit.releaseBytes(priority, getHeapBytes(command));
       result.complete(value);

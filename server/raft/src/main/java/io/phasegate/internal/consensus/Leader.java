@@ -6,6 +6,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.consensus.protocol.Entry;
 import io.phasegate.internal.consensus.protocol.PeerMessage;
 import io.phasegate.internal.rpc.Priority;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -108,8 +109,10 @@ final class Leader<R> {
    * term. A foreground command so does not wait for a conversion later in its entry.
    */
   void completeCommand(R result) {
-    CommandQueue.Proposal<R> proposal =
-        requireNonNull(proposalsInFlight).get(completedProposalCount++);
+    List<CommandQueue.Proposal<R>> proposals = requireNonNull(proposalsInFlight);
+    CommandQueue.Proposal<R> proposal = proposals.get(completedProposalCount);
+    // The results of one entry can exceed the heap.
+    proposals.set(completedProposalCount++, proposal.withoutResult());
     proposal.complete(result);
     if (proposal.priority() == Priority.BACKGROUND) {
       group.host().balancer().recordBulkCommand(group.groupId(), proposal.countBytes());
@@ -230,7 +233,7 @@ final class Leader<R> {
     }
     List<CommandQueue.Proposal<R>> proposals = requests.takeBatch();
     if (!proposals.isEmpty() || nextEmptyEntry != null) {
-      proposalsInFlight = proposals;
+      proposalsInFlight = new ArrayList<>(proposals);
       emptyEntryInFlight = nextEmptyEntry;
       nextEmptyEntry = null;
       Entry.Builder contents = Entry.newBuilder();
@@ -250,7 +253,7 @@ final class Leader<R> {
     engine.confirmLeadership(
         () -> {
           readsInFlight = List.of();
-          round.forEach(ReadQueue.Read::runQuery);
+          ReadQueue.runReads(round);
           serveRequests();
         });
   }

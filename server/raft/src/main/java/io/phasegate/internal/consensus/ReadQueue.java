@@ -3,6 +3,7 @@ package io.phasegate.internal.consensus;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -42,6 +43,14 @@ final class ReadQueue {
     List<Read<?>> taken = reads;
     reads = new ArrayList<>();
     return taken;
+  }
+
+  /** Runs {@code reads} in order, and removes each from the list, which would keep its result. */
+  static void runReads(List<Read<?>> reads) {
+    Collections.reverse(reads);
+    while (!reads.isEmpty()) {
+      reads.remove(reads.size() - 1).runQuery();
+    }
   }
 
   static void refuseReads(List<Read<?>> reads, PhasegateException refusal) {

@@ -54,7 +54,7 @@ final class RequestQueues<R> {
   }
 
   void runConfirmedReads() {
-    confirmedReads.takeReads().forEach(ReadQueue.Read::runQuery);
+    ReadQueue.runReads(confirmedReads.takeReads());
   }
 
   boolean hasDueCommands() {

@@ -15,6 +15,8 @@ import java.util.function.Predicate;
 
 /** Runs the commands of a batch, and reports their sessions to the coordinator. Thread-safe. */
 final class BatchHandler {
+  private static final int MAX_RESPONSE_BYTES = Limits.MAX_FRAME_BYTES / 2;
+
   private final ReplicaMemory memory;
   private final EntryOperations operations;
   private final SessionActivity activity;
@@ -55,10 +57,19 @@ final class BatchHandler {
     EntryBatchResponse.Builder response = EntryBatchResponse.newBuilder();
     long nowNanos = memory.getElapsedNanos();
     int staleCount = 0;
+    long responseBytes = 0;
     for (EntryCommand command : batch.getCommandsList()) {
       activity.recordRequest(command.getHeader().getSessionId());
       try {
-        response.addReplies(operations.runCommand(batch, command, nowNanos));
+        if (responseBytes > MAX_RESPONSE_BYTES
+            && command.getKind() != EntryCommand.Kind.INVALIDATE) {
+          throw new PhasegateException(
+              ErrorCode.OVERLOADED,
+              "the batch's earlier replies have responseBytes=" + responseBytes);
+        }
+        EntryReply reply = operations.runCommand(batch, command, nowNanos);
+        responseBytes += reply.getSerializedSize();
+        response.addReplies(reply);
       } catch (PhasegateException e) {
         if (e.getCode() == ErrorCode.STALE_EPOCH) {
           recordStaleCommand(command);

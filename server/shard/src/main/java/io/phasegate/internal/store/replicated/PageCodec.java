@@ -85,7 +85,10 @@ final class PageCodec {
     int pageBytes = 0;
     for (int endIndex = 1; endIndex <= records.size(); endIndex++) {
       pageBytes += records.get(endIndex - 1).getSerializedSize();
-      if (pageBytes >= PAGE_BYTES || endIndex == records.size()) {
+      // A large record gets its own page, so that the deletion of a small one does not copy it.
+      if (pageBytes >= PAGE_BYTES
+          || endIndex == records.size()
+          || records.get(endIndex).getSerializedSize() >= PAGE_BYTES) {
         packed
             .addPages(encodePage(records.subList(startIndex, endIndex)))
             .setRecordBytes(packed.getRecordBytes() + pageBytes);

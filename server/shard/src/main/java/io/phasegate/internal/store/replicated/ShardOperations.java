@@ -54,6 +54,8 @@ import org.jspecify.annotations.Nullable;
  * runs if its epoch is below the fence.
  */
 public final class ShardOperations {
+  private static final int FIRST_LAYOUT_WITH_UNSTAGEABLE_RANGE = 5;
+
   private final RpcHandlers handlers;
   private final IntFunction<ShardReplica> replicas;
   private final RequestHistory history;
@@ -79,7 +81,7 @@ public final class ShardOperations {
       RpcMethod<Q, R> method,
       ToIntFunction<Q> shardOf,
       BiFunction<ShardTransaction, Q, R> operation) {
-    handlers.register(
+    handlers.registerRead(
         method, (peer, request) -> runRead(shardOf.applyAsInt(request), request, operation));
   }
 
@@ -91,7 +93,7 @@ public final class ShardOperations {
       RpcMethod<Q, R> method,
       ToIntFunction<Q> shardOf,
       BiFunction<ShardTransaction, Q, Supplier<R>> preparation) {
-    handlers.register(
+    handlers.registerRead(
         method,
         (peer, request) ->
             runRead(shardOf.applyAsInt(request), request, preparation)
@@ -131,12 +133,12 @@ public final class ShardOperations {
   }
 
   /**
-   * Serves a method with {@code handler}, which runs on an I/O thread and may call {@link
-   * #runRead}.
+   * Serves a method that changes no stored data with {@code handler}, which runs on an I/O thread
+   * and may call {@link #runRead}.
    */
   public <Q extends Message, R extends MessageLite> void addHandler(
       RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-    handlers.register(method, (peer, request) -> handler.apply(request));
+    handlers.registerRead(method, (peer, request) -> handler.apply(request));
   }
 
   /**
@@ -214,8 +216,12 @@ public final class ShardOperations {
         StoreMethods.SPLIT_RANGE, SplitRangeRequest::getShard, BackfillOperations::prepareSplit);
     addBackgroundRead(
         StoreMethods.SCAN_RECORDS, ScanRequest::getShard, BackfillOperations::prepareScan);
-    addConversion();
-    addWrite(StoreMethods.SET_STAGING, SetStagingRequest::getShard, StagingOperations::setStaging);
+    addConversion(logic);
+    addWrite(
+        StoreMethods.SET_STAGING,
+        SetStagingRequest::getShard,
+        (transaction, request) ->
+            StagingOperations.setStaging(restrictStaging(transaction, logic), request));
     addRead(
         StoreMethods.GET_RECOVERY_STATE,
         RecoveryStateRequest::getShard,
@@ -317,13 +323,20 @@ public final class ShardOperations {
         });
   }
 
-  private void addConversion() {
+  private static ShardTransaction restrictStaging(ShardTransaction transaction, ShardLogic logic) {
+    if (transaction.getLayoutVersion() >= FIRST_LAYOUT_WITH_UNSTAGEABLE_RANGE) {
+      logic.findUnstageableRange().ifPresent(transaction.getRecords()::setUnstageableRange);
+    }
+    return transaction;
+  }
+
+  private void addConversion(ShardLogic logic) {
     RpcMethod<ConvertRequest, ConvertResponse> method = StoreMethods.CONVERT_RECORDS;
     commandHandlers.put(
         method.id(),
         (transaction, bytes) ->
             runFenced(
-                transaction,
+                restrictStaging(transaction, logic),
                 Messages.parseMessage(PackedConversion.parser(), bytes),
                 Conversions::applyConversion));
     handlers.register(

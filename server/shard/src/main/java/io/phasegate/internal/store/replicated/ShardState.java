@@ -22,7 +22,7 @@ final class ShardState {
    * The version of the storage keys, values and log commands. Data of an older version is also
    * valid in this one.
    */
-  static final int LAYOUT_VERSION = 4;
+  static final int LAYOUT_VERSION = 5;
 
   private static final int MIN_LAYOUT_VERSION = 2;
 
@@ -174,10 +174,11 @@ final class ShardState {
   /** Replaces the cached control state, and returns the mutation that stores it. */
   Mutation replaceControl(ShardControlState nextControl) {
     control = nextControl;
-    if (control.getSequenceFloor() > progress.getCommandSequence()) {
-      progress = progress.toBuilder().setCommandSequence(control.getSequenceFloor()).build();
+    long floor = Math.max(control.getSequenceFloor(), control.getRevisionFloor());
+    if (floor > progress.getCommandSequence()) {
+      progress = progress.toBuilder().setCommandSequence(floor).build();
       // A scan with a lower sequence may have read records that are lost.
-      recentChanges = new RecentChanges(control.getSequenceFloor());
+      recentChanges = new RecentChanges(floor);
     }
     return new Mutation.Put(CONTROL_KEY, control.toByteArray());
   }

@@ -148,6 +148,7 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
     state.recordWriter(command);
     ShardTransaction transaction = beginTransaction(command.getWallClockMillis());
     transaction.setMonotonicTime(command.getMonotonicTime());
+    transaction.setLayoutVersion(command.getLayoutVersion());
     CompletableFuture<MessageLite> result;
     try {
       result =

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * changes; cursors do not. {@link Keys} states which keys a store may use.
  */
 public final class ShardTransaction {
+  /** Bounds the stored values that a transaction keeps, however many it reads. */
+  private static final int MAX_CACHED_BYTES = 4 << 20;
+
   private final ShardState state;
   private final long wallClockMillis;
   private final List<Mutation> mutations = new ArrayList<>();
@@ -33,6 +36,8 @@ public final class ShardTransaction {
       new TreeMap<>(Arrays::compareUnsigned);
   private final List<Mutation.DeleteRange> deletedRanges = new ArrayList<>();
   private int indexedMutationCount;
+  private long cachedBytes;
+  private int layoutVersion = ShardState.LAYOUT_VERSION;
 
   private @Nullable ShardControlState changedControl;
   private MonotonicTime monotonicTime = MonotonicTime.getDefaultInstance();
@@ -96,6 +101,18 @@ public final class ShardTransaction {
     return monotonicTime;
   }
 
+  /**
+   * Returns the layout version of the release that logged the command, whose rules a replay must
+   * follow.
+   */
+  public int getLayoutVersion() {
+    return layoutVersion;
+  }
+
+  void setLayoutVersion(int layoutVersion) {
+    this.layoutVersion = layoutVersion;
+  }
+
   void setMonotonicTime(MonotonicTime monotonicTime) {
     this.monotonicTime = monotonicTime;
   }
@@ -113,8 +130,12 @@ public final class ShardTransaction {
     }
     byte[] value = state.getStorage().get(key);
     // An operation usually reads a key again before it changes it.
-    pointMutations.put(
-        key, value == null ? new Mutation.Delete(key) : new Mutation.Put(key, value));
+    if (value == null) {
+      pointMutations.put(key, new Mutation.Delete(key));
+    } else if (cachedBytes < MAX_CACHED_BYTES) {
+      cachedBytes += value.length;
+      pointMutations.put(key, new Mutation.Put(key, value));
+    }
     return value;
   }
 

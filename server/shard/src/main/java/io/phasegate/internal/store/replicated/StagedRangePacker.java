@@ -97,7 +97,8 @@ final class StagedRangePacker {
       advanceReader();
     } while (isAtRecord
         && reader.hasEnvelope()
-        && recordStartOffset - startOffset < PageCodec.PAGE_BYTES);
+        && recordStartOffset - startOffset < PageCodec.PAGE_BYTES
+        && reader.getEndOffset() - recordStartOffset < PageCodec.PAGE_BYTES);
     range
         .setRecordCount(range.getRecordCount() + pageRecordCount)
         .addPages(

@@ -146,8 +146,9 @@ final class StagingOperations {
                     .setTarget(target)
                     .setGeneration(transaction.getCommandSequence()))
             .build();
-    if (new GroupGenerations(format, begun).countFrozenRecords(counts)
-        >= Math.max(1, minRecordCount)) {
+    GroupGenerations generations = new GroupGenerations(format, begun);
+    if (generations.countFrozenRecords(counts) >= Math.max(1, minRecordCount)
+        && !records.hasUnstageableRecord(generations.listFrozenGroups(counts))) {
       records.setGenerations(format, begun);
     }
   }

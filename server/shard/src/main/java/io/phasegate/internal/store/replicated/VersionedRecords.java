@@ -3,6 +3,7 @@ package io.phasegate.internal.store.replicated;
 import com.google.protobuf.ByteString;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.spi.ExemptMessages;
+import io.phasegate.internal.spi.Locators;
 import io.phasegate.internal.store.replicated.protocol.FormatGenerations;
 import io.phasegate.internal.store.replicated.protocol.PackedRecords;
 import io.phasegate.internal.store.replicated.storage.Mutation;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's access to the records that carry an envelope, addressed by format and locator.
@@ -33,6 +35,7 @@ public final class VersionedRecords {
   private final List<LocatorSpan> changedSpans = new ArrayList<>();
   private final Map<String, FormatGenerations> changedGenerations = new TreeMap<>();
   private boolean regrouped;
+  private @Nullable LocatorRange unstageableRange;
 
   VersionedRecords(ShardTransaction transaction, ShardState state) {
     this.transaction = transaction;
@@ -186,9 +189,30 @@ public final class VersionedRecords {
     changedGenerations.put(format, generations);
   }
 
+  /** Keeps this transaction from freezing any record in {@code range}. */
+  void setUnstageableRange(LocatorRange range) {
+    unstageableRange = range;
+  }
+
+  /** Returns whether {@code groups} have a record that must not be frozen. */
+  boolean hasUnstageableRecord(List<VersionGroup> groups) {
+    if (unstageableRange == null) {
+      return false;
+    }
+    try (RecordCursor cursor = new RecordCursor(transaction, groups, unstageableRange)) {
+      return cursor.hasNext();
+    }
+  }
+
+  private boolean isUnstageable(ByteString locator) {
+    return unstageableRange != null
+        && LocatorSpan.ORDER.compare(locator, unstageableRange.getStart()) >= 0
+        && Locators.isBeforeEnd(locator, unstageableRange.getEnd());
+  }
+
   /**
    * Moves an unfrozen record to a frozen group, and adds {@code converted} to the complete staged
-   * copy. Returns false if the record has changed since it was scanned.
+   * copy. Returns false if the record has changed since it was scanned, or is unstageable.
    */
   boolean tryFreezeRecord(String format, ScannedRecord converted) {
     GroupGenerations generations = getGenerations(format);
@@ -197,7 +221,9 @@ public final class VersionedRecords {
         openWriteGroup(format, generations.stored().getSourceVersion(), List.of());
     ScannedRecord original =
         source.findByKey(locator).or(() -> source.findInPages(locator)).orElse(null);
-    if (original == null || original.getRevision() != converted.getRevision()) {
+    if (original == null
+        || original.getRevision() != converted.getRevision()
+        || isUnstageable(locator)) {
       return false;
     }
     source.deleteMovedRecord(locator);

@@ -2,8 +2,10 @@ package io.phasegate.internal.store.replicated;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.phasegate.internal.rpc.RpcHandlers;
 import io.phasegate.internal.store.replicated.storage.MemoryStorage;
+import io.phasegate.protocol.RepairRecordRequest;
 import io.phasegate.simulator.SimulatedDisk;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -13,7 +15,20 @@ class ConversionWarmUpTest {
   void convertsEveryUnchangedRecordAndWritesNoFile() {
     ShardOperations operations =
         new ShardOperations(new RpcHandlers(), null, null, Runnable::run, null);
-    operations.addFencedStoreOperations(null);
+    operations.addFencedStoreOperations(
+        new ShardLogic() {
+          @Override
+          public void addOperations(ShardOperations unused) {}
+
+          @Override
+          public String describeLocator(
+              ShardTransaction transaction, String format, ByteString locator) {
+            return "";
+          }
+
+          @Override
+          public void onRecordRepaired(ShardTransaction transaction, RepairRecordRequest request) {}
+        });
     SimulatedDisk disk = new SimulatedDisk();
     Path directory = Path.of("/scratch");
 

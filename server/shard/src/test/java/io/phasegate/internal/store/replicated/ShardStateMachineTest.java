@@ -19,6 +19,8 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.simulator.SimulatedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,6 +50,23 @@ class ShardStateMachineTest {
         result -> countersAtDelivery.add(getCounter(stateMachine)));
 
     assertThat(countersAtDelivery).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void transactionKeepsOnlyItsFirstLargeValuesOnTheHeap() {
+    ShardTransaction transaction = new ShardStateMachine(storage, Map.of()).beginTransaction(0);
+    List<WeakReference<byte[]>> values = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      byte[] key = Keys.createKey('v', Keys.encodeLong(index));
+      storage.write(List.of(new Mutation.Put(key, new byte[1 << 20])));
+      values.add(new WeakReference<>(transaction.get(key)));
+      storage.write(List.of(new Mutation.Delete(key)));
+    }
+
+    System.gc();
+
+    assertThat(values.stream().filter(value -> value.get() != null).count()).isLessThanOrEqualTo(4);
+    Reference.reachabilityFence(transaction);
   }
 
   @Test

@@ -19,6 +19,11 @@ import java.util.Optional;
 /** Applies commits. */
 final class RowWrites {
 
+  private static final int FIRST_LAYOUT_WITH_RESIDUAL_LIMIT = 5;
+
+  /** Further rows of a commit are read twice instead of staying on the heap. */
+  private static final int MAX_RETAINED_ROW_BYTES = 4 << 20;
+
   private final int shardCount;
 
   RowWrites(int shardCount) {
@@ -48,29 +53,34 @@ final class RowWrites {
             .build();
       }
     }
-    List<Optional<ScannedRecord>> currentRows = new ArrayList<>();
-    for (RowWrite write : request.getWritesList()) {
-      Optional<ScannedRecord> row =
-          transaction
-              .getRecords()
-              .find(write.getFormat(), TableKeys.createRowLocator(write.getKey()));
+    List<Optional<ScannedRecord>> retainedRows = new ArrayList<>();
+    long readBytes = 0;
+    long keptResidualBytes = 0;
+    for (int index = 0; index < request.getWritesCount(); index++) {
+      RowWrite write = request.getWrites(index);
+      Optional<ScannedRecord> row = findRow(transaction, write);
       if (!meetsConditions(write, row)) {
-        return response
-            .setOutcome(CommitResponse.Outcome.CONFLICT)
-            .setConflictIndex(currentRows.size())
-            .build();
+        return response.setOutcome(CommitResponse.Outcome.CONFLICT).setConflictIndex(index).build();
       }
-      currentRows.add(row);
+      readBytes += row.map(ScannedRecord::getSerializedSize).orElse(0);
+      keptResidualBytes += row.map(stored -> countKeptBytes(write, stored.getEnvelope())).orElse(0);
+      if (readBytes <= MAX_RETAINED_ROW_BYTES) {
+        retainedRows.add(row);
+      }
+    }
+    if (transaction.getLayoutVersion() >= FIRST_LAYOUT_WITH_RESIDUAL_LIMIT) {
+      Limits.checkSize("keptResidualBytes", keptResidualBytes, Limits.MAX_BATCH_BYTES);
     }
     boolean keepsResiduals = false;
-    for (int index = 0; index < currentRows.size(); index++) {
-      applyWrite(transaction, request.getWrites(index), currentRows.get(index));
+    for (int index = 0; index < request.getWritesCount(); index++) {
       RowWrite write = request.getWrites(index);
-      if (keepsAnyResidual(write, currentRows.get(index))) {
+      Optional<ScannedRecord> row =
+          index < retainedRows.size() ? retainedRows.get(index) : findRow(transaction, write);
+      applyWrite(transaction, write, row);
+      if (keepsAnyResidual(write, row)) {
         keepsResiduals = true;
         if (write.hasPut() && request.getInvalidationsCount() > 0) {
-          response.putMergedPuts(
-              index, addKeptResiduals(write, currentRows.get(index).orElseThrow().getEnvelope()));
+          response.putMergedPuts(index, addKeptResiduals(write, row.orElseThrow().getEnvelope()));
         }
       }
     }
@@ -88,6 +98,23 @@ final class RowWrites {
         .setPutsStoredUnchanged(!keepsResiduals)
         .setRevision(transaction.getCommandSequence())
         .build();
+  }
+
+  private static Optional<ScannedRecord> findRow(ShardTransaction transaction, RowWrite write) {
+    return transaction
+        .getRecords()
+        .find(write.getFormat(), TableKeys.createRowLocator(write.getKey()));
+  }
+
+  /** Returns the size of the residuals that {@code write} copies from {@code stored}. */
+  private static int countKeptBytes(RowWrite write, Envelope stored) {
+    int byteCount = 0;
+    for (Residual residual : stored.getResidualsList()) {
+      if (write.hasPut() && keepsResidual(write, residual.getVersion())) {
+        byteCount += residual.getSerializedSize();
+      }
+    }
+    return byteCount;
   }
 
   private static boolean meetsConditions(RowWrite write, Optional<ScannedRecord> row) {

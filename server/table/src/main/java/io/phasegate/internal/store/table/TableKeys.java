@@ -62,6 +62,14 @@ final class TableKeys {
     return ByteString.copyFrom(Keys.createKey(OUTBOX, Keys.encodeLong(sequence)));
   }
 
+  static LocatorRange createOutboxRange() {
+    byte[] prefix = Keys.createKey(OUTBOX);
+    return LocatorRange.newBuilder()
+        .setStart(ByteString.copyFrom(prefix))
+        .setEnd(ByteString.copyFrom(Keys.getPrefixEnd(prefix)))
+        .build();
+  }
+
   static OptionalLong findOutboxSequence(ByteString locator) {
     return locator.byteAt(0) == OUTBOX
         ? OptionalLong.of(Keys.wrapParts(locator.toByteArray()).getLong())

@@ -18,8 +18,10 @@ import io.phasegate.protocol.ListPendingWorkRequest;
 import io.phasegate.protocol.ListPendingWorkResponse;
 import io.phasegate.protocol.ListRowsRequest;
 import io.phasegate.protocol.LoadRowsRequest;
+import io.phasegate.protocol.LocatorRange;
 import io.phasegate.protocol.RepairRecordRequest;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Binds the table's RPC methods to its operations. */
@@ -83,6 +85,14 @@ final class TableLogic implements ShardLogic {
   @Override
   public String describeLocator(ShardTransaction transaction, String format, ByteString locator) {
     return TableKeys.describeLocator(locator);
+  }
+
+  /**
+   * A relay needs an outbox entry in the write version, which a staged one gets only at the swap.
+   */
+  @Override
+  public Optional<LocatorRange> findUnstageableRange() {
+    return Optional.of(TableKeys.createOutboxRange());
   }
 
   @Override
