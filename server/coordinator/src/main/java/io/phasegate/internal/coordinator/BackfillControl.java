@@ -179,4 +179,9 @@ final class BackfillControl implements BackfillHost {
         ? "hold=" + Hold.BEFORE_BACKFILL
         : "";
   }
+
+  @Override
+  public long getClusterId() {
+    return term.getState().getSteps().getCommittedState().getCluster().getId();
+  }
 }

@@ -11,6 +11,8 @@ public interface BackfillHost {
   /** Appends {@code command} to the log. The future completes after {@link BackfillState#apply}. */
   CompletableFuture<?> submitCommand(BackfillCommand command);
 
+  long getClusterId();
+
   /** Receives every count that the backfill obtains. */
   void handleCounts(String format, StoreKind store, int shard, VersionCounts counts);
 

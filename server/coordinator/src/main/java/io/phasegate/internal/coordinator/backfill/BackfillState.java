@@ -138,7 +138,7 @@ public final class BackfillState {
       // A format's name addresses the lists of its conversion and its checks, so they share IDs.
       String formatName = format.split("/", -1)[0];
       next.setLastQuarantineId(getStoredBackfill(formatName).getLastQuarantineId());
-      addQuarantinedRecords(next, checkpoint.getQuarantinedRecordsList());
+      addQuarantinedRecords(next, checkpoint);
       formats.put(
           formatName,
           getStoredBackfill(formatName).toBuilder()
@@ -150,12 +150,12 @@ public final class BackfillState {
 
   /** A record that is reported again keeps its ID only while it has the same revision. */
   private static void addQuarantinedRecords(
-      FormatBackfill.Builder backfill, List<QuarantinedRecord> reported) {
+      FormatBackfill.Builder backfill, BackfillCheckpoint checkpoint) {
     Map<RecordAddress, QuarantinedRecord> records = new LinkedHashMap<>();
     backfill
         .getQuarantinedRecordsList()
         .forEach(record -> records.put(RecordAddress.of(record), record));
-    for (QuarantinedRecord record : reported) {
+    for (QuarantinedRecord record : checkpoint.getQuarantinedRecordsList()) {
       QuarantinedRecord existing = records.get(RecordAddress.of(record));
       if (existing == null
           ? records.size() < MAX_QUARANTINED_RECORDS
@@ -163,7 +163,9 @@ public final class BackfillState {
         backfill.setLastQuarantineId(backfill.getLastQuarantineId() + 1);
         records.put(
             RecordAddress.of(record),
-            record.toBuilder().setId(backfill.getLastQuarantineId()).build());
+            checkpoint.getHasQuarantineIds()
+                ? record
+                : record.toBuilder().setId(backfill.getLastQuarantineId()).build());
       }
     }
     backfill.clearQuarantinedRecords().addAllQuarantinedRecords(records.values());

@@ -234,12 +234,22 @@ final class FormatJob {
       }
       return;
     }
-    CompletableFuture<?> replicated =
-        submitCheckpoint(BackfillCheckpoint.newBuilder().addAllQuarantinedRecords(located));
+    CompletableFuture<?> replicated = submitCheckpoint(createQuarantineCheckpoint(located));
     if (pass == null) {
       replicated.thenRunAsync(
           () -> quarantine.haltIfFailuresRise(getProcessedCount()), context.executor());
     }
+  }
+
+  private BackfillCheckpoint.Builder createQuarantineCheckpoint(List<QuarantinedRecord> records) {
+    BackfillCheckpoint.Builder checkpoint =
+        BackfillCheckpoint.newBuilder().setHasQuarantineIds(true);
+    for (QuarantinedRecord record : records) {
+      checkpoint.addQuarantinedRecords(
+          record.toBuilder()
+              .setId(QuarantineIds.computeId(context.host().getClusterId(), key, record)));
+    }
+    return checkpoint;
   }
 
   /** Returns the number of records that were converted in place or staged. */

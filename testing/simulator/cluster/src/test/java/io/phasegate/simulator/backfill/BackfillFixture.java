@@ -99,6 +99,11 @@ final class BackfillFixture implements BackfillHost {
   }
 
   @Override
+  public long getClusterId() {
+    return 1;
+  }
+
+  @Override
   public void haltChange(String format, String reason) {
     setPolicy(new BackfillPolicy(reason, 0, false));
   }
