@@ -159,8 +159,14 @@ public final class FenceRules {
   /** Raises the fence, and the sequence floor to that of the request's generation. */
   public static ShardControlState resumeShard(
       ShardControlState control, ResumeShardRequest request) {
+    long revisionFloor =
+        request.getRevisionOffset() == 0
+            ? 0
+            : Generations.getSequenceFloor(request.getFence().getEpoch())
+                + request.getRevisionOffset();
     return raiseFence(control, request.getFence()).toBuilder()
         .clearSuspended()
+        .setRevisionFloor(Math.max(control.getRevisionFloor(), revisionFloor))
         .setRecoveryId(request.getRecoveryId())
         .setSequenceFloor(
             Math.max(

@@ -1,6 +1,7 @@
 package io.phasegate.internal.spi;
 
 import io.phasegate.internal.protocol.Limits;
+import java.time.Duration;
 import java.time.Instant;
 
 /**
@@ -20,7 +21,29 @@ public final class Generations {
       Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
   private static final long SEQUENCES_PER_MILLISECOND = 128;
 
+  /** Assumed to exceed the generations that only sessions remember after a restore. */
+  private static final long SKIPPED_GENERATION_COUNT = 4;
+
+  /** Assumed to be less than the mean interval between two steps. */
+  private static final long MILLIS_PER_SKIPPED_EPOCH = 500;
+
+  /** Bounds the generations that one recovery uses. */
+  private static final long AGE_PERIOD_MILLIS = Duration.ofDays(60).toMillis();
+
   private Generations() {}
+
+  /**
+   * Returns the epoch at which a recovered coordinator continues after {@code knownEpoch}. It rises
+   * with the {@code ageMillis} of the recovered state, so that a second restore of one backup
+   * continues above the epochs that followed the first.
+   */
+  public static long getRecoveryEpoch(long knownEpoch, long ageMillis) {
+    long skippedCount = Math.max(0, ageMillis) % AGE_PERIOD_MILLIS / MILLIS_PER_SKIPPED_EPOCH;
+    long maxOffset = EPOCHS_PER_GENERATION / 2;
+    return getFirstEpoch(
+            getGeneration(knownEpoch) + SKIPPED_GENERATION_COUNT + skippedCount / maxOffset)
+        + skippedCount % maxOffset;
+  }
 
   public static long getGeneration(long epoch) {
     return epoch / EPOCHS_PER_GENERATION;

@@ -135,7 +135,11 @@ final class DatabaseRecovery {
       pipeline.addStatement(
           Sql.of("SELECT phasegate.raise_counters($1, $2)", kind.name(), sequenceFloor));
       if (kind == StoreKind.TABLE) {
-        // A rewind of the whole cluster repeats the generation, but must not repeat a message ID.
+        // A rewind of the whole cluster can repeat the generation, but no revision or message ID.
+        pipeline.addStatement(
+            Sql.of(
+                "SELECT phasegate.raise_sequence('phasegate.revisions', $1)",
+                sequenceFloor + request.getRevisionOffset()));
         pipeline.addStatement(
             Sql.of(
                 "UPDATE phasegate.outbox_counter SET last_sequence = greatest(last_sequence, $1)",

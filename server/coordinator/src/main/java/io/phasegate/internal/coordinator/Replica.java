@@ -39,6 +39,7 @@ final class Replica implements CommandLog {
 
   private final NodeContext context;
   private final Stores stores;
+  private final RaftHost host;
   private final Function<LeaderTerm, Leader> leaderFactory;
   private final ReplicatedState replicatedState = new ReplicatedState(this::handleAppliedCommand);
   private final RaftGroup<CompletableFuture<AdminResult>> group;
@@ -54,6 +55,7 @@ final class Replica implements CommandLog {
       Function<LeaderTerm, Leader> leaderFactory) {
     this.context = context;
     this.stores = stores;
+    this.host = host;
     this.leaderFactory = leaderFactory;
     this.group =
         host.addGroup(
@@ -104,6 +106,7 @@ final class Replica implements CommandLog {
   public CompletableFuture<AdminResult> appendCommand(LogCommand.Builder command) {
     command
         .setEncodingVersion(CoordinatorState.ENCODING_VERSION)
+        .setFencesRemovedFormat(command.getAdmin().hasRemoveFormat())
         .setTimeMillis(context.environment().getWallClockMillis());
     return group
         .proposeCommand(command.build().toByteString(), Priority.CONTROL)
@@ -135,7 +138,10 @@ final class Replica implements CommandLog {
       recoveryWaitReason = RECOVERY_REASON;
     }
     CoordinatorRecovery.Builder recovery =
-        CoordinatorRecovery.newBuilder().setRecoveryId(replicatedState.getLogRecoveryId());
+        CoordinatorRecovery.newBuilder()
+            .setRecoveryId(replicatedState.getLogRecoveryId())
+            .setSkipsLostEpochs(true)
+            .setHoldsContracts(host.isRestoredWithoutTrust());
     FenceSurvey.readHighestFence(stores, replicatedState.getState().getSteps().getCommittedState())
         .thenCompose(
             fence -> appendCommand(LogCommand.newBuilder().setRecovery(recovery.setFence(fence))))

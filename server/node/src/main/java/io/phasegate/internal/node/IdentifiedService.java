@@ -41,6 +41,9 @@ final class IdentifiedService implements NodeService {
         ClusterIdentities.createIdentity(
             context.cluster(), file == null ? 0 : file.claimDirectory());
     context.transport().setIdentity(new LocalIdentity(initialIdentity, false));
+    if (node.kind().isDurable()) {
+      CopyDetector.markIfCopied(context.getDataDirectory());
+    }
     service = node.kind().startService(context);
     worker = context.environment().createWorkerPool("identity", 1);
   }

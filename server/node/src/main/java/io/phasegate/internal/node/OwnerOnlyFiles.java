@@ -43,8 +43,10 @@ public final class OwnerOnlyFiles {
       return;
     }
     boolean isDirectory = Files.isDirectory(path);
-    if (Files.getOwner(path).equals(owner)) {
-      Files.setPosixFilePermissions(path, isDirectory ? DIRECTORY_MODE : FILE_MODE);
+    Set<PosixFilePermission> mode = isDirectory ? DIRECTORY_MODE : FILE_MODE;
+    // Setting even the same mode changes the time that CopyDetector compares.
+    if (Files.getOwner(path).equals(owner) && !Files.getPosixFilePermissions(path).equals(mode)) {
+      Files.setPosixFilePermissions(path, mode);
     }
     if (isDirectory) {
       try (Stream<Path> children = Files.list(path)) {

@@ -34,11 +34,16 @@ record HostResources(
     Semaphore downloadPermits,
     PendingBytes pendingBytes,
     CommandOverlap commandOverlap,
+    RestoreMarker restoreMarker,
     long releaseOffsetNanos) {
   private static final String DIRECTORY_NAME = "raft";
 
   static Path getLogDirectory(Path dataDirectory) {
     return dataDirectory.resolve(DIRECTORY_NAME).resolve("log");
+  }
+
+  static Path getRestoreMarkerFile(Path dataDirectory) {
+    return dataDirectory.resolve(DIRECTORY_NAME).resolve("restored");
   }
 
   /** Returns the directory of snapshots in transit, which no restart needs. */

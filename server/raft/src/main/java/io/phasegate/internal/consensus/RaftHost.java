@@ -22,6 +22,14 @@ public interface RaftHost extends AutoCloseable {
     SharedLog.bootstrapLog(disk, HostResources.getLogDirectory(dataDirectory));
   }
 
+  /**
+   * Marks {@code dataDirectory} as a copy. A group whose majority starts on copies begins a
+   * recovery, as after a trusted disk.
+   */
+  static void markRestored(Disk disk, Path dataDirectory) {
+    disk.openFile(HostResources.getRestoreMarkerFile(dataDirectory)).close();
+  }
+
   /** Reads the node's log and registers the replication methods in {@code context.handlers()}. */
   static RaftHost open(NodeContext context, Disk disk) {
     return open(context, disk, RaftOptions.DEFAULT);
@@ -47,6 +55,9 @@ public interface RaftHost extends AutoCloseable {
 
   /** Returns the unready reason of the first group that has one. */
   Optional<String> findUnreadyReason();
+
+  /** Returns whether this process has started on a copy, and no operator has trusted its disk. */
+  boolean isRestoredWithoutTrust();
 
   /** Stops every group. Afterwards no state machine is called, so the caller may close them. */
   @Override

@@ -205,6 +205,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
         .setPosition(log.getPosition(log.getLastIndex()))
         .setDataLost(log.getState().getDataLost())
         .setLeader(isLeader())
+        .setRestored(recovery.isRestored())
         .build();
   }
 
@@ -575,7 +576,11 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
   }
 
   private void publishReadiness() {
-    if (applier.getAppliedIndex() < log.getCommitIndex()) {
+    Optional<String> writeFailure =
+        attachments == null ? Optional.empty() : attachments.fetcher().findWriteFailure();
+    if (writeFailure.isPresent()) {
+      unreadyReason = writeFailure.get();
+    } else if (applier.getAppliedIndex() < log.getCommitIndex()) {
       unreadyReason = "replaying the log";
     } else if (installer.isRunning()) {
       unreadyReason = "copying a snapshot from the leader";

@@ -78,6 +78,7 @@ final class ReplicaHost implements RaftHost {
             new Semaphore(MAX_CONCURRENT_DOWNLOADS),
             new PendingBytes("node=" + nodeId, MAX_PENDING_BYTES, null),
             new CommandOverlap(),
+            new RestoreMarker(disk, context.getDataDirectory()),
             EntryPacer.computeOffsetNanos(context.cluster(), context.node()));
     compactor = new LogCompactor(host, replicas.values());
     disk.deleteRecursively(host.getTransferDirectory());
@@ -106,6 +107,7 @@ final class ReplicaHost implements RaftHost {
         new GroupContext(
             host, groupId, addresses, loop, channels, host.sharedLog().openGroup(groupId, loop));
     group.getPeerIds().forEach(id -> host.peerMonitor().addPeer(id, group.getAddress(id)));
+    host.restoreMarker().addGroup(groupId);
     Replica<R> replica = new Replica<>(group, stateMachine, listener);
     replicas.put(groupId, replica);
     return replica;
@@ -128,6 +130,11 @@ final class ReplicaHost implements RaftHost {
         .flatMap(replica -> replica.findUnreadyReason().stream())
         .findFirst()
         .or(host.delayMonitor()::findUnreadyReason);
+  }
+
+  @Override
+  public boolean isRestoredWithoutTrust() {
+    return host.restoreMarker().isRestoredWithoutTrust();
   }
 
   @Override

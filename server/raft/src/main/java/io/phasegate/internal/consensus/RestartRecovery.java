@@ -44,6 +44,7 @@ final class RestartRecovery {
   private boolean trusted;
   private boolean emptyEntryRequested;
   private boolean complete;
+  private boolean hasBegunRecoveryTerm;
 
   /** {@code engineStarter} starts or restarts the engine in at least the given term. */
   RestartRecovery(
@@ -78,7 +79,19 @@ final class RestartRecovery {
     if (!complete && floor != null && floor.isReachedBy(log.getPosition(log.getLastIndex()))) {
       complete = true;
       clearDataLoss();
+      if (group.host().restoreMarker().isPending(group.groupId())) {
+        log.whenSynced()
+            .thenRunAsync(
+                () -> group.host().restoreMarker().resolveGroup(group.groupId()),
+                group.host().backgroundPool());
+      }
     }
+  }
+
+  boolean isRestored() {
+    return !complete
+        && !hasBegunRecoveryTerm
+        && group.host().restoreMarker().isPending(group.groupId());
   }
 
   Optional<String> findWaitReason() {
@@ -87,18 +100,27 @@ final class RestartRecovery {
 
   /** Exempts the next survey from the restart rule. Returns whether the replica was waiting. */
   boolean trustDisk() {
+    group.host().restoreMarker().recordTrustedDisk();
     trusted = !complete;
     return trusted;
   }
 
   /** One record, so that no peer proceeds on this replica's report without the new term. */
-  private void beginRecoveryTerm(List<ReplicaReport> reports) {
+  private void beginRecoveryTerm(List<ReplicaReport> reports, boolean dataLost) {
+    hasBegunRecoveryTerm = true;
     int recoveryId = RecoveryTerms.getRecoveryId(VoteFloor.fromReports(reports).term()) + 1;
     int term = RecoveryTerms.getFirstTerm(recoveryId);
-    group.log().saveState(group.log().getState().toBuilder().setTerm(term).setDataLost(false));
+    group.log().saveState(group.log().getState().toBuilder().setTerm(term).setDataLost(dataLost));
     if (floor != null) {
       engineStarter.accept(term);
     }
+  }
+
+  /** Returns whether an acknowledged write may have been only on disks that were since replaced. */
+  private static boolean isMajorityRestored(List<ReplicaReport> reports) {
+    return reports.stream().anyMatch(ReplicaReport::getRestored)
+        && reports.stream().filter(report -> report.getRestored() || report.getDataLost()).count()
+            > reports.size() / 2;
   }
 
   private void clearDataLoss() {
@@ -116,7 +138,9 @@ final class RestartRecovery {
         group.host().options().restartRule().findWaitReason(reports, silentNodeIds);
     if (trusted || (reason.isEmpty() && surveyed)) {
       if (trusted && !complete) {
-        beginRecoveryTerm(reports);
+        beginRecoveryTerm(reports, /* dataLost= */ false);
+      } else if (!complete && floor == null && isMajorityRestored(reports)) {
+        beginRecoveryTerm(reports, group.log().getState().getDataLost());
       }
       trusted = false;
       establishFloor(reports);

@@ -34,6 +34,8 @@ public final class RecoveryMonitor {
     /** 0 until a generation has begun for this recovery. */
     long generation;
 
+    long revisionOffset;
+
     Recovery(boolean hasLostRows, long id) {
       this.hasLostRows = hasLostRows;
       this.id = id;
@@ -119,6 +121,7 @@ public final class RecoveryMonitor {
         recoveries.values().stream().filter(recovery -> recovery.generation == 0).toList();
     NewGeneration.Builder command =
         NewGeneration.newBuilder()
+            .setKeepsEpochOffset(true)
             .setIncludesTableShard(waiting.stream().anyMatch(recovery -> recovery.hasLostRows));
     recoveries.forEach(
         (shard, recovery) -> {
@@ -132,7 +135,11 @@ public final class RecoveryMonitor {
               generationRequested = false;
               if (error == null) {
                 long generation = Generations.getGeneration(steps.getCommittedEpoch());
-                waiting.forEach(recovery -> recovery.generation = generation);
+                for (Recovery recovery : waiting) {
+                  recovery.generation = generation;
+                  recovery.revisionOffset =
+                      Math.floorMod(term.nextRandomLong(), Generations.MAX_SEQUENCE_OFFSET);
+                }
               }
             });
   }
@@ -144,6 +151,7 @@ public final class RecoveryMonitor {
             ResumeShardRequest.newBuilder()
                 .setShard(shard.index())
                 .setRecoveryId(recovery.id)
+                .setRevisionOffset(recovery.revisionOffset)
                 .setFence(steps.getCompletedState())
                 .build())
         // After a failure too: the shard may have used the generation, and lost it again.

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 
 /** The most recent operator commands, phase changes and evictions. */
 public final class AuditLog {
@@ -82,6 +83,10 @@ public final class AuditLog {
     if (entries.size() > CAPACITY) {
       entries.removeFirst();
     }
+  }
+
+  Optional<Long> getLatestTimeMillis() {
+    return Optional.ofNullable(entries.peekLast()).map(AuditEntry::getTimeMillis);
   }
 
   Collection<AuditEntry> getEntries() {

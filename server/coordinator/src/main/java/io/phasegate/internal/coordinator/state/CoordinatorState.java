@@ -238,7 +238,7 @@ public final class CoordinatorState {
 
   private void recoverState(CoordinatorRecovery recovery, long timeMillis) {
     long previousGeneration = Generations.getGeneration(steps.getCommittedEpoch());
-    recoveryCommands.recoverCoordinator(recovery.getFence(), timeMillis);
+    recoveryCommands.recoverCoordinator(recovery, timeMillis);
     // Members remember round and check IDs, and cache replicas start numbers, of the lost terms.
     termCount +=
         LOST_TERMS_PER_GENERATION
@@ -311,7 +311,9 @@ public final class CoordinatorState {
               logCommand.getKeepsRecordedBuild()
                   ? fleetCommands.recordBuild(command.getRecordBuild())
                   : fleetCommands.replaceRememberedBuild(command.getRecordBuild());
-          case REMOVE_FORMAT -> FormatRemoval.removeFormat(this, command.getRemoveFormat());
+          case REMOVE_FORMAT ->
+              FormatRemoval.removeFormat(
+                  this, command.getRemoveFormat(), logCommand.getFencesRemovedFormat());
           // The queue shards hold the removal, so this entry only reaches the audit log.
           case REMOVE_QUEUE ->
               AdminResults.createChanged(

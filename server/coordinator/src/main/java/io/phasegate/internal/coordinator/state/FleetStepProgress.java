@@ -169,18 +169,17 @@ public final class FleetStepProgress {
     cancelProposal();
     removedFormats.putAll(committedState.getFormatsMap());
     removedFormats.keySet().removeAll(state.getFormatsMap().keySet());
+    state.getFormatsMap().keySet().forEach(state::removeRemovedFormats);
     committedState = state.setEpoch(epoch).build();
     for (Operation operation : operations) {
       incompleteOperations.add(operation.toBuilder().setEpoch(getCommittedEpoch()).build());
     }
   }
 
-  /** Commits {@code state} as the first epoch of {@code generation}. */
-  void commitGeneration(FleetState.Builder state, long generation) {
+  /** Commits {@code state} as {@code epoch}, the first of its generation. */
+  void commitGeneration(FleetState.Builder state, long epoch) {
     commitState(
-        state,
-        Generations.getFirstEpoch(generation),
-        List.of(Operation.newBuilder().setKind(Operation.Kind.REGISTER).build()));
+        state, epoch, List.of(Operation.newBuilder().setKind(Operation.Kind.REGISTER).build()));
     // A shard ignores a proposal with a lower ID than that of a lost one.
     proposalId = Math.max(proposalId, Generations.getSequenceFloor(getCommittedEpoch()));
   }
@@ -190,6 +189,7 @@ public final class FleetStepProgress {
     if (!storedFence.getCacheReplicaMap().equals(committedState.getCacheReplicaMap())) {
       incompleteOperations.removeIf(Operation::hasReplacement);
     }
+    removedFormats.putAll(storedFence.getRemovedFormatsMap());
     committedState = storedFence;
     fence = storedFence;
     // The backfill has no target until the next step is complete.

@@ -2,6 +2,7 @@ package io.phasegate.internal.coordinator.state;
 
 import io.phasegate.internal.coordinator.log.Operation;
 import io.phasegate.internal.protocol.AdminResult;
+import io.phasegate.protocol.FleetState;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -24,14 +25,18 @@ public final class FormatRemoval {
     return true;
   }
 
-  static AdminResult.Builder removeFormat(CoordinatorState state, String format) {
+  static AdminResult.Builder removeFormat(
+      CoordinatorState state, String format, boolean fencesRemovedFormat) {
     if (!checkRemovable(state, format)) {
       return AdminResults.createUnchanged("format=" + format + " is removed");
     }
     FleetStepProgress steps = state.getSteps();
+    FleetState.Builder next = steps.getCommittedState().toBuilder().removeFormats(format);
+    if (fencesRemovedFormat) {
+      next.putRemovedFormats(format, steps.getFormatState(format));
+    }
     steps.commitState(
-        steps.getCommittedState().toBuilder().removeFormats(format),
-        List.of(Operation.newBuilder().setKind(Operation.Kind.REGISTER).build()));
+        next, List.of(Operation.newBuilder().setKind(Operation.Kind.REGISTER).build()));
     return AdminResults.createChanged("removed format=" + format);
   }
 

@@ -1,6 +1,7 @@
 package io.phasegate.internal.coordinator.state;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.coordinator.log.CoordinatorRecovery;
 import io.phasegate.internal.coordinator.log.NewGeneration;
 import io.phasegate.internal.coordinator.log.Operation;
 import io.phasegate.internal.protocol.Change;
@@ -43,12 +44,20 @@ record RecoveryCommands(
                   .toList());
     }
     state.clearRecoveryIds().putAllRecoveryIds(command.getRecoveryIdsMap());
-    beginGeneration(state, generation + 1, "a shard", timeMillis);
+    // The offset orders the epochs that follow two restores of one backup.
+    long offset =
+        command.getKeepsEpochOffset()
+            ? steps.getCommittedEpoch() - Generations.getFirstEpoch(generation)
+            : 0;
+    beginGeneration(
+        state, Generations.getFirstEpoch(generation + 1) + offset, "a shard", timeMillis);
   }
 
-  /** Catches up with {@code storedFence}, the highest fence of any shard. */
-  void recoverCoordinator(FleetState storedFence, long timeMillis) {
+  /** Catches up with the highest fence of any shard. */
+  void recoverCoordinator(CoordinatorRecovery recovery, long timeMillis) {
+    FleetState storedFence = recovery.getFence();
     FleetState ownState = steps.getCommittedState();
+    long ageMillis = timeMillis - auditLog.getLatestTimeMillis().orElse(timeMillis);
     if (storedFence.getEpoch() > ownState.getEpoch()) {
       steps.restoreFence(
           storedFence.hasCluster() || !ownState.hasCluster()
@@ -62,6 +71,9 @@ record RecoveryCommands(
                   replaceChanges(format, state, timeMillis);
                 }
               });
+      if (recovery.getSkipsLostEpochs()) {
+        restoreRemovedFormats(storedFence, timeMillis);
+      }
     }
     FleetState.Builder state = steps.getCommittedState().toBuilder().clearRecoveryIds();
     if (state.getCacheReplicaMap().getSealed()
@@ -73,11 +85,36 @@ record RecoveryCommands(
           .setGeneration(state.getCacheReplicaMap().getGeneration() + 1);
     }
     // Sessions may have adopted one generation more than any shard has stored.
-    beginGeneration(
-        state, Generations.getGeneration(state.getEpoch()) + 2, "the coordinator", timeMillis);
+    long epoch =
+        recovery.getSkipsLostEpochs()
+            ? Generations.getRecoveryEpoch(state.getEpoch(), ageMillis)
+            : Generations.getFirstEpoch(Generations.getGeneration(state.getEpoch()) + 2);
+    beginGeneration(state, epoch, "the coordinator", timeMillis);
     // A lost pause or rollback must not be overtaken by a contract.
     for (Change change : changes.listUnfinishedChanges()) {
-      changes.putChange(change.toBuilder().setPauseReason(PAUSE_REASON).clearHaltCause().build());
+      if (!recovery.getHoldsContracts() || storedFence.getEpoch() > ownState.getEpoch()) {
+        changes.putChange(change.toBuilder().setPauseReason(PAUSE_REASON).clearHaltCause().build());
+      } else if (!change.getHoldsList().contains(Hold.BEFORE_CONTRACT)) {
+        changes.putChange(change.toBuilder().addHolds(Hold.BEFORE_CONTRACT).build());
+      }
+    }
+  }
+
+  /** Takes the versions of the formats that lost commands have removed, and ends their changes. */
+  private void restoreRemovedFormats(FleetState storedFence, long timeMillis) {
+    new TreeMap<>(storedFence.getRemovedFormatsMap())
+        .forEach(
+            (format, state) -> {
+              restoreLayouts(format, state);
+              versions.discardZeroCounts(format, state, storedFence.getEpoch());
+              replaceChanges(format, state, timeMillis);
+            });
+    // A removal by release 0.2.0 has left no state in the fence.
+    for (Change change : changes.listUnfinishedChanges()) {
+      if (!storedFence.containsFormats(change.getFormat())) {
+        steps.abandonOperations(change);
+        changes.setPhase(change.getId(), Phase.SUPERSEDED, timeMillis);
+      }
     }
   }
 
@@ -98,8 +135,9 @@ record RecoveryCommands(
   }
 
   private void beginGeneration(
-      FleetState.Builder state, long generation, String subject, long timeMillis) {
-    steps.commitGeneration(state, generation);
+      FleetState.Builder state, long epoch, String subject, long timeMillis) {
+    long generation = Generations.getGeneration(epoch);
+    steps.commitGeneration(state, epoch);
     state
         .getFormatsMap()
         .forEach(

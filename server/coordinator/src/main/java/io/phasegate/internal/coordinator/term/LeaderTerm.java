@@ -51,6 +51,10 @@ public final class LeaderTerm implements Executor {
     return environment.getMonotonicNanos();
   }
 
+  public long nextRandomLong() {
+    return environment.nextRandomLong();
+  }
+
   public long getWallClockMillis() {
     return environment.getWallClockMillis();
   }

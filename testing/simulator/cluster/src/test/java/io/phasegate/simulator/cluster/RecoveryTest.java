@@ -285,6 +285,72 @@ class RecoveryTest extends RecoveryFixture {
   }
 
   @Test
+  void eachRestoreOfWholeClusterHasHigherEpochsAndUnusedRevisions() {
+    cluster.startChange(FORMAT, 2, Hold.BEFORE_SWITCH);
+    cluster.runUntilPhase(FORMAT, Phase.EXPANDED);
+    Map<String, SimulatedDisk> images = new TreeMap<>();
+    List.of("table", "queue", "coordinator")
+        .forEach(group -> images.putAll(createAllImages(group)));
+
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      checkCachedRows(worker);
+      cluster.rollBackChange(FORMAT);
+      cluster.runUntilPhase(FORMAT, Phase.ROLLED_BACK);
+      long lostEpoch = getFenceEpoch();
+      cluster.getNodes().forEach(node -> node.getProcess().kill());
+      for (SimulatedNode node : cluster.getNodes()) {
+        SimulatedDisk disk = images.getOrDefault(node.getId(), node.getDisk()).createImage();
+        RaftHost.markRestored(disk, cluster.getConfig().dataDirectory().resolve(node.getId()));
+        node.restart(disk);
+      }
+      awaitRecovery();
+
+      assertThat(getFenceEpoch()).isGreaterThan(lostEpoch);
+      Change change = cluster.getChangeStatus(FORMAT).getChange();
+      assertThat(change.getHoldsList()).contains(Hold.BEFORE_CONTRACT);
+      assertThat(change.getPauseReason()).isEmpty();
+    }
+    checkCachedRows(worker);
+    checkMessages(worker);
+
+    long epoch = getFenceEpoch();
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    awaitRecovery();
+    assertThat(getFenceEpoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void copiedDirectoryOfOneReplicaKeepsTheGeneration() {
+    for (SimulatedNode node : cluster.getNodes()) {
+      RaftHost.markRestored(
+          node.getDisk(), cluster.getConfig().dataDirectory().resolve(node.getId()));
+      node.restart();
+      awaitRecovery();
+    }
+
+    assertThat(Generations.getGeneration(getFenceEpoch())).isZero();
+  }
+
+  @Test
+  void recoveredCoordinatorLearnsOfRemovedFormat() {
+    cluster.startChange(FORMAT, 2);
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
+    SimulatedDisk image = createImage("coordinator");
+    cluster.contractChange(FORMAT);
+    waitUntil(() -> getPhase() == Phase.STABLE);
+
+    worker.stop();
+    cluster.startApplication("other", builder -> builder.buildName("other").format(AMOUNT));
+    cluster.executeCommand(AdminCommand.newBuilder().setRemoveFormat(FORMAT));
+
+    recoverFromImage("coordinator", image);
+    new Worker<>(DUAL_BUILD);
+
+    assertThat(getPhase()).isEqualTo(Phase.STABLE);
+    assertThatThrownBy(() -> new Worker<>(OLD_BUILD)).hasMessageContaining("NOT_ADMITTED");
+  }
+
+  @Test
   void restartOfEveryNodeKeepsTheGeneration() {
     for (int restartCount = 0; restartCount < 3; restartCount++) {
       checkMessages(worker);
