@@ -19,7 +19,6 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.simulator.SimulatedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -66,7 +65,7 @@ class ShardStateMachineTest {
     System.gc();
 
     assertThat(values.stream().filter(value -> value.get() != null).count()).isLessThanOrEqualTo(4);
-    Reference.reachabilityFence(transaction);
+    assertThat(transaction.getCommandSequence()).as("the transaction is still in use").isPositive();
   }
 
   @Test
