@@ -21,7 +21,11 @@ import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
-/** An application's jar, loaded into this JVM. Its formats are usable until it is closed. */
+/**
+ * An application's jar, loaded into this JVM. Until it is closed, its formats are usable, and its
+ * class loader is the context class loader of the opening thread, which new threads inherit.
+ * ServiceLoader and Jackson find the application's classes only through that one.
+ */
 final class BuildJar implements AutoCloseable {
   private static final String FORMATS_ATTRIBUTE = "Phasegate-Formats";
 
@@ -29,6 +33,8 @@ final class BuildJar implements AutoCloseable {
   private final String classNames;
   private final NestedClassPath nestedClassPath;
   private final URLClassLoader loader;
+  private final Thread thread = Thread.currentThread();
+  private final @Nullable ClassLoader previousLoader = thread.getContextClassLoader();
 
   /** {@code classNames} is comma-separated. If it is null, the jar's manifest supplies it. */
   BuildJar(Path jarFile, @Nullable String classNames, List<Path> libraries) throws IOException {
@@ -41,6 +47,7 @@ final class BuildJar implements AutoCloseable {
       urls.add(library.toUri().toURL());
     }
     loader = new URLClassLoader(urls.toArray(URL[]::new), BuildJar.class.getClassLoader());
+    thread.setContextClassLoader(loader);
   }
 
   private static Attributes readAttributes(Path jarFile) {
@@ -125,6 +132,7 @@ final class BuildJar implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    thread.setContextClassLoader(previousLoader);
     loader.close();
     nestedClassPath.close();
   }
