@@ -72,6 +72,9 @@ final class RecordHistory {
               ? writeValue(build, state, record.envelope())
               : record.withEnvelope(rewriteValue(build.format(), state, record.envelope()));
       checkRecord(record);
+      if (state.equals(original)) {
+        checkOldWrites(newBuild.format().convert(record.envelope(), original));
+      }
     }
     steps.add("  backfill");
     record = record.withEnvelope(newBuild.format().convert(record.envelope(), state));
@@ -89,6 +92,14 @@ final class RecordHistory {
   private <T> Envelope rewriteValue(Format<T> format, FormatState state, Envelope stored) {
     steps.add("  " + format + " reads the record and writes it back");
     return format.encode(format.decode(stored), state, stored);
+  }
+
+  /** Neither a rewrite nor an edit by the old build may lose a hidden field. */
+  private void checkOldWrites(Envelope stored) {
+    checkEqual(
+        newBuild.format().decode(rewriteValue(oldBuild.format(), original, stored)),
+        newBuild.format().decode(stored));
+    new EditCheck<>(oldBuild, newBuild.format(), original).checkEdit(stored, random);
   }
 
   private void checkRecord(StoredRecord record) {

@@ -24,15 +24,24 @@ record ReleasedLayouts(Path directory, boolean recordsMissingFiles) {
    */
   private static final String ENCODINGS_PROPERTY = "#encodings";
 
+  /** The property with the descriptions of the refined fingerprint, if there are any. */
+  private static final String REFINEMENTS_PROPERTY = "#refinements";
+
   void checkLayout(String format, VersionLayout layout) throws IOException {
     Path file = directory.resolve(format + ".v" + layout.getVersion() + ".json");
     if (Files.exists(file)) {
       ObjectNode released = MAPPER.readValue(file.toFile(), ObjectNode.class);
       JsonNode encodings = released.remove(ENCODINGS_PROPERTY);
+      JsonNode refinements = released.remove(REFINEMENTS_PROPERTY);
       checkDescriptions(format, layout, layout.getFieldsMap(), toDescriptions(released));
       if (encodings != null) {
         checkDescriptions(format, layout, layout.getEncodingsMap(), toDescriptions(encodings));
-      } else if (recordsMissingFiles) {
+      }
+      if (refinements != null) {
+        checkDescriptions(format, layout, layout.getRefinementsMap(), toDescriptions(refinements));
+      }
+      if (recordsMissingFiles
+          && (encodings == null || (refinements == null && layout.getRefinementsCount() > 0))) {
         writeLayout(file, layout);
       }
     } else if (recordsMissingFiles) {
@@ -47,11 +56,15 @@ record ReleasedLayouts(Path directory, boolean recordsMissingFiles) {
   static void checkLayout(String format, VersionLayout layout, VersionLayout released) {
     checkDescriptions(format, layout, layout.getFieldsMap(), released.getFieldsMap());
     checkDescriptions(format, layout, layout.getEncodingsMap(), released.getEncodingsMap());
+    checkDescriptions(format, layout, layout.getRefinementsMap(), released.getRefinementsMap());
   }
 
   private void writeLayout(Path file, VersionLayout layout) throws IOException {
     Map<String, Object> content = new TreeMap<>(layout.getFieldsMap());
     content.put(ENCODINGS_PROPERTY, new TreeMap<>(layout.getEncodingsMap()));
+    if (layout.getRefinementsCount() > 0) {
+      content.put(REFINEMENTS_PROPERTY, new TreeMap<>(layout.getRefinementsMap()));
+    }
     Files.createDirectories(directory);
     Files.writeString(
         file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n");

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +64,33 @@ class FormatTesterTest {
 
     assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, build))
         .hasMessageContaining("field=tags");
+  }
+
+  @Test
+  void rejectsMergeThatLosesNewFieldAfterUnrelatedEdit(FormatTester tester) {
+    record Tagged(String name, String lowerName, List<String> tags) {}
+    Function<String, String> toLowerCase = name -> name.toLowerCase(Locale.ROOT);
+    Format<Tagged> format =
+        OLD_FORMAT.addVersion(
+            2,
+            JsonCodec.of(Tagged.class),
+            Converter.<UserV1, Tagged>of(user -> new Tagged(user.name(), "", List.of()))
+                .withMerge(
+                    (converted, previous) ->
+                        toLowerCase.apply(converted.name()).startsWith(previous.lowerName())
+                            ? previous
+                            : converted),
+            Converter.<Tagged, UserV1>of(user -> new UserV1(user.name(), 0)));
+    Build<Tagged> build =
+        new Build<>(
+            format,
+            random -> {
+              String name = "Name" + random.nextInt();
+              return new Tagged(name, toLowerCase.apply(name), List.of("tag"));
+            });
+
+    assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, build))
+        .hasMessageContaining("the new build loses field=tags");
   }
 
   @Test

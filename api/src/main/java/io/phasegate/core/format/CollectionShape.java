@@ -67,6 +67,9 @@ sealed interface CollectionShape extends Shape {
     /** Starts a path segment that names the key of the list's elements. */
     static final String KEY_PREFIX = "#key=";
 
+    /** Names no field, so all keys are equal and the elements are identified by their order. */
+    static final String INDEX_KEY_SEGMENT = KEY_PREFIX;
+
     @Override
     public boolean isKeyed() {
       return key != null;
@@ -74,6 +77,10 @@ sealed interface CollectionShape extends Shape {
 
     /** Returns this shape with the key that {@code segment} names, or null if it names none. */
     @Nullable ListShape findKeyedShape(String segment) {
+      if (segment.equals(INDEX_KEY_SEGMENT)) {
+        StructShape.Field absentKey = new StructShape.Field("", element, value -> null, "");
+        return new ListShape(codec, element, () -> absentKey, factory);
+      }
       StructShape.Field field =
           segment.startsWith(KEY_PREFIX) && element instanceof StructShape struct
               ? struct.findField(segment.substring(KEY_PREFIX.length()))
@@ -108,7 +115,7 @@ sealed interface CollectionShape extends Shape {
     }
 
     /** Both versions have the key, so a residual must not keep it after the element is erased. */
-    private static String hashKey(StructShape.Field keyField, @Nullable Object element) {
+    static String hashKey(StructShape.Field keyField, @Nullable Object element) {
       Object key = element == null ? null : keyField.getter().apply(element);
       if (key == null) {
         return "null";

@@ -7,6 +7,7 @@ import io.phasegate.internal.protocol.ResidualField;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +16,34 @@ record Conversion(
     Version source,
     Version target,
     Converter<Object, Object> forward,
-    Converter<Object, Object> backward) {
+    Converter<Object, Object> backward,
+    ConversionSamples samples,
+    ConversionSamples reverseSamples) {
   /** The {@code fields} in which {@code roundTripped} differs from {@code sourceValue}. */
   record Loss(
       Object sourceValue, Object targetValue, Object roundTripped, List<ResidualField> fields) {}
 
+  static Conversion create(
+      Version source,
+      Version target,
+      Converter<Object, Object> forward,
+      Converter<Object, Object> backward) {
+    return new Conversion(
+        source,
+        target,
+        forward,
+        backward,
+        new ConversionSamples(source, target, forward.function, backward.function),
+        new ConversionSamples(target, source, backward.function, forward.function));
+  }
+
   Conversion reverse() {
-    return new Conversion(target, source, backward, forward);
+    return new Conversion(target, source, backward, forward, reverseSamples, samples);
+  }
+
+  Conversion withConverters(
+      Converter<Object, Object> newForward, Converter<Object, Object> newBackward) {
+    return new Conversion(source, target, newForward, newBackward, samples, reverseSamples);
   }
 
   /**
@@ -29,7 +51,7 @@ record Conversion(
    * conversion would make those take quadratic time.
    */
   Conversion withoutReplays() {
-    return new Conversion(source, target, removeReplays(forward), removeReplays(backward));
+    return withConverters(removeReplays(forward), removeReplays(backward));
   }
 
   private static Converter<Object, Object> removeReplays(Converter<Object, Object> converter) {
@@ -120,9 +142,12 @@ record Conversion(
     if (fields.isEmpty()) {
       return converted;
     }
+    Version keyedTarget = ResidualKeys.applyKeys(target, residual, converted);
+    Conversion keyed =
+        new Conversion(source, keyedTarget, forward, backward, samples, reverseSamples);
     return forward.merge == null
-        ? new ResidualMerge(this, sourceValue, converted).restoreFields(fields)
-        : restoreAllFields(converted, fields);
+        ? ResidualMerge.mergeResidual(keyed, sourceValue, converted, residual)
+        : keyed.restoreAllFields(converted, fields);
   }
 
   /**
@@ -151,7 +176,11 @@ record Conversion(
   ResidualData computeResidual(Object sourceValue, Object targetValue) throws IOException {
     Object roundTripped = completeRoundTrip(sourceValue, targetValue);
     List<ResidualField> fields =
-        FieldDiff.findDifferences(source.shape(), sourceValue, roundTripped);
+        FieldDiff.findDifferences(
+            source.shape(),
+            sourceValue,
+            roundTripped,
+            forward.lossless || backward.merge != null ? Set.of() : samples.getAlignedLists());
     if (forward.lossless && !fields.isEmpty()) {
       throw new IOException(
           "the converter from version=%d to version=%d is declared lossless but loses field=%s"
@@ -166,12 +195,17 @@ record Conversion(
       return ResidualData.getDefaultInstance();
     }
     Loss loss = new Loss(sourceValue, targetValue, roundTripped, fields);
-    ResidualData data =
+    ResidualData.Builder builder =
         ResidualData.newBuilder()
             .setEncodingVersion(Residuals.ENCODING_VERSION)
             .addAllFields(fields)
-            .addAllDependencies(SourceDependencies.findDependencies(this, loss))
-            .build();
+            .addAllDependencies(SourceDependencies.findDependencies(this, loss));
+    ResidualKeys.describeKeys(source, fields).ifPresent(builder::setListKeys);
+    if (backward.merge == null) {
+      ResidualKeys.checkKeysSurvive(this, loss);
+      builder.addAllEnumSources(EnumSources.findSources(this, loss));
+    }
+    ResidualData data = builder.build();
     List<NullableSource> sources = NullableSources.findSources(this, loss, data);
     return sources.isEmpty() ? data : data.toBuilder().addAllNullableSources(sources).build();
   }

@@ -1,8 +1,7 @@
 package io.phasegate.core.format;
 
 import io.phasegate.protocol.ConverterIdentity;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,22 +23,26 @@ record ConverterPair(
             .setUpRevision(declared.forward().revision)
             .setDownRevision(declared.backward().revision);
     try {
-      identity.addAllSampleDigests(computeSampleDigests(older, newer, up, down));
-      identity.addAllSampleDigests(computeSampleDigests(newer, older, down, up));
+      addSampleDigests(identity, older, newer, up, down);
+      addSampleDigests(identity, newer, older, down, up);
+      if (identity.getSingletonDigestsList().stream().allMatch(digest -> digest == 0)) {
+        identity.clearSingletonDigests();
+      }
     } catch (CheckedFunction.ImpurityException e) {
-      identity.clearSampleDigests().setImpurity(e.toString());
+      identity.clearSampleDigests().clearSingletonDigests().setImpurity(e.toString());
     }
     Converter<Object, Object> checkedUp = declared.forward().withFunction(up);
     Converter<Object, Object> checkedDown = declared.backward().withFunction(down);
-    return new ConverterPair(
-        new Conversion(older, newer, checkedUp, checkedDown),
-        new Conversion(newer, older, checkedDown, checkedUp),
-        identity.build());
+    Conversion checked = declared.withConverters(checkedUp, checkedDown);
+    return new ConverterPair(checked, checked.reverse(), identity.build());
   }
 
-  private static List<Integer> computeSampleDigests(
-      Version source, Version target, CheckedFunction forward, CheckedFunction backward) {
-    List<Integer> digests = new ArrayList<>();
+  private static void addSampleDigests(
+      ConverterIdentity.Builder identity,
+      Version source,
+      Version target,
+      CheckedFunction forward,
+      CheckedFunction backward) {
     Runnable firstSampleCheck = null;
     boolean isTargetStructured = target.codec() instanceof StructuredCodec;
     Version sampleSource =
@@ -47,15 +50,20 @@ record ConverterPair(
             ? source
             : OpaqueTypes.findSampleSource(source).orElse(source);
     for (int index = 0; index < SampleGenerator.SAMPLE_COUNT; index++) {
-      Object sample =
-          sampleSource.codec() instanceof StructuredCodec
-              ? SampleGenerator.generateSample(sampleSource, index)
-              : convertSample(backward, SampleGenerator.generateSample(target, index));
+      Version generated = sampleSource.codec() instanceof StructuredCodec ? sampleSource : target;
+      Function<@Nullable Object, @Nullable Object> toSource =
+          value -> generated.equals(target) ? convertSample(backward, value) : value;
+      Object original = SampleGenerator.generateSample(generated, index);
+      Object sample = toSource.apply(original);
       Object result = convertSample(forward, sample);
-      digests.add(
-          result == null
-              ? 0
-              : Long.hashCode(ValueDigests.computeDigest(target.shape(), result)) | 1);
+      if (hasUnstableOrder(generated, original)) {
+        Object singleton = toSource.apply(SampleGenerator.generateSample(generated, index, 1));
+        identity
+            .addSampleDigests(0)
+            .addSingletonDigests(computeDigest(target, convertSample(forward, singleton)));
+      } else {
+        identity.addSampleDigests(computeDigest(target, result)).addSingletonDigests(0);
+      }
       if (firstSampleCheck == null && sample != null && result != null) {
         long[] resultDigests = ValueDigests.computeFieldDigests(target.shape(), result);
         firstSampleCheck = () -> forward.checkUnchangedResult(sample, resultDigests);
@@ -65,7 +73,18 @@ record ConverterPair(
     if (firstSampleCheck != null) {
       firstSampleCheck.run();
     }
-    return digests;
+  }
+
+  private static boolean hasUnstableOrder(Version version, @Nullable Object value) {
+    return value != null
+        && !version.isProtobuf()
+        && IterationOrders.hasUnstableOrder(version.shape(), value);
+  }
+
+  private static int computeDigest(Version version, @Nullable Object value) {
+    return value == null
+        ? 0
+        : Long.hashCode(ValueDigests.computeDigest(version.shape(), value)) | 1;
   }
 
   /** Returns null if the converter rejects {@code sample}, which need not be valid data. */

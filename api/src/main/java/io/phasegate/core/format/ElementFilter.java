@@ -13,12 +13,13 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Discards the residual fields that edits contradict in a long list or map. It tests them on copies
- * of the record that have only a few elements, because testing each on the whole record would take
- * quadratic time.
+ * Finds the residual fields that edits probably contradict in a long list or map. It tests them on
+ * copies of the record that have only one element, because testing each on the whole record would
+ * take quadratic time. A converter may treat the only element unlike the others, so the caller must
+ * try these fields again.
  */
 final class ElementFilter {
-  private static final int MAX_UNFILTERED_ELEMENTS = 8;
+  private static final int MAX_UNFILTERED_ELEMENTS = 64;
 
   private final Conversion conversion;
   private final Set<ResidualField> discarded = new HashSet<>();
@@ -30,8 +31,8 @@ final class ElementFilter {
     this.conversion = conversion;
   }
 
-  /** Returns the fields that may be restorable in {@code converted}. */
-  static List<ResidualField> filterFields(
+  /** Returns the fields that fail on a copy, and whole elements, which have no such test. */
+  static Set<ResidualField> findDoubtfulFields(
       Conversion conversion, Object converted, List<ResidualField> fields) {
     Map<List<String>, Element> elements = new LinkedHashMap<>();
     for (ResidualField field : fields) {
@@ -44,16 +45,21 @@ final class ElementFilter {
       }
     }
     if (elements.size() <= MAX_UNFILTERED_ELEMENTS) {
-      return fields;
+      return Set.of();
     }
     ElementFilter filter = new ElementFilter(conversion.withoutReplays());
-    filter.testHalves(converted, List.copyOf(elements.values()));
-    return fields.stream().filter(field -> !filter.discarded.contains(field)).toList();
-  }
-
-  private void testHalves(Object value, List<Element> elements) {
-    testElements(value, elements.subList(0, elements.size() / 2));
-    testElements(value, elements.subList(elements.size() / 2, elements.size()));
+    List<Element> patched = new ArrayList<>();
+    for (Element element : elements.values()) {
+      if (element.fields().get(0).getPathCount() == element.path().size()) {
+        filter.discarded.addAll(element.fields());
+      } else {
+        patched.add(element);
+      }
+    }
+    if (!patched.isEmpty()) {
+      filter.testElements(converted, patched);
+    }
+    return filter.discarded;
   }
 
   private void testElements(Object value, List<Element> elements) {
@@ -61,7 +67,8 @@ final class ElementFilter {
       Object reduced =
           Objects.requireNonNull(retainElements(conversion.target().shape(), value, elements, 0));
       if (elements.size() > 1) {
-        testHalves(reduced, elements);
+        testElements(reduced, elements.subList(0, elements.size() / 2));
+        testElements(reduced, elements.subList(elements.size() / 2, elements.size()));
       } else {
         ResidualMerge merge =
             new ResidualMerge(conversion, conversion.convertBackward(reduced), reduced);

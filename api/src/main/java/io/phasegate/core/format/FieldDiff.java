@@ -24,7 +24,13 @@ final class FieldDiff {
   private final List<ResidualField> differences = new ArrayList<>();
   private final List<String> path = new ArrayList<>();
 
-  private FieldDiff() {}
+  private final Set<Shape> alignedLists;
+  private final boolean comparesByIndex;
+
+  private FieldDiff(Set<Shape> alignedLists, boolean comparesByIndex) {
+    this.alignedLists = alignedLists;
+    this.comparesByIndex = comparesByIndex;
+  }
 
   /**
    * Returns the fields that {@link FieldPatch} must set in {@code roundTripped} to get {@code
@@ -32,12 +38,58 @@ final class FieldDiff {
    */
   static List<ResidualField> findDifferences(Shape shape, Object original, Object roundTripped)
       throws IOException {
-    if (isKnownEqual(shape, original, roundTripped)) {
-      return List.of();
+    return findDifferences(shape, original, roundTripped, Set.of());
+  }
+
+  /**
+   * In {@code alignedLists}, an element whose key the round trip replaces is compared with the one
+   * at its index. Its path then has the key of {@code roundTripped}, and its own key is a field.
+   */
+  static List<ResidualField> findDifferences(
+      Shape shape, Object original, Object roundTripped, Set<Shape> alignedLists)
+      throws IOException {
+    return isKnownEqual(shape, original, roundTripped)
+        ? List.of()
+        : new FieldDiff(alignedLists, false).listDifferences(shape, original, roundTripped);
+  }
+
+  /** Also descends into lists without a key, if their sizes are equal. */
+  static List<ResidualField> findDifferencesByIndex(Shape shape, Object first, Object second)
+      throws IOException {
+    return isKnownEqual(shape, first, second)
+        ? List.of()
+        : new FieldDiff(Set.of(), true).listDifferences(shape, first, second);
+  }
+
+  private List<ResidualField> listDifferences(Shape shape, Object original, Object roundTripped)
+      throws IOException {
+    compareValues(shape, original, roundTripped);
+    return differences;
+  }
+
+  /** Returns whether {@code root} has the value that the round trip gave for {@code field}. */
+  static boolean hasRoundTripValue(ValueNode root, ResidualField field) throws IOException {
+    List<String> path = field.getPathList();
+    if (!isOrder(field)) {
+      return computeChecksum(root.findNode(path)) == field.getRoundTripChecksum();
     }
-    FieldDiff diff = new FieldDiff();
-    diff.compareValues(shape, original, roundTripped);
-    return diff.differences;
+    ValueNode list = root.findNode(path.subList(0, path.size() - 1));
+    Map<String, Object> entries =
+        list != null
+                && list.getShape().resolveShape(list.getValue()) instanceof CollectionShape shape
+                && shape.isKeyed()
+            ? shape.toEntries(list.getValue())
+            : Map.of();
+    return computeChecksum(encodeOrder(entries)) == field.getRoundTripChecksum();
+  }
+
+  static boolean isOrder(ResidualField field) {
+    return field.getPathCount() > 0
+        && field.getPath(field.getPathCount() - 1).equals(ORDER_SEGMENT);
+  }
+
+  static int computeChecksum(@Nullable ValueNode node) throws IOException {
+    return node == null ? 0 : computeChecksum(node.getShape().codec().encode(node.getValue()));
   }
 
   private static boolean isKnownEqual(
@@ -83,6 +135,16 @@ final class FieldDiff {
       compareStructs(struct, original, roundTripped);
     } else if (shape instanceof CollectionShape collection && collection.isKeyed()) {
       compareCollections(collection, original, roundTripped);
+    } else if (comparesByIndex
+        && shape instanceof CollectionShape.ListShape list
+        && !(original instanceof Set)
+        && CollectionShape.ListShape.getElements(original).size()
+            == CollectionShape.ListShape.getElements(roundTripped).size()) {
+      String keySegment = CollectionShape.ListShape.INDEX_KEY_SEGMENT;
+      path.add(keySegment);
+      compareCollections(
+          Objects.requireNonNull(list.findKeyedShape(keySegment)), original, roundTripped);
+      path.remove(path.size() - 1);
     } else if (!(shape instanceof CollectionShape.ListShape list
         && hasEquivalentElements(list.element(), original, roundTripped))) {
       compareEncodings(shape, original, roundTripped);
@@ -203,6 +265,9 @@ final class FieldDiff {
     Map<String, Object> originalEntries = shape.toEntries(original);
     Map<String, Object> roundTrippedEntries =
         roundTripped == null ? new LinkedHashMap<>() : shape.toEntries(roundTripped);
+    if (!alignedLists.isEmpty() && alignedLists.contains(shape)) {
+      originalEntries = alignEntries(originalEntries, roundTrippedEntries);
+    }
     List<String> originalOrder = new ArrayList<>(originalEntries.keySet());
     List<String> segments = new ArrayList<>(roundTrippedEntries.keySet());
     boolean sameOrder = segments.equals(originalOrder);
@@ -229,6 +294,22 @@ final class FieldDiff {
       addIfDifferent(encodeOrder(originalEntries), encodeOrder(roundTrippedEntries));
       path.remove(path.size() - 1);
     }
+  }
+
+  private static Map<String, Object> alignEntries(
+      Map<String, Object> original, Map<String, Object> roundTripped) {
+    if (original.size() != roundTripped.size()) {
+      return original;
+    }
+    Map<String, Object> aligned = new LinkedHashMap<>();
+    Iterator<String> otherSegments = roundTripped.keySet().iterator();
+    original.forEach(
+        (segment, element) -> {
+          String other = otherSegments.next();
+          boolean isReplaced = !roundTripped.containsKey(segment) && !original.containsKey(other);
+          aligned.put(isReplaced ? other : segment, element);
+        });
+    return aligned;
   }
 
   /** Returns null for an absent element, and no bytes for an element that is present but null. */

@@ -90,19 +90,17 @@ public final class Format<T> {
     checkVersionAbove(name, version, getNewestVersion());
     Version added = Version.create(version, codec);
     Conversion conversion =
-        new Conversion(
+        Conversion.create(
             versions.get(getNewestIndex()),
             added,
             (Converter<Object, Object>) up,
             (Converter<Object, Object>) down);
     MergeValidator.checkDecodable(name, conversion.source());
     MergeValidator.checkDecodable(name, added);
+    ConverterPair pair = ConverterPair.create(conversion);
     MergeValidator.checkMergeable(name, conversion.reverse());
     MergeValidator.checkMergeable(name, conversion);
-    return new Format<>(
-        name,
-        appendElement(versions, added),
-        appendElement(converters, ConverterPair.create(conversion)));
+    return new Format<>(name, appendElement(versions, added), appendElement(converters, pair));
   }
 
   public String getName() {
@@ -144,7 +142,8 @@ public final class Format<T> {
       Object value = decodePayload(storedIndex, envelope);
       Residuals residuals = new Residuals(envelope, envelope.getVersion());
       for (int index = storedIndex; index < getNewestIndex(); index++) {
-        value = residuals.convertAndMerge(upConversions.get(index), value);
+        Conversion up = upConversions.get(index);
+        value = up.target().applyDefaults(residuals.convertAndMerge(up, value));
       }
       return (T) value;
     } catch (IOException | RuntimeException | StackOverflowError e) {
@@ -184,7 +183,7 @@ public final class Format<T> {
     Version.Encoded written;
     try {
       Objects.requireNonNull(value, "value is null");
-      written = versions.get(getNewestIndex()).encodeChecked(value);
+      written = versions.get(getNewestIndex()).encodeWritten(value);
       residuals.removeErasedFields(versions.get(getNewestIndex()), written.value());
       if (writeIndex != getNewestIndex()) {
         written = convertValue(written.value(), getNewestIndex(), writeIndex, residuals);
@@ -390,7 +389,7 @@ public final class Format<T> {
       conversion.checkUnknownFields(value);
     }
     Version.Encoded converted =
-        conversion.target().encodeChecked(residuals.convertAndMerge(conversion, value));
+        conversion.target().encodeConverted(residuals.convertAndMerge(conversion, value));
     residuals.recordLoss(conversion, value, converted.value());
     return converted;
   }

@@ -114,7 +114,7 @@ final class IndirectDependencies {
     }
     Set<String> segments =
         SourceDependencies.listKeySegments(
-            ValueTexts.listTexts(collection.getShape(), collection.getValue()));
+            ValueTexts.listKeyTexts(collection.getShape(), collection.getValue()));
     return SourceDependencies.listErasedElementFields(data, path, segments).isEmpty()
         && SharedCollections.isEmptyAfterClearing(down, older, path);
   }

@@ -25,7 +25,7 @@ public final class JsonCodec<T> extends StructuredCodec<T> {
     super(shapes.getShape(type));
     this.type = type;
     this.shapes = shapes;
-    this.encodings = new JsonEncodings(shapes.getMapper(), type);
+    this.encodings = new JsonEncodings(shapes.getMapper(), shapes.getMapper().constructType(type));
   }
 
   public static <T> JsonCodec<T> of(Class<T> type) {
@@ -43,8 +43,28 @@ public final class JsonCodec<T> extends StructuredCodec<T> {
    *
    * @param listPath for example {@code items} or {@code orders[].items}
    */
+  @Override
   public JsonCodec<T> withListKey(String listPath, String keyField) {
     return new JsonCodec<>(type, shapes.withKey(getKeyedElement(listPath, keyField), keyField));
+  }
+
+  @Override
+  JsonCodec<T> withoutListKeys() {
+    return of(type, shapes.getMapper());
+  }
+
+  @Override
+  Map<String, String> describeRefinements() {
+    return JsonRefinements.describeRefinements(shapes.getMapper(), type);
+  }
+
+  ObjectMapper getMapper() {
+    return shapes.getMapper();
+  }
+
+  /** Returns whether the JSON lacks some properties, depending on their values. */
+  boolean omitsProperties() {
+    return encodings.omitsProperties();
   }
 
   @Override

@@ -56,17 +56,19 @@ final class JsonEncodings {
   private final Map<String, String> descriptions = new TreeMap<>();
   private final Map<String, Set<String>> propertiesByAlias = new HashMap<>();
   private final Set<JavaType> ancestors = new HashSet<>();
+  private boolean omitsProperties;
 
   private interface SampleWriter {
     void writeSample(JsonGenerator generator) throws Exception;
   }
 
-  JsonEncodings(ObjectMapper mapper, Class<?> rootClass) {
+  JsonEncodings(ObjectMapper mapper, JavaType rootType) {
+    Class<?> rootClass = rootType.getRawClass();
     this.mapper = mapper;
     this.provider = mapper.getSerializerProviderInstance();
     describeMapper(rootClass);
     try {
-      describeType(mapper.constructType(rootClass), "");
+      describeType(rootType, "");
     } catch (JsonMappingException e) {
       throw JsonShapes.createRefusal(rootClass, e);
     }
@@ -78,6 +80,10 @@ final class JsonEncodings {
 
   Map<String, Set<String>> getPropertiesByAlias() {
     return propertiesByAlias;
+  }
+
+  boolean omitsProperties() {
+    return omitsProperties;
   }
 
   private void describeMapper(Class<?> rootClass) {
@@ -274,6 +280,7 @@ final class JsonEncodings {
     Set<JsonInclude.Include> defaults =
         Set.of(JsonInclude.Include.ALWAYS, JsonInclude.Include.USE_DEFAULTS);
     if (!defaults.contains(inclusion.getValueInclusion())) {
+      omitsProperties = true;
       addDescription(path, "include=" + inclusion.getValueInclusion());
     }
     if (!defaults.contains(inclusion.getContentInclusion()) && property.getType().isMapLikeType()) {

@@ -15,12 +15,18 @@ final class Layouts {
   static VersionLayout createLayout(int version, Codec<?> codec) {
     Map<String, String> fields = new TreeMap<>(codec.describeLayout());
     Map<String, String> encodings = new TreeMap<>(codec.describeEncodings());
+    Map<String, String> refinements =
+        codec instanceof StructuredCodec<?> structured
+            ? structured.describeRefinements()
+            : Map.of();
     return VersionLayout.newBuilder()
         .setVersion(version)
         .setFingerprint(hashText(joinEntries(fields)))
         .putAllFields(fields)
         .setExtendedFingerprint(hashText(joinEntries(fields) + "\n" + joinEntries(encodings)) | 1)
         .putAllEncodings(encodings)
+        .setRefinedFingerprint(refinements.isEmpty() ? 0 : hashText(joinEntries(refinements)) | 1)
+        .putAllRefinements(refinements)
         .build();
   }
 

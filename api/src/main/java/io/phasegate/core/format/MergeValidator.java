@@ -53,7 +53,12 @@ final class MergeValidator {
         .getLists()
         .forEach(
             (path, list) -> {
-              if (!list.isKeyed() && canLoseElementFields(source, path, target)) {
+              if (list.key() != null) {
+                checkKeySurvives(format, conversion, path, list.key().get().name());
+              } else if (canLoseElementFields(source, path, target)
+                  || (list.element() instanceof StructShape
+                      && !target.getLists().containsKey(path)
+                      && hasHiddenElementField(conversion.samples(), source, path))) {
                 throw createRefusal(
                     format,
                     conversion,
@@ -62,6 +67,29 @@ final class MergeValidator {
                         + " change and have no key; use withListKey on the codec,");
               }
             });
+  }
+
+  /** A key that the converter generates by index, or leaves null, identifies no element. */
+  private static void checkKeySurvives(
+      String format, Conversion conversion, String path, String keyField) {
+    ConversionSamples samples = conversion.samples();
+    String keyPath = StructuredCodec.appendName(path + StructuredCodec.ELEMENT_SUFFIX, keyField);
+    if (samples.isMappedList(path) && samples.getHiddenPatterns().contains(keyPath)) {
+      throw createRefusal(
+          format,
+          conversion,
+          "keyField=%s of list=%s does not survive it; use a key that both versions have,"
+              .formatted(keyField, path));
+    }
+  }
+
+  /** Finds a list that the target version has in any other form, such as a list of strings. */
+  private static boolean hasHiddenElementField(
+      ConversionSamples samples, StructuredCodec<?> source, String path) {
+    Set<String> fields = getElementLayout(source, path).keySet();
+    String prefix = path + StructuredCodec.ELEMENT_SUFFIX;
+    return samples.isMappedList(path)
+        && fields.stream().anyMatch(name -> samples.getHiddenPatterns().contains(prefix + name));
   }
 
   /**

@@ -28,9 +28,15 @@ public final class ProtobufCodec<T extends Message> extends StructuredCodec<T> {
   }
 
   /** Declares the key of a repeated field, as {@link JsonCodec#withListKey} does for a list. */
+  @Override
   public ProtobufCodec<T> withListKey(String listPath, String keyField) {
     return new ProtobufCodec<>(
         defaultInstance, shapes.withKey(getKeyedElement(listPath, keyField), keyField));
+  }
+
+  @Override
+  ProtobufCodec<T> withoutListKeys() {
+    return of(defaultInstance);
   }
 
   /** Returns true only if {@code payload} parses to {@code value}, which has no unknown field. */

@@ -1,36 +1,71 @@
 package io.phasegate.core.format;
 
+import com.google.protobuf.ByteString;
+import io.phasegate.internal.protocol.ResidualData;
 import io.phasegate.internal.protocol.ResidualField;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Restores those fields of one residual that no edit in the source version contradicts.
  *
- * <p>A set of fields is restored if that leaves the record's source form unchanged, or if the
- * source fields that it changes have provably not been edited, which happens when a converter is
- * corrected after the residual was written. The whole residual is tried first, then halves of it,
- * so a few edits in a large record cost a logarithmic number of conversions.
+ * <p>A set of fields is restored if that leaves the record's source form unchanged, apart from
+ * {@link DerivedFields}, or if the source fields that it changes have provably not been edited,
+ * which happens when a converter is corrected after the residual was written. The whole residual is
+ * tried first, then the fields that no edit has reached, then halves of the rest, so a few edits in
+ * a large record cost a logarithmic number of conversions.
  */
 final class ResidualMerge {
   /** Bounds the subsets that {@link #restoreValidSubset} tries at 254. */
   private static final int MAX_SEARCHED_FIELDS = 8;
 
+  /** Conflicts are common, so only the subsets of a small one are tried. */
+  private static final int MAX_SEARCHED_CONFLICT_FIELDS = 4;
+
+  /** Bounds the trials for the fields that {@link ElementFilter} has not passed. */
+  private static final int MAX_RETRIAL_COUNT = 128;
+
+  private static final int MAX_PASS_COUNT = 3;
+
   private final Conversion conversion;
   private final Shape sourceShape;
   private final Shape targetShape;
   private final Object sourceValue;
+  private final DerivedFields derivedFields;
   private final List<Conflict> conflicts = new ArrayList<>();
+
+  /** The residual's order field of each list, by the list's path. */
+  private final Map<List<String>, ResidualField> orders = new HashMap<>();
+
+  /** Paths name the keys that this value has, and a restored field can be a key. */
+  private Object converted;
+
+  /** The fields in which {@link #merged} differs from {@link #converted}, by path. */
+  private Map<List<String>, ResidualField> restored = Map.of();
+
+  private Set<String> uneditedPatterns = Set.of();
+  private int remainingTrialCount = Integer.MAX_VALUE;
+
+  /** The size of {@link #restored} at the first of {@link #conflicts}. */
+  private int restoredCountAtConflict;
+
   private Object merged;
   private Object mergedSourceForm;
 
@@ -49,16 +84,77 @@ final class ResidualMerge {
     this.sourceShape = conversion.source().shape();
     this.targetShape = conversion.target().shape();
     this.sourceValue = sourceValue;
+    this.converted = converted;
     this.merged = converted;
     this.mergedSourceForm = conversion.computeSourceForm(converted);
+    this.derivedFields = new DerivedFields(conversion, mergedSourceForm);
   }
 
-  Object restoreFields(List<ResidualField> fields) throws IOException {
-    if (tryRestore(fields, Evidence.UNEDITED_SOURCE) != null) {
-      restoreSeparately(ElementFilter.filterFields(conversion, merged, fields));
-      restoreElements(fields);
+  static Object mergeResidual(
+      Conversion conversion, Object sourceValue, Object converted, ResidualData residual)
+      throws IOException {
+    ResidualMerge merge = new ResidualMerge(conversion, sourceValue, converted);
+    List<ResidualField> fields = residual.getFieldsList();
+    if (residual.getEnumSourcesCount() > 0) {
+      EnumSources enums = new EnumSources(conversion, sourceValue, converted);
+      merge.uneditedPatterns = enums.listUneditedPatterns(residual);
+      fields = enums.removeOverriddenFields(residual);
     }
-    return merged;
+    if (!fields.isEmpty() && merge.tryRestore(fields, Evidence.UNEDITED_SOURCE) != null) {
+      merge.restoreAfterConflict(fields);
+    }
+    return merge.merged;
+  }
+
+  private void restoreAfterConflict(List<ResidualField> fields) throws IOException {
+    fields.stream()
+        .filter(FieldDiff::isOrder)
+        .forEach(order -> orders.put(getParentPath(order), order));
+    Set<ResidualField> unedited = new LinkedHashSet<>(listUneditedFields(fields));
+    if (!unedited.isEmpty()) {
+      tryRestoreInAnyOrder(List.copyOf(unedited), Evidence.UNCHANGED_SOURCE);
+    }
+    List<ResidualField> remaining = listUnrestored(fields);
+    Set<ResidualField> doubtful =
+        ElementFilter.findDoubtfulFields(conversion, converted, remaining);
+    restoreSeparately(remaining.stream().filter(field -> !doubtful.contains(field)).toList());
+    if (!doubtful.isEmpty()) {
+      remainingTrialCount = MAX_RETRIAL_COUNT;
+      restoreSeparately(unedited.stream().filter(doubtful::contains).toList());
+      remainingTrialCount = Integer.MAX_VALUE;
+      List<ResidualField> edited =
+          remaining.stream()
+              .filter(field -> doubtful.contains(field) && !unedited.contains(field))
+              .toList();
+      if (!edited.isEmpty()) {
+        tryRestoreInAnyOrder(edited, Evidence.UNCHANGED_SOURCE);
+      }
+    }
+    converted = merged;
+    restored = Map.of();
+    restoreElements(fields);
+  }
+
+  /** Returns the fields for which the converter still gives the value of the round trip. */
+  private List<ResidualField> listUneditedFields(List<ResidualField> fields) throws IOException {
+    ValueNode root = new ValueNode(targetShape, converted);
+    List<ResidualField> unedited = new ArrayList<>();
+    for (ResidualField field : fields) {
+      if (FieldDiff.hasRoundTripValue(root, field)) {
+        unedited.add(field);
+      }
+    }
+    return unedited;
+  }
+
+  private List<ResidualField> listUnrestored(List<ResidualField> fields) {
+    return fields.stream()
+        .filter(field -> !Objects.equals(field, restored.get(field.getPathList())))
+        .toList();
+  }
+
+  private static List<String> getParentPath(ResidualField field) {
+    return field.getPathList().subList(0, Math.max(0, field.getPathCount() - 1));
   }
 
   private void restoreElements(List<ResidualField> fields) throws IOException {
@@ -71,67 +167,69 @@ final class ResidualMerge {
 
   /** Restores only fields that leave the source form unchanged, and returns the merged value. */
   Object restoreInvisibleFields(List<ResidualField> fields) throws IOException {
-    restoreByBisection(fields, Evidence.UNCHANGED_SOURCE);
+    restoreByBisection(fields);
     return merged;
   }
 
   /** Restores as many of {@code fields} as possible, and returns the others. */
   List<ResidualField> restoreSeparately(List<ResidualField> fields) throws IOException {
-    if (!fields.isEmpty()) {
-      restoreByBisection(fields, Evidence.UNEDITED_SOURCE);
-    }
-    List<ResidualField> discarded = new ArrayList<>();
-    for (Conflict conflict : conflicts) {
-      if (tryRestore(conflict.fields(), Evidence.UNEDITED_SOURCE) != null) {
-        discarded.addAll(
-            conflict.sourcePaths().isEmpty()
-                ? restoreValidSubset(conflict.fields())
-                : restoreWithinElements(conflict));
+    List<ResidualField> remaining = fields;
+    // A restored field can make another one invisible that conflicted before.
+    for (int pass = 0; pass < MAX_PASS_COUNT && !remaining.isEmpty(); pass++) {
+      conflicts.clear();
+      restoreByBisection(remaining);
+      for (Conflict conflict : conflicts) {
+        restoreGroup(conflict);
+      }
+      remaining = listUnrestored(remaining);
+      if (conflicts.isEmpty() || restoredCountAtConflict == restored.size()) {
+        break;
       }
     }
-    return discarded;
+    return remaining;
+  }
+
+  private void restoreGroup(Conflict conflict) throws IOException {
+    List<ResidualField> fields = conflict.fields();
+    if (tryRestoreInAnyOrder(fields, Evidence.UNEDITED_SOURCE) == null || fields.size() == 1) {
+      return;
+    }
+    if (conflict.sourcePaths().isEmpty() || fields.size() <= MAX_SEARCHED_CONFLICT_FIELDS) {
+      restoreValidSubset(fields);
+      return;
+    }
+    List<ResidualField> unedited = listUneditedFields(fields);
+    if (!unedited.isEmpty() && unedited.size() < fields.size()) {
+      tryRestoreInAnyOrder(unedited, Evidence.UNCHANGED_SOURCE);
+    }
+    restoreByParent(listUnrestored(fields));
   }
 
   /**
-   * A source list without a key differs as a whole, so one edit in it conflicts with unrelated
-   * fields, such as the parts of a split name. Returns the fields that stay discarded.
+   * A source list of another size differs as a whole, so one edit in it conflicts with unrelated
+   * fields, such as the parts of a split name.
    */
-  private List<ResidualField> restoreWithinElements(Conflict conflict) throws IOException {
-    ValueNode source = new ValueNode(sourceShape, sourceValue);
-    if (conflict.sourcePaths().stream()
-        .map(source::findNode)
-        .noneMatch(
-            node ->
-                node != null
-                    && node.getShape() instanceof CollectionShape list
-                    && !list.isKeyed())) {
-      return conflict.fields();
-    }
+  private void restoreByParent(List<ResidualField> fields) throws IOException {
     Map<List<String>, List<ResidualField>> fieldsByParent = new LinkedHashMap<>();
-    for (ResidualField field : conflict.fields()) {
-      List<String> parentPath =
-          field.getPathList().subList(0, Math.max(0, field.getPathCount() - 1));
-      fieldsByParent.computeIfAbsent(parentPath, unused -> new ArrayList<>()).add(field);
+    for (ResidualField field : fields) {
+      fieldsByParent.computeIfAbsent(getParentPath(field), unused -> new ArrayList<>()).add(field);
     }
-    List<ResidualField> discarded = new ArrayList<>();
     for (List<ResidualField> siblings : fieldsByParent.values()) {
-      if (siblings.size() == 1 || tryRestore(siblings, Evidence.UNCHANGED_SOURCE) != null) {
-        discarded.addAll(restoreValidSubset(siblings));
+      if (siblings.size() > 1 && tryRestore(siblings, Evidence.UNCHANGED_SOURCE) != null) {
+        restoreValidSubset(siblings);
       }
     }
-    return discarded;
   }
 
   /**
-   * Takes fields that a constructor rejects both singly and together. Some may be valid only with
-   * each other, such as a latitude and a longitude, beside one that an edit has made invalid.
-   * Returns those that stay discarded.
+   * Takes fields that are rejected both singly and together. Some may be valid only with each
+   * other, such as a latitude and a longitude, beside one that an edit has made invalid.
    */
-  private List<ResidualField> restoreValidSubset(List<ResidualField> fields) throws IOException {
-    List<ResidualField> remaining = new ArrayList<>(fields);
+  private void restoreValidSubset(List<ResidualField> fields) throws IOException {
     if (fields.size() > MAX_SEARCHED_FIELDS) {
-      return remaining;
+      return;
     }
+    List<ResidualField> remaining = new ArrayList<>(fields);
     for (int mask = (1 << fields.size()) - 2; mask > 0; mask--) {
       List<ResidualField> subset =
           BitSet.valueOf(new long[] {mask}).stream().mapToObj(fields::get).toList();
@@ -139,22 +237,87 @@ final class ResidualMerge {
         remaining.removeAll(subset);
       }
     }
-    return remaining;
   }
 
-  private void restoreByBisection(List<ResidualField> fields, Evidence evidence)
-      throws IOException {
-    Conflict conflict = tryRestore(fields, evidence);
+  private void restoreByBisection(List<ResidualField> fields) throws IOException {
+    Conflict conflict =
+        remainingTrialCount > 0 ? tryRestoreInAnyOrder(fields, Evidence.UNCHANGED_SOURCE) : null;
     if (conflict == null) {
       return;
     }
     if (fields.size() == 1) {
+      if (conflicts.isEmpty()) {
+        restoredCountAtConflict = restored.size();
+      }
       addConflict(conflict);
     } else {
-      restoreByBisection(fields.subList(0, fields.size() / 2), Evidence.UNCHANGED_SOURCE);
-      restoreByBisection(
-          fields.subList(fields.size() / 2, fields.size()), Evidence.UNCHANGED_SOURCE);
+      int index = findSplitIndex(fields);
+      restoreByBisection(fields.subList(0, index));
+      restoreByBisection(fields.subList(index, fields.size()));
     }
+  }
+
+  /** Splits between the outermost parts, so each object and collection is first tried whole. */
+  private static int findSplitIndex(List<ResidualField> fields) {
+    List<Integer> indexes = new ArrayList<>();
+    int minDepth = Integer.MAX_VALUE;
+    for (int index = 1; index < fields.size(); index++) {
+      int depth =
+          Arrays.mismatch(
+              fields.get(index - 1).getPathList().toArray(),
+              fields.get(index).getPathList().toArray());
+      if (depth < minDepth) {
+        minDepth = depth;
+        indexes.clear();
+      }
+      if (depth == minDepth) {
+        indexes.add(index);
+      }
+    }
+    return indexes.get(indexes.size() / 2);
+  }
+
+  /**
+   * A restored element is appended to its list, where the source version may show it. It is then
+   * tried at its recorded index, and before all elements that the converter gives.
+   */
+  private @Nullable Conflict tryRestoreInAnyOrder(List<ResidualField> fields, Evidence evidence)
+      throws IOException {
+    Conflict conflict = tryRestore(fields, evidence);
+    if (conflict == null || orders.isEmpty()) {
+      return conflict;
+    }
+    List<ResidualField> elements =
+        fields.stream().filter(field -> !FieldDiff.isOrder(field)).toList();
+    List<ResidualField> recorded =
+        elements.stream()
+            .filter(ResidualField::hasValue)
+            .map(field -> orders.get(getParentPath(field)))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    if (recorded.isEmpty()) {
+      return conflict;
+    }
+    ValueNode root = new ValueNode(targetShape, converted);
+    List<ResidualField> hiddenFirst =
+        recorded.stream().map(order -> retainHiddenElements(root, order)).toList();
+    for (List<ResidualField> order : List.of(recorded, List.<ResidualField>of(), hiddenFirst)) {
+      List<ResidualField> trial = Stream.concat(elements.stream(), order.stream()).toList();
+      if (!trial.equals(fields) && tryRestore(trial, Evidence.UNCHANGED_SOURCE) == null) {
+        return null;
+      }
+    }
+    return conflict;
+  }
+
+  private static ResidualField retainHiddenElements(ValueNode root, ResidualField order) {
+    ValueNode list = root.findNode(getParentPath(order));
+    String segments =
+        Arrays.stream(order.getValue().toStringUtf8().split(",", -1))
+            .filter(segment -> list == null || list.findNode(List.of(segment)) == null)
+            .collect(Collectors.joining(","));
+    return order.toBuilder().setValue(ByteString.copyFromUtf8(segments)).build();
   }
 
   /**
@@ -177,8 +340,14 @@ final class ResidualMerge {
   private @Nullable Conflict tryRestore(List<ResidualField> fields, Evidence evidence)
       throws IOException {
     Set<List<String>> changedPaths = new HashSet<>();
+    if (remainingTrialCount-- <= 0) {
+      return new Conflict(new ArrayList<>(fields), changedPaths);
+    }
+    Map<List<String>, ResidualField> patch = new LinkedHashMap<>(restored);
+    fields.forEach(field -> patch.put(field.getPathList(), field));
     try {
-      Object candidate = FieldPatch.applyFields(targetShape, merged, fields);
+      Object candidate =
+          FieldPatch.applyFields(targetShape, converted, List.copyOf(patch.values()));
       Object sourceForm = conversion.computeSourceForm(candidate);
       if (conversion.source().isProtobuf() && conversion.target().isProtobuf()) {
         Set<List<String>> replacedMembers =
@@ -189,8 +358,8 @@ final class ResidualMerge {
       }
       changedPaths = findChangedSourcePaths(sourceForm);
       if (changedPaths.isEmpty()
-          || (evidence == Evidence.UNEDITED_SOURCE
-              && isSourceUnedited(fields, candidate, sourceForm))) {
+          || acceptsChanges(fields, evidence, candidate, sourceForm, changedPaths)) {
+        restored = patch;
         merged = candidate;
         mergedSourceForm = sourceForm;
         return null;
@@ -203,19 +372,69 @@ final class ResidualMerge {
     return new Conflict(new ArrayList<>(fields), changedPaths);
   }
 
+  /** Removes derived fields from {@code changedPaths}, since they link unrelated conflicts. */
+  private boolean acceptsChanges(
+      List<ResidualField> fields,
+      Evidence evidence,
+      Object candidate,
+      Object sourceForm,
+      Set<List<String>> changedPaths)
+      throws IOException {
+    if (fields.stream()
+        .anyMatch(field -> field.getPathList().contains(UnknownFields.FIELD.name()))) {
+      // An unknown field that changes the source form is an outdated copy of a source field.
+      return false;
+    }
+    Predicate<List<String>> isStored = findPathsUnlikeStored(mergedSourceForm).negate();
+    Set<List<String>> derivedPaths = new HashSet<>(changedPaths);
+    derivedPaths.removeIf(path -> !derivedFields.isDerived(path, isStored.test(path)));
+    if (derivedPaths.equals(changedPaths) && isInvisibleToConverter(sourceForm)) {
+      return true;
+    }
+    if (!derivedPaths.equals(changedPaths)) {
+      changedPaths.removeAll(derivedPaths);
+    }
+    if (evidence != Evidence.UNEDITED_SOURCE || !isSourceUnedited(fields, candidate, sourceForm)) {
+      return false;
+    }
+    // The checksums cannot show an edit between values that the converter maps to one.
+    ValueNode source = new ValueNode(sourceShape, sourceValue);
+    return changedPaths.stream()
+            .filter(isStored)
+            .map(path -> ValuePatterns.findPattern(source, path))
+            .allMatch(pattern -> pattern != null && uneditedPatterns.contains(pattern))
+        || !isInvisibleToConverter(sourceForm);
+  }
+
+  private boolean isInvisibleToConverter(Object sourceForm) throws IOException {
+    return FieldDiff.findDifferences(
+            targetShape,
+            conversion.convertForward(mergedSourceForm),
+            conversion.convertForward(sourceForm))
+        .isEmpty();
+  }
+
+  private Predicate<List<String>> findPathsUnlikeStored(Object sourceForm) throws IOException {
+    Set<List<String>> paths = findDifferingSourcePaths(sourceForm, sourceValue);
+    Set<List<String>> ancestors = new HashSet<>();
+    paths.forEach(path -> ancestors.addAll(listPrefixes(path)));
+    return path -> ancestors.contains(path) || isCovered(path, paths);
+  }
+
   private Set<List<String>> findChangedSourcePaths(Object sourceForm) throws IOException {
-    Set<List<String>> paths = findDifferingPaths(sourceShape, sourceForm, mergedSourceForm);
+    Set<List<String>> paths = findDifferingSourcePaths(sourceForm, mergedSourceForm);
     if (!paths.isEmpty()) {
       // A change towards the stored value is harmless, and so is a field generated on every call.
-      Set<List<String>> pathsUnlikeStored =
-          findDifferingPaths(sourceShape, sourceForm, sourceValue);
-      Set<List<String>> ancestors = new HashSet<>();
-      pathsUnlikeStored.forEach(path -> ancestors.addAll(listPrefixes(path)));
-      paths.removeIf(path -> !ancestors.contains(path) && !isCovered(path, pathsUnlikeStored));
+      paths.removeIf(findPathsUnlikeStored(sourceForm).negate());
       paths.removeAll(
-          findDifferingPaths(sourceShape, conversion.computeSourceForm(merged), mergedSourceForm));
+          findDifferingSourcePaths(conversion.computeSourceForm(merged), mergedSourceForm));
     }
     return paths;
+  }
+
+  private Set<List<String>> findDifferingSourcePaths(Object first, Object second)
+      throws IOException {
+    return listPaths(FieldDiff.findDifferencesByIndex(sourceShape, first, second));
   }
 
   /**
@@ -224,11 +443,6 @@ final class ResidualMerge {
    */
   private boolean isSourceUnedited(List<ResidualField> fields, Object candidate, Object sourceForm)
       throws IOException {
-    if (fields.stream()
-        .anyMatch(field -> field.getPathList().contains(UnknownFields.FIELD.name()))) {
-      // An unknown field that changes the source form is an outdated copy of a source field.
-      return false;
-    }
     // A recomputed field equals the recorded one only if its round-trip checksum does.
     List<ResidualField> recomputed = FieldDiff.findDifferences(targetShape, candidate, merged);
     if (!new HashSet<>(fields).containsAll(recomputed)) {
@@ -246,8 +460,12 @@ final class ResidualMerge {
 
   private static Set<List<String>> findDifferingPaths(Shape shape, Object first, Object second)
       throws IOException {
+    return listPaths(FieldDiff.findDifferences(shape, first, second));
+  }
+
+  private static Set<List<String>> listPaths(List<ResidualField> fields) {
     Set<List<String>> paths = new HashSet<>();
-    for (ResidualField field : FieldDiff.findDifferences(shape, first, second)) {
+    for (ResidualField field : fields) {
       paths.add(List.copyOf(field.getPathList()));
     }
     return paths;

@@ -114,12 +114,12 @@ final class Residuals {
     updateHigherResiduals(
         version.number(),
         (data, payloadVersion) -> {
+          ValueNode root = new ValueNode(version.shape(), written);
           ResidualData remaining =
               SourceDependencies.removeErasedFields(
-                  NullableSources.removeErasedFields(
-                      data, payloadVersion, new ValueNode(version.shape(), written)),
+                  NullableSources.removeErasedFields(data, payloadVersion, root),
                   payloadVersion,
-                  ValueTexts.listTexts(version.shape(), written));
+                  root);
           return remaining.getFieldsCount() == data.getFieldsCount()
               ? remaining
               : SourceDependencies.removeUnusedDependencies(remaining);

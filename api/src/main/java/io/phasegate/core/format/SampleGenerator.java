@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class SampleGenerator {
   static final int SAMPLE_COUNT = 32;
 
-  private static final int TEXT_STYLE_COUNT = 12;
+  static final int TEXT_STYLE_COUNT = 12;
 
   /** Samples from this index on have absent fields, empty collections and negative numbers. */
   private static final int FIRST_SPARSE_INDEX = 22;
@@ -35,18 +35,30 @@ final class SampleGenerator {
   private static final int MAX_DEPTH = 8;
   private static final List<Long> NUMBER_BOUNDS = List.of(10L, 100L, 10_000L, 1_000_000L);
 
+  /** Bounds the size of a sample with a fixed element count, whose collections may be nested. */
+  private static final int MAX_SIZED_COLLECTION_DEPTH = 4;
+
   private final int sampleIndex;
+
+  /** The size of each collection, or 0 if the seed selects it. */
+  private final int elementCount;
 
   /** The struct shapes or message descriptors that enclose the current field. */
   private final List<Object> enclosingTypes = new ArrayList<>();
 
-  private SampleGenerator(int sampleIndex) {
+  private SampleGenerator(int sampleIndex, int elementCount) {
     this.sampleIndex = sampleIndex;
+    this.elementCount = elementCount;
   }
 
   /** Returns a new value, or null if the codec is opaque or rejects the generated fields. */
   static @Nullable Object generateSample(Version version, int sampleIndex) {
-    SampleGenerator generator = new SampleGenerator(sampleIndex);
+    return generateSample(version, sampleIndex, 0);
+  }
+
+  /** Gives each collection {@code elementCount} elements, unless that is 0. */
+  static @Nullable Object generateSample(Version version, int sampleIndex, int elementCount) {
+    SampleGenerator generator = new SampleGenerator(sampleIndex, elementCount);
     if ((Codec<?>) version.codec() instanceof ProtobufCodec<?> codec) {
       return generator.generateMessage(codec.createBuilder(), sampleIndex);
     }
@@ -236,6 +248,9 @@ final class SampleGenerator {
   }
 
   private int selectElementCount(long seed) {
+    if (elementCount > 0) {
+      return enclosingTypes.size() > MAX_SIZED_COLLECTION_DEPTH ? 1 : elementCount;
+    }
     return selectElement(sampleIndex < FIRST_SPARSE_INDEX ? List.of(1, 2) : List.of(0, 1, 3), seed);
   }
 

@@ -38,11 +38,11 @@ final class SourceDependencies {
   }
 
   /**
-   * Returns {@code data} without the texts and elements that occur nowhere in {@code writtenTexts}.
-   * One that the write only moved still occurs.
+   * Returns {@code data} without the texts and elements that occur nowhere in {@code written}. One
+   * that the write only moved still occurs.
    */
-  static ResidualData removeErasedFields(
-      ResidualData data, int payloadVersion, List<String> writtenTexts) {
+  static ResidualData removeErasedFields(ResidualData data, int payloadVersion, ValueNode written) {
+    List<String> writtenTexts = ValueTexts.listKeyTexts(written.getShape(), written.getValue());
     String writtenText = String.join("\n", writtenTexts);
     Set<List<String>> erasedPaths = new HashSet<>();
     Set<Integer> erasedGroups = new HashSet<>();

@@ -16,6 +16,7 @@ final class StructShape implements Shape {
   private final Copier copier;
   private final List<Field> declaredFields = new ArrayList<>();
   private final List<Field> comparedFields = new ArrayList<>();
+  private final List<Field> uncomparedFields = new ArrayList<>();
   private final List<Field> stateFields = new ArrayList<>();
   private final List<Field> mutableFields = new ArrayList<>();
   private final List<Field> nestedFields = new ArrayList<>();
@@ -56,12 +57,17 @@ final class StructShape implements Shape {
 
   /** Fields are added after construction, because the shape of a recursive type contains itself. */
   void addField(Field field) {
-    addDeclaredField(field);
+    declareField(field);
     comparedFields.add(field);
   }
 
   /** Adds a field to the layout only, because it is derived or an implicit field covers it. */
   void addDeclaredField(Field field) {
+    declareField(field);
+    uncomparedFields.add(field);
+  }
+
+  private void declareField(Field field) {
     fields.put(field.name(), field);
     declaredFields.add(field);
     exactEquals &= field.shape().hasExactEquals();
@@ -121,6 +127,11 @@ final class StructShape implements Shape {
   /** Returns fields that cover everything that is stored, each part once. */
   List<Field> getComparedFields() {
     return comparedFields;
+  }
+
+  /** Returns the fields of the layout that {@link #getComparedFields} omits. */
+  List<Field> getUncomparedFields() {
+    return uncomparedFields;
   }
 
   /** Returns the fields whose objects hold the state of a value. */

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A codec whose fields the library can compare and restore one by one. */
 abstract class StructuredCodec<T> implements Codec<T> {
@@ -15,6 +16,9 @@ abstract class StructuredCodec<T> implements Codec<T> {
   private final Shape shape;
   private final Map<String, String> layout;
   private final Map<String, CollectionShape.ListShape> lists = new TreeMap<>();
+  private final Map<String, String> listKeys = new TreeMap<>();
+  private final Map<Map<String, String>, StructuredCodec<T>> codecsByKeys =
+      new ConcurrentHashMap<>();
 
   StructuredCodec(Shape shape) {
     this.shape = shape;
@@ -24,6 +28,9 @@ abstract class StructuredCodec<T> implements Codec<T> {
         (path, description, current) -> {
           if (current instanceof CollectionShape.ListShape list) {
             lists.put(path, list);
+            if (list.key() != null) {
+              listKeys.put(path, list.key().get().name());
+            }
           }
         });
   }
@@ -54,6 +61,33 @@ abstract class StructuredCodec<T> implements Codec<T> {
   /** Returns the lists of the type by path. */
   Map<String, CollectionShape.ListShape> getLists() {
     return lists;
+  }
+
+  /** Returns the key field of each keyed list by path. */
+  Map<String, String> getListKeys() {
+    return listKeys;
+  }
+
+  /** Returns this codec with {@code keys} in place of its own. */
+  StructuredCodec<T> withListKeys(Map<String, String> keys) {
+    return codecsByKeys.computeIfAbsent(
+        keys,
+        unused -> {
+          StructuredCodec<T> codec = withoutListKeys();
+          for (Map.Entry<String, String> key : keys.entrySet()) {
+            codec = codec.withListKey(key.getKey(), key.getValue());
+          }
+          return codec;
+        });
+  }
+
+  abstract StructuredCodec<T> withListKey(String listPath, String keyField);
+
+  abstract StructuredCodec<T> withoutListKeys();
+
+  /** Returns the types that the codec uses in place of declared ones, by field path. */
+  Map<String, String> describeRefinements() {
+    return Map.of();
   }
 
   /**

@@ -120,6 +120,12 @@ final class UnkeyedLists {
     if (stored == null || roundTripped == null || edited == null) {
       return edited;
     }
+    Set<String> sharedTexts = new HashSet<>(ValueTexts.listTexts(shape, roundTripped));
+    sharedTexts.retainAll(new HashSet<>(ValueTexts.listTexts(shape, edited)));
+    if (Set.of("", "0").containsAll(sharedTexts)) {
+      // Nothing shows that this is the same element.
+      return edited;
+    }
     List<ResidualField> fields =
         new ArrayList<>(FieldDiff.findDifferences(shape, stored, roundTripped));
     fields.retainAll(new HashSet<>(FieldDiff.findDifferences(shape, stored, edited)));

@@ -7,7 +7,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A part of a value, from which a residual's path segments lead to the parts within it. */
@@ -65,6 +67,33 @@ final class ValueNode {
       changes.add(change.build());
     }
     return FieldPatch.applyFields(shape, value, changes);
+  }
+
+  /** Returns a copy of the value with {@code replacement} at {@code path}, which must exist. */
+  Object replacePart(List<String> path, Object replacement) throws IOException {
+    ResidualField change =
+        ResidualField.newBuilder()
+            .addAllPath(path)
+            .setValue(Objects.requireNonNull(findNode(path)).shape.codec().encode(replacement))
+            .build();
+    return FieldPatch.applyFields(shape, value, List.of(change));
+  }
+
+  /** Returns {@code path} with the key of each list, for a version that may declare another. */
+  List<String> addKeySegments(List<String> path) {
+    List<String> segments = new ArrayList<>();
+    ValueNode node = this;
+    for (String segment : path) {
+      if (node != null && node.shape instanceof CollectionShape.ListShape list) {
+        Supplier<StructShape.Field> key = list.key();
+        if (key != null) {
+          segments.add(CollectionShape.ListShape.KEY_PREFIX + key.get().name());
+        }
+      }
+      segments.add(segment);
+      node = node == null ? null : node.findNode(List.of(segment));
+    }
+    return segments;
   }
 
   private Optional<ValueNode> createChild(String segment) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /** One version of a format, with its type erased, and the checks of what is stored in it. */
 record Version(int number, Codec<Object> codec, Shape shape, JsonComparison comparison) {
@@ -29,12 +30,35 @@ record Version(int number, Codec<Object> codec, Shape shape, JsonComparison comp
         codec instanceof JsonCodec<?> json ? json.createComparison() : OPAQUE_COMPARISON);
   }
 
+  Map<String, CollectionShape.ListShape> getLists() {
+    return codec instanceof StructuredCodec<?> structured ? structured.getLists() : Map.of();
+  }
+
+  Map<String, String> getListKeys() {
+    return codec instanceof StructuredCodec<?> structured ? structured.getListKeys() : Map.of();
+  }
+
+  Version withListKeys(Map<String, String> keys) {
+    return !keys.equals(getListKeys()) && codec instanceof StructuredCodec<?> structured
+        ? create(number, structured.withListKeys(keys))
+        : this;
+  }
+
   Object decodePayload(ByteString payload) throws IOException {
     return Objects.requireNonNull(codec.decode(payload), "the payload decodes to null");
   }
 
-  /** Encodes {@code value}, and throws unless the payload decodes without a loss. */
-  Encoded encodeChecked(Object value) throws IOException {
+  /** Encodes an application's value, and throws unless the payload decodes to it. */
+  Encoded encodeWritten(Object value) throws IOException {
+    return encodeChecked(value, /* acceptsDefaults= */ false);
+  }
+
+  /** Like {@link #encodeWritten}, but a converter may leave a field null to get its default. */
+  Encoded encodeConverted(Object value) throws IOException {
+    return encodeChecked(value, /* acceptsDefaults= */ true);
+  }
+
+  private Encoded encodeChecked(Object value, boolean acceptsDefaults) throws IOException {
     ByteString payload = codec.encode(value);
     if (isKnownDecodable(value, payload)) {
       return new Encoded(payload, value);
@@ -48,6 +72,12 @@ record Version(int number, Codec<Object> codec, Shape shape, JsonComparison comp
         ProtobufLosses.checkStrings(message);
       }
       checkPreserved(payload, decoded);
+      if (codec instanceof JsonCodec<?> json) {
+        Optional<String> loss = JsonOmissions.findLoss(json, value, decoded, acceptsDefaults);
+        if (loss.isPresent()) {
+          throw new JsonComparison.LossException(loss.get());
+        }
+      }
       return new Encoded(payload, decoded);
     } catch (IOException | RuntimeException e) {
       throw new IOException(
@@ -72,6 +102,18 @@ record Version(int number, Codec<Object> codec, Shape shape, JsonComparison comp
   /** Returns what a reader gets for {@code value}, for example null for an omitted empty list. */
   Object normalizeValue(Object value) throws IOException {
     return isExact() ? value : decodePayload(codec.encode(value));
+  }
+
+  /** Gives the null fields of a converter's result the defaults that they get when stored. */
+  Object applyDefaults(Object value) throws IOException {
+    if (!(codec instanceof JsonCodec<?> json && json.omitsProperties())) {
+      return value;
+    }
+    Object decoded = normalizeValue(value);
+    // A value that cannot be stored is still the right result of a read.
+    return JsonOmissions.findLoss(json, value, decoded, /* acceptsDefaults= */ true).isEmpty()
+        ? decoded
+        : value;
   }
 
   /** Returns whether the codec stores each field of a value as it is, and nothing else. */

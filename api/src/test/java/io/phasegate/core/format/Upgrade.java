@@ -2,7 +2,12 @@ package io.phasegate.core.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.internal.protocol.ResidualData;
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.Residual;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.function.Function;
 
 /** The old and the new build of a change from version 1 to version 2. */
@@ -31,6 +36,28 @@ record Upgrade<O, N>(Format<O> oldBuild, Format<N> newBuild) {
                     .isEqualTo(newBuild.encode(written, States.CONTRACTED, null)),
             read -> assertThat(read).usingRecursiveComparison().isEqualTo(written));
     return oldBuild.encode(edited, States.ONLY_V1, stored);
+  }
+
+  /** Returns {@code stored} with only those parts of its residuals that release 0.2.0 wrote. */
+  static Envelope toReleasedForm(Envelope stored) {
+    Envelope.Builder released = stored.toBuilder();
+    for (Residual.Builder residual : released.getResidualsBuilderList()) {
+      try {
+        residual.setData(
+            ResidualData.parseFrom(residual.getData()).toBuilder()
+                .clearListKeys()
+                .clearEnumSources()
+                .build()
+                .toByteString());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return released.build();
+  }
+
+  static <A, B> List<B> mapElements(List<A> elements, Function<A, B> function) {
+    return elements.stream().map(function).toList();
   }
 
   N readAfterEdit(N written, O edited) {

@@ -4,6 +4,7 @@ import io.phasegate.protocol.ConverterIdentity;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.VersionLayout;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -34,7 +35,9 @@ public final class BuildCompatibility {
       String format, VersionLayout registered, VersionLayout offered) {
     if (registered.getFingerprint() != offered.getFingerprint()
         || areKnownAndDifferent(
-            registered.getExtendedFingerprint(), offered.getExtendedFingerprint())) {
+            registered.getExtendedFingerprint(), offered.getExtendedFingerprint())
+        || areKnownAndDifferent(
+            registered.getRefinedFingerprint(), offered.getRefinedFingerprint())) {
       return Optional.of(
           "the fingerprint of version=%d of format=%s differs from the registered one; give the new layout a new version number"
               .formatted(offered.getVersion(), format));
@@ -66,23 +69,39 @@ public final class BuildCompatibility {
         && first.getUpRevision() == second.getUpRevision()
         && first.getDownRevision() == second.getDownRevision()
         && first.getSampleDigestsCount() == second.getSampleDigestsCount()
-        && IntStream.range(0, first.getSampleDigestsCount())
-            .noneMatch(
-                index ->
-                    areKnownAndDifferent(
-                        first.getSampleDigests(index), second.getSampleDigests(index)));
+        && agreeWhereKnown(first.getSampleDigestsList(), second.getSampleDigestsList())
+        && agreeWhereKnown(first.getSingletonDigestsList(), second.getSingletonDigestsList());
+  }
+
+  private static boolean agreeWhereKnown(List<Integer> first, List<Integer> second) {
+    return IntStream.range(0, Math.min(first.size(), second.size()))
+        .noneMatch(index -> areKnownAndDifferent(first.get(index), second.get(index)));
   }
 
   /** Returns the identity that has the results of two equivalent identities. */
   public static ConverterIdentity mergeIdentities(
       ConverterIdentity first, ConverterIdentity second) {
-    ConverterIdentity.Builder merged = first.toBuilder();
-    for (int index = 0; index < first.getSampleDigestsCount(); index++) {
-      if (first.getSampleDigests(index) == 0) {
-        merged.setSampleDigests(index, second.getSampleDigests(index));
-      }
+    return first.toBuilder()
+        .clearSampleDigests()
+        .addAllSampleDigests(
+            mergeDigests(first.getSampleDigestsList(), second.getSampleDigestsList()))
+        .clearSingletonDigests()
+        .addAllSingletonDigests(
+            mergeDigests(first.getSingletonDigestsList(), second.getSingletonDigestsList()))
+        .build();
+  }
+
+  private static List<Integer> mergeDigests(List<Integer> first, List<Integer> second) {
+    if (first.isEmpty()) {
+      return second;
     }
-    return merged.build();
+    return IntStream.range(0, first.size())
+        .mapToObj(
+            index ->
+                first.get(index) == 0 && index < second.size()
+                    ? second.get(index)
+                    : first.get(index))
+        .toList();
   }
 
   public static Optional<VersionLayout> findRegisteredVersion(FormatState state, int version) {

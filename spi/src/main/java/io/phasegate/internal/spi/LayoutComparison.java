@@ -12,7 +12,7 @@ public final class LayoutComparison {
 
   /**
    * Returns a description of the first differing field, or empty if the fingerprints are equal. The
-   * extended fingerprints are compared only if both layouts have one.
+   * extended and refined fingerprints are compared only if both layouts have one.
    */
   public static Optional<String> findDifference(VersionLayout registered, VersionLayout offered) {
     if (registered.getFingerprint() != offered.getFingerprint()) {
@@ -25,7 +25,7 @@ public final class LayoutComparison {
     long registeredExtended = registered.getExtendedFingerprint();
     long offeredExtended = offered.getExtendedFingerprint();
     if (registeredExtended == 0 || offeredExtended == 0 || registeredExtended == offeredExtended) {
-      return Optional.empty();
+      return findRefinementDifference(registered, offered);
     }
     return Optional.of(
         findFieldDifference(
@@ -33,6 +33,21 @@ public final class LayoutComparison {
             .orElse(
                 "extendedFingerprint=%x differs from registeredExtendedFingerprint=%x"
                     .formatted(offeredExtended, registeredExtended)));
+  }
+
+  private static Optional<String> findRefinementDifference(
+      VersionLayout registered, VersionLayout offered) {
+    long registeredRefined = registered.getRefinedFingerprint();
+    long offeredRefined = offered.getRefinedFingerprint();
+    if (registeredRefined == 0 || offeredRefined == 0 || registeredRefined == offeredRefined) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        findFieldDifference(
+                registered.getRefinementsMap(), offered.getRefinementsMap(), "the declared type")
+            .orElse(
+                "refinedFingerprint=%x differs from registeredRefinedFingerprint=%x"
+                    .formatted(offeredRefined, registeredRefined)));
   }
 
   private static Optional<String> findFieldDifference(

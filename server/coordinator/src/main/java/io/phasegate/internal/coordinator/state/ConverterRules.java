@@ -116,6 +116,7 @@ public final class ConverterRules {
               .setVersion(version)
               .setFingerprint(reserved.getFingerprint())
               .setExtendedFingerprint(reserved.getExtendedFingerprint())
+              .setRefinedFingerprint(reserved.getRefinedFingerprint())
               .setPredecessorVersion(reserved.getPredecessorVersion());
       if (entry.hasConverter()) {
         entry.setConverter(

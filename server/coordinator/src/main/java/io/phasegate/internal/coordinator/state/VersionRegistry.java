@@ -36,7 +36,8 @@ public final class VersionRegistry {
   /**
    * Binds a version number to {@code layout} permanently, unless it has a layout. A build stores
    * residuals of a version before that version is live, and no other layout could merge them. A
-   * layout from release 0.1 takes the extended fingerprint of the first build that has one.
+   * layout from release 0.1 takes the extended fingerprint of the first build that has one, and one
+   * from release 0.2 the refined fingerprint.
    */
   void reserveVersion(String format, VersionLayout layout) {
     VersionRecord.Builder record =
@@ -50,6 +51,11 @@ public final class VersionRegistry {
         || (record.getLayout().getExtendedFingerprint() == 0
             && layout.getExtendedFingerprint() != 0)) {
       record.setLayout(layout);
+    } else if (record.getLayout().getRefinedFingerprint() == 0) {
+      record.setLayout(
+          record.getLayout().toBuilder()
+              .setRefinedFingerprint(layout.getRefinedFingerprint())
+              .putAllRefinements(layout.getRefinementsMap()));
     }
     putRecord(
         record.setLayout(

@@ -117,6 +117,7 @@ public final class StatusReporter {
                             layout
                                 .clearFields()
                                 .clearEncodings()
+                                .clearRefinements()
                                 .clearConverter()
                                 .clearColumnChange()));
     return BuildStatus.newBuilder()

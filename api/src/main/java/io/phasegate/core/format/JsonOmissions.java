@@ -1,0 +1,93 @@
+package io.phasegate.core.format;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import io.phasegate.internal.protocol.ResidualField;
+import java.io.IOException;
+import java.lang.reflect.Array;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the data of a value that its JSON omits, which no comparison of payloads can show. */
+final class JsonOmissions {
+  private JsonOmissions() {}
+
+  /**
+   * Describes a field of {@code value} that {@code decoded} lacks. Null and empty are equivalent.
+   *
+   * @param acceptsDefaults whether a null field may decode to any value
+   */
+  static Optional<String> findLoss(
+      JsonCodec<?> codec, Object value, Object decoded, boolean acceptsDefaults)
+      throws IOException {
+    if (StructuralEquality.isEqual(value, decoded)) {
+      return Optional.empty();
+    }
+    Shape shape = codec.getShape();
+    if (value.getClass() != decoded.getClass() && shape instanceof StructShape) {
+      Optional<String> loss = findSubclassField(codec.getMapper(), value, decoded);
+      if (loss.isPresent()) {
+        return loss;
+      }
+    }
+    ValueNode written = new ValueNode(shape, value);
+    ValueNode read = new ValueNode(shape, decoded);
+    for (ResidualField field : FieldDiff.findDifferencesByIndex(shape, value, decoded)) {
+      ValueNode writtenPart = written.findNode(field.getPathList());
+      if (FieldDiff.isOrder(field)
+          || (acceptsDefaults && writtenPart == null)
+          || (isEmpty(writtenPart) && isEmpty(read.findNode(field.getPathList())))) {
+        continue;
+      }
+      return Optional.of(
+          "decoding changes the value of field=%s, which the JSON omits"
+              .formatted(
+                  Objects.requireNonNullElse(
+                      ValuePatterns.findPattern(written, field.getPathList()),
+                      ValueDigests.WHOLE_VALUE)));
+    }
+    return Optional.empty();
+  }
+
+  /** Jackson writes the root value as its declared class. */
+  private static Optional<String> findSubclassField(
+      ObjectMapper mapper, Object value, Object decoded) {
+    Set<String> names = new HashSet<>();
+    listProperties(mapper, decoded).forEach(property -> names.add(property.getName()));
+    for (BeanPropertyDefinition property : listProperties(mapper, value)) {
+      if (property.hasField() && !names.contains(property.getName())) {
+        property.getAccessor().fixAccess(true);
+        if (property.getAccessor().getValue(value) != null) {
+          return Optional.of(
+              "decoding discards field=%s of subclass=%s"
+                  .formatted(property.getName(), value.getClass().getName()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static List<BeanPropertyDefinition> listProperties(ObjectMapper mapper, Object value) {
+    return mapper
+        .getSerializationConfig()
+        .introspect(mapper.constructType(value.getClass()))
+        .findProperties();
+  }
+
+  private static boolean isEmpty(@Nullable ValueNode node) {
+    Object value = node == null ? null : node.getValue();
+    return value == null
+        || value == JsonTrees.Null.INSTANCE
+        || value.equals("")
+        || value.equals(Optional.empty())
+        || (value instanceof Collection<?> elements && elements.isEmpty())
+        || (value instanceof Map<?, ?> entries && entries.isEmpty())
+        || (value.getClass().isArray() && Array.getLength(value) == 0);
+  }
+}

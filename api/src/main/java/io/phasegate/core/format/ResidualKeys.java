@@ -1,0 +1,204 @@
+package io.phasegate.core.format;
+
+import io.phasegate.core.format.CollectionShape.ListShape;
+import io.phasegate.internal.protocol.ListKeys;
+import io.phasegate.internal.protocol.ResidualData;
+import io.phasegate.internal.protocol.ResidualField;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The list keys with which a residual was written. They are no part of a layout, so the build that
+ * merges it may declare others.
+ */
+final class ResidualKeys {
+  /** Short keys, such as small numbers, often equal the value of an unrelated field. */
+  private static final int MIN_INFERRED_KEY_LENGTH = 3;
+
+  private ResidualKeys() {}
+
+  /** Returns the keys of {@code version} if {@code fields} may depend on them. */
+  static Optional<ListKeys> describeKeys(Version version, List<ResidualField> fields) {
+    for (Map.Entry<String, ListShape> list : version.getLists().entrySet()) {
+      if (list.getValue().element() instanceof StructShape
+          && fields.stream().anyMatch(field -> mayReachList(field, list.getKey()))) {
+        return Optional.of(ListKeys.newBuilder().putAllKeyFields(version.getListKeys()).build());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean mayReachList(ResidualField field, String listPath) {
+    return field.getPathCount() == 0
+        || field.getPath(0).startsWith("#")
+        || listPath.startsWith(field.getPath(0))
+        || listPath.startsWith(StructuredCodec.ELEMENT_SUFFIX);
+  }
+
+  /** Returns {@code version} with the keys of {@code data}. */
+  static Version applyKeys(Version version, ResidualData data, Object converted)
+      throws IOException {
+    if (data.hasListKeys()) {
+      return version.withListKeys(data.getListKeys().getKeyFieldsMap());
+    }
+    if (version.getLists().isEmpty()) {
+      return version;
+    }
+    Map<String, String> inferredKeys = new TreeMap<>();
+    inferKeys(new ValueNode(version.shape(), converted), "", data.getFieldsList(), 0, inferredKeys);
+    Map<String, String> keys = new TreeMap<>(version.getListKeys());
+    inferredKeys.forEach(
+        (inferredPath, key) -> {
+          Shape element = Objects.requireNonNull(version.getLists().get(inferredPath)).element();
+          version.getLists().entrySet().stream()
+              .filter(list -> list.getValue().element().equals(element))
+              .forEach(list -> keys.put(list.getKey(), key));
+        });
+    return version.withListKeys(keys);
+  }
+
+  /** Releases up to 0.2.0 did not store the keys, but the hashes in the paths reveal them. */
+  private static void inferKeys(
+      ValueNode node, String path, List<ResidualField> fields, int depth, Map<String, String> keys)
+      throws IOException {
+    Map<String, List<ResidualField>> children = new LinkedHashMap<>();
+    for (ResidualField field : fields) {
+      if (field.getPathCount() > depth && !field.getPath(depth).equals(FieldDiff.ORDER_SEGMENT)) {
+        children.computeIfAbsent(field.getPath(depth), unused -> new ArrayList<>()).add(field);
+      }
+    }
+    ValueNode parent = node;
+    if (node.getShape() instanceof ListShape list
+        && list.element() instanceof StructShape element
+        && !children.isEmpty()) {
+      String key = inferKey(list, element, node.getValue(), children, depth);
+      if (key != null) {
+        keys.put(path, key);
+        parent = Objects.requireNonNull(node.findNode(List.of(ListShape.KEY_PREFIX + key)));
+      }
+    }
+    for (Map.Entry<String, List<ResidualField>> entry : children.entrySet()) {
+      ValueNode child = parent.findNode(List.of(entry.getKey()));
+      if (child != null && !(child.getShape() instanceof Shape.Scalar)) {
+        String childPath =
+            node.getShape() instanceof CollectionShape
+                ? path + StructuredCodec.ELEMENT_SUFFIX
+                : StructuredCodec.appendName(path, entry.getKey());
+        inferKeys(child, childPath, entry.getValue(), depth + 1, keys);
+      }
+    }
+  }
+
+  /** Returns a field that matches every segment, unless the declared key matches one. */
+  private static @Nullable String inferKey(
+      ListShape list,
+      StructShape element,
+      Object elements,
+      Map<String, List<ResidualField>> children,
+      int depth)
+      throws IOException {
+    Map<String, Object> storedElements = new HashMap<>();
+    Set<String> patchedSegments = new HashSet<>();
+    for (Map.Entry<String, List<ResidualField>> child : children.entrySet()) {
+      ResidualField first = child.getValue().get(0);
+      String hash = child.getKey().replaceFirst("\\.\\d+$", "");
+      if (first.getPathCount() > depth + 1) {
+        patchedSegments.add(hash);
+      } else if (!first.getValue().isEmpty()) {
+        storedElements.put(hash, element.codec().decode(first.getValue()));
+      }
+    }
+    if (storedElements.isEmpty() && patchedSegments.isEmpty()) {
+      return null;
+    }
+    Predicate<StructShape.Field> matchesStored =
+        key ->
+            storedElements.entrySet().stream()
+                .allMatch(entry -> ListShape.hashKey(key, entry.getValue()).equals(entry.getKey()));
+    if (list.key() != null
+        && matchesStored.test(list.key().get())
+        && (!storedElements.isEmpty()
+            || !Collections.disjoint(list.toEntries(elements).keySet(), patchedSegments))) {
+      return null;
+    }
+    return element.getFields().stream()
+        .filter(key -> key.shape() instanceof Shape.Scalar)
+        .filter(matchesStored)
+        .filter(
+            key ->
+                !storedElements.isEmpty() || listHashes(key, elements).containsAll(patchedSegments))
+        .map(StructShape.Field::name)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns no hash if two elements have the same value. */
+  private static Set<String> listHashes(StructShape.Field key, Object elements) {
+    Set<String> hashes = new HashSet<>();
+    for (Object element : ListShape.getElements(elements)) {
+      Object value = element == null ? null : key.getter().apply(element);
+      if (value != null
+          && value.toString().length() >= MIN_INFERRED_KEY_LENGTH
+          && !hashes.add(ListShape.hashKey(key, element))) {
+        return Set.of();
+      }
+    }
+    return hashes;
+  }
+
+  /**
+   * Throws if the round trip replaces the distinct keys of a list by equal ones. The residual would
+   * then hold whole elements, which any edit of the list contradicts.
+   */
+  static void checkKeysSurvive(Conversion conversion, Conversion.Loss loss) throws IOException {
+    ValueNode original = new ValueNode(conversion.source().shape(), loss.sourceValue());
+    ValueNode roundTripped = new ValueNode(conversion.source().shape(), loss.roundTripped());
+    for (ResidualField field : loss.fields()) {
+      if (!FieldDiff.isOrder(field)) {
+        continue;
+      }
+      List<String> path = field.getPathList().subList(0, field.getPathCount() - 1);
+      ValueNode before = original.findNode(path);
+      ValueNode after = roundTripped.findNode(path);
+      if (before != null
+          && after != null
+          && before.getShape().resolveShape(before.getValue()) instanceof ListShape list
+          && list.equals(after.getShape().resolveShape(after.getValue()))
+          && list.key() != null
+          && ListShape.getElements(after.getValue()).size() > 1) {
+        StructShape.Field key = list.key().get();
+        if (countKeys(key, after) == 1
+            && countKeys(key, before) > 1
+            && Collections.disjoint(
+                list.toEntries(before.getValue()).keySet(),
+                list.toEntries(after.getValue()).keySet())) {
+          throw new IOException(
+              "keyField=%s of list=%s does not survive the conversion to version=%d; use a key that both versions have"
+                  .formatted(
+                      key.name(),
+                      ValuePatterns.findPattern(original, path),
+                      conversion.target().number()));
+        }
+      }
+    }
+  }
+
+  private static long countKeys(StructShape.Field key, ValueNode list) {
+    return ListShape.getElements(list.getValue()).stream()
+        .map(element -> ListShape.hashKey(key, element))
+        .distinct()
+        .count();
+  }
+}

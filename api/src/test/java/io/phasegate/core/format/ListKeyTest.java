@@ -1,0 +1,185 @@
+package io.phasegate.core.format;
+
+import static io.phasegate.core.format.Upgrade.mapElements;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.fasterxml.jackson.databind.util.StdConverter;
+import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.Envelope;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** A list key identifies an element whatever its form, or the change is refused. */
+class ListKeyTest {
+  record OldLine(String sku, String offerId, int quantity) {}
+
+  record OldCart(List<OldLine> lines) {}
+
+  record Line(String id, String sku, String offerId, int quantity, String note) {}
+
+  record Cart(List<Line> lines) {}
+
+  private static final Cart CART =
+      new Cart(
+          List.of(
+              new Line("L1", "lamp", "offer-1", 1, "for Ann"),
+              new Line("L2", "mug", "offer-2", 1, "for Bo")));
+
+  @Test
+  @SuppressWarnings({"UnusedMethod", "EffectivelyPrivate"}) // Jackson calls the getters.
+  void rewriteKeepsFieldsOfComputedKey() {
+    record OldItem(String sku, String size) {
+      public String getKey() {
+        return sku + "/" + size;
+      }
+    }
+    record Item(String sku, String size, String note) {
+      public String getKey() {
+        return sku + "/" + size;
+      }
+    }
+    record OldItems(List<OldItem> items) {}
+    record Items(List<Item> items) {}
+    Upgrade<OldItems, Items> upgrade =
+        Upgrade.of(
+            JsonCodec.of(OldItems.class),
+            JsonCodec.of(Items.class).withListKey("items", "key"),
+            old ->
+                new Items(mapElements(old.items(), item -> new Item(item.sku(), item.size(), ""))),
+            value ->
+                new OldItems(
+                    mapElements(value.items(), item -> new OldItem(item.sku(), item.size()))));
+    Item shirt = new Item("shirt", "M", "for Ann");
+    Items written = new Items(List.of(shirt, new Item("hat", "L", "for Bo")));
+
+    Envelope stored =
+        upgrade.writeThenEdit(written, new OldItems(List.of(new OldItem("shirt", "M"))));
+
+    assertThat(upgrade.newBuild().decode(stored).items()).containsExactly(shirt);
+    assertThat(stored.toByteString().toString(StandardCharsets.ISO_8859_1))
+        .doesNotContain("for Bo");
+  }
+
+  static final class Prefixer extends StdConverter<Long, String> {
+    @Override
+    public String convert(Long number) {
+      return "n" + number;
+    }
+  }
+
+  static final class Parser extends StdConverter<String, Long> {
+    @Override
+    public Long convert(String text) {
+      return Long.valueOf(text.substring(1));
+    }
+  }
+
+  @Test
+  void rewriteKeepsFieldsOfAnnotatedListWithSerializedKey() {
+    record OldItem(
+        @JsonSerialize(converter = Prefixer.class) @JsonDeserialize(converter = Parser.class)
+            Long id) {}
+    record Item(Long id, String note) {}
+    record OldItems(@JsonDeserialize(as = ArrayList.class) List<OldItem> items) {}
+    record Items(List<Item> items) {}
+    Upgrade<OldItems, Items> upgrade =
+        Upgrade.of(
+            JsonCodec.of(OldItems.class),
+            JsonCodec.of(Items.class).withListKey("items", "id"),
+            old -> new Items(mapElements(old.items(), item -> new Item(item.id(), ""))),
+            value -> new OldItems(mapElements(value.items(), item -> new OldItem(item.id()))));
+    Items written = new Items(List.of(new Item(1001L, "for Ann")));
+
+    assertThat(upgrade.readAfterEdit(written, new OldItems(List.of(new OldItem(1001L)))))
+        .isEqualTo(written);
+  }
+
+  @Test
+  void mergesResidualOfBuildWithAnotherKey() {
+    Envelope stored =
+        createUpgrade("sku", line -> null)
+            .writeThenEdit(
+                CART,
+                new OldCart(
+                    List.of(new OldLine("mug", "offer-2", 1), new OldLine("lamp", "offer-1", 1))));
+
+    for (Envelope envelope : List.of(stored, Upgrade.toReleasedForm(stored))) {
+      assertThat(createUpgrade("offerId", line -> null).newBuild().decode(envelope).lines())
+          .containsExactly(CART.lines().get(1), CART.lines().get(0));
+    }
+  }
+
+  @Test
+  void refusesKeyThatTheOldVersionLacks() {
+    assertThatThrownBy(() -> createUpgrade("id", line -> null))
+        .isInstanceOf(PhasegateException.class)
+        .hasMessageContainingAll("INVALID_ARGUMENT", "keyField=id of list=lines");
+  }
+
+  @Test
+  void refusesRecordWhoseKeysTheRoundTripMakesEqual() {
+    // The converter rejects each sample, so only a record can show the loss.
+    Format<Cart> format =
+        createUpgrade("id", line -> line.offerId().startsWith("offer") ? null : "".substring(1))
+            .newBuild();
+
+    assertThatThrownBy(() -> format.encode(CART, States.ONLY_V1, null))
+        .hasMessageContainingAll("CONVERSION_FAILED", "keyField=id of list=lines");
+  }
+
+  @Test
+  void keepsAssignedKeyWhereTheConverterDerivesAnother() {
+    OldCart edited =
+        new OldCart(List.of(new OldLine("rug", "offer-3", 1), new OldLine("mug", "offer-2", 5)));
+
+    assertThat(createUpgrade("id", line -> "id-" + line.sku()).readAfterEdit(CART, edited).lines())
+        .containsExactly(
+            new Line("id-rug", "rug", "offer-3", 1, ""),
+            new Line("L2", "mug", "offer-2", 5, "for Bo"));
+  }
+
+  @Test
+  void refusesRenamedListWithHiddenFieldAndNoKey() {
+    record Urls(List<String> photoUrls) {}
+    record Photo(String url, String caption) {}
+    record Photos(List<Photo> photos) {}
+
+    assertThatThrownBy(
+            () ->
+                Upgrade.of(
+                    Urls.class,
+                    Photos.class,
+                    old -> new Photos(mapElements(old.photoUrls(), url -> new Photo(url, ""))),
+                    value -> new Urls(mapElements(value.photos(), Photo::url))))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "list=photos", "withListKey");
+  }
+
+  private static Upgrade<OldCart, Cart> createUpgrade(
+      String keyField, Function<OldLine, String> deriveId) {
+    return Upgrade.of(
+        JsonCodec.of(OldCart.class),
+        JsonCodec.of(Cart.class).withListKey("lines", keyField),
+        old ->
+            new Cart(
+                mapElements(
+                    old.lines(),
+                    line ->
+                        new Line(
+                            deriveId.apply(line),
+                            line.sku(),
+                            line.offerId(),
+                            line.quantity(),
+                            ""))),
+        cart ->
+            new OldCart(
+                mapElements(
+                    cart.lines(),
+                    line -> new OldLine(line.sku(), line.offerId(), line.quantity()))));
+  }
+}

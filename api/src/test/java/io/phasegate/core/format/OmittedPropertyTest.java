@@ -1,0 +1,85 @@
+package io.phasegate.core.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.phasegate.protocol.Envelope;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A write is refused if its JSON omits a property whose value differs from the default. */
+class OmittedPropertyTest {
+  static class Preferences {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public List<String> channels = List.of("email");
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public List<String> tags;
+
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public boolean active = true;
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public String locale = "en";
+  }
+
+  static final class ExtendedPreferences extends Preferences {
+    public String theme = "dark";
+  }
+
+  private static final Format<Preferences> FORMAT =
+      Format.define("preferences", 1, JsonCodec.of(Preferences.class));
+
+  @Test
+  void refusesValueThatReadsAsTheDefault() {
+    Map<String, Preferences> values =
+        Map.of(
+            "channels", new Preferences(),
+            "active", new Preferences(),
+            "locale", new Preferences(),
+            "theme", new ExtendedPreferences());
+    values.get("channels").channels = List.of();
+    values.get("active").active = false;
+    values.get("locale").locale = null;
+
+    values.forEach(
+        (field, value) ->
+            assertThatThrownBy(() -> FORMAT.encode(value, States.ONLY_V1, null))
+                .hasMessageContainingAll("CONVERSION_FAILED", "field=" + field));
+  }
+
+  @Test
+  void acceptsEmptyValueThatReadsAsNull() {
+    Preferences value = new Preferences();
+    value.tags = List.of();
+
+    assertThat(FORMAT.decode(FORMAT.encode(value, States.ONLY_V1, null)).tags).isNull();
+  }
+
+  @Test
+  void givesTheDefaultToNullOfConverterAndRefusesItsOtherOmissions() {
+    record Channels(List<String> channels) {}
+    Upgrade<Channels, Preferences> upgrade =
+        Upgrade.of(
+            Channels.class,
+            Preferences.class,
+            old -> {
+              Preferences value = new Preferences();
+              value.channels = old.channels();
+              value.locale = null;
+              return value;
+            },
+            value -> new Channels(value.channels));
+    Format<Preferences> format = upgrade.newBuild();
+    Envelope stored = upgrade.oldBuild().encode(new Channels(List.of("sms")), States.ONLY_V1, null);
+    Envelope empty = upgrade.oldBuild().encode(new Channels(List.of()), States.ONLY_V1, null);
+
+    assertThat(format.decode(format.encode(format.decode(stored), States.SWITCHED, stored)).locale)
+        .isEqualTo("en");
+    assertThatThrownBy(() -> format.convert(empty, States.SWITCHED))
+        .hasMessageContaining("field=channels");
+    assertThat(format.decode(empty).channels).isEmpty();
+  }
+}

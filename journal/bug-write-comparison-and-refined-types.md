@@ -1,0 +1,14 @@
+# A write was not compared with its decoded value, and the fingerprint omitted refined types
+
+Found by an independent tester (a model), area "client": `omitted-property-reads-default`, `fingerprint-omits-implementation`.
+
+**Omitted property.** With `@JsonInclude(NON_EMPTY)`, an empty list was acknowledged and read as the field's initializer. The check compared
+the payload with its re-encoding, where an absent property is a notation. `JsonOmissions` now compares the written value with the decoded one,
+also for a subclass of the root type. A converter's null still gets the initializer, now also in a read, so that an `update` can write back
+what it read. Cost: one more comparison for each write of a bean or annotated record.
+
+**Refined type.** A field added to the class of `@JsonDeserialize(as = ...)` left the fingerprint unchanged, and the running build could not
+decode the new rows. Describing that class in the extended fingerprint would refuse every registered build that has such a property. So
+`VersionLayout` has a third fingerprint, which is compared if both sides have one, and which a registered layout takes from the first build.
+
+**Test.** `OmittedPropertyTest`, `RefinedFingerprintTest`, `RefinedLayoutTest`.
