@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 record ColumnType(String name, String scalarName, Kind kind) {
   private static final Pattern MODIFIER = Pattern.compile("\\((\\d+)\\)");
+  private static final Pattern UNQUOTED_TYPE =
+      Pattern.compile("smallint|integer|bigint|numeric(\\(.*)?|boolean");
+  private static final Pattern QUOTED_LITERAL =
+      Pattern.compile("\"(true|false|-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d+)?)\"");
   private static final int DEFAULT_FRACTION_DIGIT_COUNT = 6;
   private static final int NANOSECOND_SCALE = 9;
 
@@ -97,6 +101,26 @@ record ColumnType(String name, String scalarName, Kind kind) {
           case VALUE_NUMBER_INT -> !name.equals("integer") && !name.equals("bigint");
           default -> true;
         };
+  }
+
+  /**
+   * Returns whether the server returns a value that ends with {@code token} as another JSON type.
+   */
+  boolean changesJsonType(JsonToken token) {
+    return kind == Kind.OTHER
+        && (UNQUOTED_TYPE.matcher(scalarName).matches()
+            ? token == JsonToken.VALUE_STRING
+            : token.isNumeric() || token.isBoolean());
+  }
+
+  /** Undoes {@link #changesJsonType}, unless plain SQL has since stored another kind of value. */
+  String restoreJsonType(String json) {
+    if (UNQUOTED_TYPE.matcher(scalarName).matches()) {
+      String quoted = '"' + json + '"';
+      return QUOTED_LITERAL.matcher(quoted).matches() ? quoted : json;
+    }
+    Matcher literal = QUOTED_LITERAL.matcher(json);
+    return literal.matches() ? literal.group(1) : json;
   }
 
   /** Returns whether two values can have one JSON form, like NULL and a JSON null. */

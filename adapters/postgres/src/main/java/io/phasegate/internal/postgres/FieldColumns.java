@@ -151,19 +151,17 @@ final class FieldColumns implements PayloadColumns {
   public Envelope encodeEnvelope(Envelope envelope, List<Envelope> olderForms) throws IOException {
     StringJoiner values = new StringJoiner(",", "{", "}");
     Set<String> unassignedColumns = new HashSet<>(columnNames);
-    Set<String> omittedFields = addValues(envelope, unassignedColumns, values);
+    Envelope.Builder encoded = addValues(envelope, unassignedColumns, values);
     for (Envelope olderForm : olderForms) {
       addValues(olderForm, unassignedColumns, values);
     }
-    return envelope.toBuilder()
-        .setPayload(ByteString.copyFromUtf8(values.toString()))
-        .addAllOmittedFields(omittedFields)
-        .build();
+    return encoded.setPayload(ByteString.copyFromUtf8(values.toString())).build();
   }
 
-  /** Assigns the columns of {@code envelope}, and returns the mapped fields that it lacks. */
-  private Set<String> addValues(
+  /** Assigns the columns of {@code envelope}, and returns it with what they cannot express. */
+  private Envelope.Builder addValues(
       Envelope envelope, Set<String> unassignedColumns, StringJoiner values) throws IOException {
+    Envelope.Builder encoded = envelope.toBuilder();
     Map<String, TableMapping.Column> remainingFields =
         new HashMap<>(getFields(envelope.getVersion()));
     try (JsonText json = new JsonText(envelope.getPayload())) {
@@ -180,6 +178,9 @@ final class FieldColumns implements PayloadColumns {
         }
         if (unassignedColumns.remove(mapped.column())) {
           addValue(json, mapped.column(), values);
+          if (getType(mapped.column()).changesJsonType(json.parser.currentToken())) {
+            encoded.addRetypedFields(field);
+          }
         } else {
           json.readValue(parser -> null);
         }
@@ -187,7 +188,7 @@ final class FieldColumns implements PayloadColumns {
       json.checkEnd();
     }
     remainingFields.values().forEach(mapped -> unassignedColumns.remove(mapped.column()));
-    return remainingFields.keySet();
+    return encoded.addAllOmittedFields(remainingFields.keySet());
   }
 
   private void addValue(JsonText json, String column, StringJoiner values) throws IOException {
@@ -206,6 +207,7 @@ final class FieldColumns implements PayloadColumns {
   public Envelope decodeEnvelope(Envelope stored) throws IOException {
     Map<String, TableMapping.Column> fields = getFields(stored.getVersion());
     if (stored.getOmittedFieldsCount() == 0
+        && stored.getRetypedFieldsCount() == 0
         && fields.values().stream().noneMatch(mapped -> getType(mapped.column()).needsDecoding())) {
       return stored;
     }
@@ -215,8 +217,11 @@ final class FieldColumns implements PayloadColumns {
       for (String field = json.parser.nextFieldName();
           field != null;
           field = json.parser.nextFieldName()) {
-        String value =
-            json.readValue(getType(requireNonNull(fields.get(field)).column())::decodeScalar);
+        ColumnType type = getType(requireNonNull(fields.get(field)).column());
+        String value = json.readValue(type::decodeScalar);
+        if (stored.getRetypedFieldsList().contains(field)) {
+          value = type.restoreJsonType(value);
+        }
         if (!value.equals("null") || !stored.getOmittedFieldsList().contains(field)) {
           payload.add(JsonText.quoteString(field) + ":" + value);
         }
@@ -225,6 +230,7 @@ final class FieldColumns implements PayloadColumns {
     return stored.toBuilder()
         .setPayload(ByteString.copyFromUtf8(payload.toString()))
         .clearOmittedFields()
+        .clearRetypedFields()
         .build();
   }
 

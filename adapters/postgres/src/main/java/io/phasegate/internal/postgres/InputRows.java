@@ -37,6 +37,7 @@ final class InputRows<T> {
       payloads[index] = envelope.getPayload().toByteArray();
       if (envelope.getResidualsCount() > 0
           || envelope.getOmittedFieldsCount() > 0
+          || envelope.getRetypedFieldsCount() > 0
           || envelope.getMinVersion() > 0) {
         residuals[index] = envelope.toBuilder().clearVersion().clearPayload().build().toByteArray();
         residualVersions[index] =

@@ -51,6 +51,12 @@ class ColumnTypeTest extends TableFixture {
       double precision | "NaN"                         |                               | 0.10000000000000000001
       boolean          | true                          |                               | "yes"
       text             | "a \\" é"                     |                               | {"a":1}
+      text             | true                          |                               | [true]
+      text             | -1.50                         |                               | [5]
+      varchar(3)       | 5                             |                               | 1234
+      integer          | "5"                           |                               | "+5"
+      numeric          | "NaN"                         |                               | "nan"
+      boolean          | "true"                        |                               | "t"
       varchar(3)       | "bob"                         |                               | "bob "
       char(3)          | "bob"                         |                               | "b"
       bytea            | "wP/u"                        |                               | "not base64!"
