@@ -202,6 +202,16 @@ class SqlWritersTest {
   }
 
   @Test
+  void keepsIdAndVersionsOfFirstEditInTransaction() throws Exception {
+    try (Connection connection = DriverManager.getConnection(cluster.server.getUri())) {
+      connection.setAutoCommit(false);
+      List<String> editId = executeSql(connection, "SELECT phasegate.start_edit('products=1')");
+      assertThat(executeSql(connection, "SELECT phasegate.start_edit('')")).isEqualTo(editId);
+      assertThat(executeSql(connection, "SHOW phasegate.versions")).containsExactly("products=1");
+    }
+  }
+
+  @Test
   void missesEntryOfRolledBackColumnChange() throws Exception {
     applyRename("1d");
     try (Phasegate renamed = connectClient(RENAMED)) {

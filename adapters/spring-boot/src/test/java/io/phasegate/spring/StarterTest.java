@@ -312,19 +312,24 @@ class StarterTest {
                       () -> {
                         other.getBean(JdbcTemplate.class).execute("SELECT 1");
                         rows.put("held", new Title("row")).getOrThrow();
+                        session
+                            .getQueue(Application.TITLE, "held")
+                            .createBatch(List.of(new Title("batch")), Duration.ZERO)
+                            .send()
+                            .getOrThrow();
                         results.add(rows.get("held").getOrThrow());
                         results.add(
                             session.getQueue(Application.TITLE, "held").enqueue(new Title("")));
                       }));
       assertThat(results).hasSize(2).contains(Optional.of(new Title("row")));
       assertThat(results.get(1)).isInstanceOf(WriteResult.Acknowledged.class);
-      CompletableFuture<Title> delivered = new CompletableFuture<>();
+      Set<String> delivered = ConcurrentHashMap.newKeySet();
       try (QueueConsumer unused =
           session
               .getQueue(Application.TITLE, "held")
               .consume(
-                  ConsumerOptions.DEFAULT, message -> delivered.complete(message.getValue()))) {
-        assertThat(delivered).succeedsWithin(TIMEOUT);
+                  ConsumerOptions.DEFAULT, message -> delivered.add(message.getValue().text()))) {
+        await().atMost(TIMEOUT).until(() -> delivered.equals(Set.of("", "batch")));
       }
     }
   }

@@ -15,6 +15,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,14 @@ public interface SqlSession {
    */
   default @Nullable SQLWarning prepareSchemaChange() throws SQLException {
     return null;
+  }
+
+  /**
+   * Runs {@code action}, whose store calls make their first attempt on this connection instead of
+   * another of its pool. The connection is in no transaction.
+   */
+  default <R> R lendConnection(Supplier<R> action) {
+    return action.get();
   }
 
   /** Stops the epoch in an earlier statement's comment from letting the open transaction commit. */

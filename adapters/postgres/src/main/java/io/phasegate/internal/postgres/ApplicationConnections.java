@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import javax.sql.DataSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +15,8 @@ import org.slf4j.LoggerFactory;
 /** Borrows connections from an application's pool, and returns each with its former settings. */
 final class ApplicationConnections implements ConnectionSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApplicationConnections.class);
+
+  private static final ThreadLocal<Connection> CALLER_CONNECTION = new ThreadLocal<>();
 
   private record Settings(boolean autoCommit, int networkTimeoutMillis) {}
 
@@ -25,16 +28,32 @@ final class ApplicationConnections implements ConnectionSource {
     this.dataSource = dataSource;
   }
 
+  /** Makes this thread's store calls within {@code action} use {@code connection}. */
+  static <R> R lendConnection(Connection connection, Supplier<R> action) {
+    CALLER_CONNECTION.set(connection);
+    try {
+      return action.get();
+    } finally {
+      CALLER_CONNECTION.remove();
+    }
+  }
+
+  @Override
+  public boolean hasCallerConnection() {
+    return CALLER_CONNECTION.get() != null;
+  }
+
   @Override
   public Connection borrowConnection() throws SQLException {
-    Connection connection = dataSource.getConnection();
+    Connection connection =
+        hasCallerConnection() ? CALLER_CONNECTION.get() : dataSource.getConnection();
     try {
       Settings settings = new Settings(connection.getAutoCommit(), connection.getNetworkTimeout());
       connection.setAutoCommit(true);
       formerSettings.put(connection, settings);
       return connection;
     } catch (SQLException e) {
-      connection.close();
+      releaseConnection(connection);
       throw e;
     }
   }
@@ -42,11 +61,21 @@ final class ApplicationConnections implements ConnectionSource {
   @Override
   public void returnConnection(Connection connection) {
     Settings settings = requireNonNull(formerSettings.remove(connection));
-    try (connection) {
-      connection.setNetworkTimeout(Runnable::run, settings.networkTimeoutMillis());
-      connection.setAutoCommit(settings.autoCommit());
+    try {
+      try {
+        connection.setNetworkTimeout(Runnable::run, settings.networkTimeoutMillis());
+        connection.setAutoCommit(settings.autoCommit());
+      } finally {
+        releaseConnection(connection);
+      }
     } catch (SQLException e) {
       LOGGER.debug("Returned a broken connection to the application's pool", e);
+    }
+  }
+
+  private void releaseConnection(Connection connection) throws SQLException {
+    if (!hasCallerConnection()) {
+      connection.close();
     }
   }
 

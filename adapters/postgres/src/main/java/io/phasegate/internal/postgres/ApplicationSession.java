@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGStatement;
@@ -140,6 +141,11 @@ final class ApplicationSession implements SqlSession {
       String label = row.next() ? row.getString(1) : null;
       return label == null ? null : ChangedRowNotices.createLabelNotice(label);
     }
+  }
+
+  @Override
+  public <R> R lendConnection(Supplier<R> action) {
+    return ApplicationConnections.lendConnection(connection, action);
   }
 
   @Override

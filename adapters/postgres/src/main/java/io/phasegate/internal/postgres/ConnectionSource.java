@@ -5,6 +5,11 @@ import java.sql.SQLException;
 
 /** Lends connections in autocommit mode to a {@link Database}. Thread-safe. */
 interface ConnectionSource extends AutoCloseable {
+  /** Returns whether this thread would borrow a connection that it holds, and so without a wait. */
+  default boolean hasCallerConnection() {
+    return false;
+  }
+
   Connection borrowConnection() throws SQLException;
 
   void returnConnection(Connection connection);

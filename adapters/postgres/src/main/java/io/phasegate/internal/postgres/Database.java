@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +116,9 @@ final class Database implements AutoCloseable {
               ErrorCode.OVERLOADED,
               "pendingCallCount=%d exceeds the limit of %d"
                   .formatted(pendingCalls.size(), MAX_PENDING_CALL_COUNT)));
+    } else if (connections.hasCallerConnection()) {
+      // The result has no callback yet, and the caller's next call then also runs on its thread.
+      call.runAttempt(Runnable::run);
     } else {
       call.submitAttempt();
     }
@@ -176,10 +180,10 @@ final class Database implements AutoCloseable {
     }
 
     void submitAttempt() {
-      requireNonNull(pools.get(callClass)).execute(this::runAttempt);
+      requireNonNull(pools.get(callClass)).execute(() -> runAttempt(completions));
     }
 
-    private void runAttempt() {
+    private void runAttempt(Executor completionExecutor) {
       if (environment.getMonotonicNanos() - deadlineNanos > 0) {
         failCall(
             requireNonNullElse(
@@ -190,7 +194,7 @@ final class Database implements AutoCloseable {
       }
       try {
         R value = runWithConnection();
-        completions.execute(() -> result.complete(value));
+        completionExecutor.execute(() -> result.complete(value));
       } catch (RuntimeException | Error e) {
         handleFailure(PhasegateException.from(e));
       }

@@ -80,8 +80,9 @@ public final class CacheQuorum {
   public CompletableFuture<Empty> invalidate(
       FleetState state, List<CacheKey> keys, CommittedRows rows) {
     List<CompletableFuture<Replies>> invalidations = new ArrayList<>(keys.size());
+    Function<CacheKey, EntryCommand.Builder> commands = rows.prepareInvalidations(state);
     for (CacheKey key : keys) {
-      EntryCommand.Builder command = rows.createInvalidation(state, key);
+      EntryCommand.Builder command = commands.apply(key);
       invalidations.add(
           invalidateKey(
               state.getCacheReplicaMap(), key.getKey(), command, new RetryPolicy(environment)));

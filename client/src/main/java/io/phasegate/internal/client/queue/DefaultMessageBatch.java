@@ -69,6 +69,10 @@ final class DefaultMessageBatch<T> extends MessageBatch<T> {
               ErrorCode.FAILED_PRECONDITION,
               "a MessageBatch cannot join a SQL transaction; call Queue.enqueue for each message"));
     }
+    return client.lendHeldConnection(this::sendMessages);
+  }
+
+  private CompletableFuture<WriteResult> sendMessages() {
     unrefusedSendCount.incrementAndGet();
     // The shard is chosen later, with the message IDs.
     Destination destination =

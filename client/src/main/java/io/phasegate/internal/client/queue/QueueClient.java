@@ -103,6 +103,10 @@ public final class QueueClient {
     return transactions.findCalls();
   }
 
+  <R> R lendHeldConnection(Supplier<R> action) {
+    return transactions.lendHeldConnection(action);
+  }
+
   Stores getStores() {
     return stores;
   }

@@ -64,6 +64,13 @@ public final class JoinedTransactions {
     return Optional.empty();
   }
 
+  /** Runs {@code action}, whose store calls use a held connection if the thread has one. */
+  public <R> R lendHeldConnection(Supplier<R> action) {
+    return findCalls().orElse(null) instanceof StandaloneCalls calls
+        ? calls.lendConnection(action)
+        : action.get();
+  }
+
   /** Returns the open transactions through which this thread's own SQL can read. */
   public List<SqlTransaction> listReadingTransactions() {
     return findTransaction()

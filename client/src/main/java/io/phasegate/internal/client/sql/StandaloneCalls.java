@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +48,17 @@ final class StandaloneCalls implements SqlCalls {
   @Override
   public WriteResult addMessage(Function<Attempt, OutboxMessage> encoder, LongConsumer relay) {
     return runWrite(transaction -> transaction.addMessage(encoder, relay));
+  }
+
+  /** Runs {@code action}, whose store calls then need no other connection of the pool. */
+  <R> R lendConnection(Supplier<R> action) {
+    try {
+      endPreviousTransaction();
+    } catch (SQLException e) {
+      LOGGER.debug("The connection of the calling thread is broken", e);
+      return action.get();
+    }
+    return connection.session.lendConnection(action);
   }
 
   private WriteResult runWrite(Function<SqlTransaction, WriteResult> write) {
