@@ -113,7 +113,7 @@ public final class BuildCompatibility {
   /**
    * Returns a version of {@code capability} whose layout or predecessor {@code state} cannot
    * verify. Its residuals would be unreadable for a build that registers the same number with
-   * another layout.
+   * another layout, or for the running builds if they convert through another chain.
    */
   public static Optional<Integer> findUnregisteredVersion(
       FormatState state, FormatCapability capability) {
@@ -133,8 +133,9 @@ public final class BuildCompatibility {
         .filter(
             registered ->
                 layout.getVersion() == state.getLiveVersions(0)
-                    || registered.getPredecessorVersion()
-                        == layout.getConverter().getSourceVersion())
+                    || (!registered.getAbandoned()
+                        && registered.getPredecessorVersion()
+                            == layout.getConverter().getSourceVersion()))
         .isPresent();
   }
 

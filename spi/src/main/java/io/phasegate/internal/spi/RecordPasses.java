@@ -27,15 +27,18 @@ public final class RecordPasses {
     return pass.getFormat() + "/" + pass.getName();
   }
 
-  /** Returns the check of exactly the converters of {@code capability}'s newest version. */
+  /** Returns the check of exactly the converters of {@code capability}. */
   public static RecordPass createCheck(FormatCapability capability) {
-    VersionLayout newest = capability.getVersions(capability.getVersionsCount() - 1);
+    int converterHash = 0;
+    for (VersionLayout layout : capability.getVersionsList()) {
+      if (layout.hasConverter()) {
+        converterHash = 31 * converterHash + Arrays.hashCode(layout.getConverter().toByteArray());
+      }
+    }
+    int newestVersion = capability.getVersions(capability.getVersionsCount() - 1).getVersion();
     return RecordPass.newBuilder()
         .setFormat(capability.getFormat())
-        .setName(
-            "check:v%d:%08x"
-                .formatted(
-                    newest.getVersion(), Arrays.hashCode(newest.getConverter().toByteArray())))
+        .setName("check:v%d:%08x".formatted(newestVersion, converterHash))
         .build();
   }
 

@@ -33,8 +33,12 @@ public final class BackfillState {
   public String apply(BackfillCommand command) {
     switch (command.getCommandCase()) {
       case CHECKPOINT -> applyCheckpoint(command.getFormat(), command.getCheckpoint());
-      case RELEASE ->
-          releaseRecords(command.getFormat(), new HashSet<>(command.getRelease().getIdsList()));
+      case RELEASE -> {
+        releaseRecords(command.getFormat(), new HashSet<>(command.getRelease().getIdsList()));
+        if (command.getRelease().getRepeatsScan()) {
+          restartScan(command.getFormat());
+        }
+      }
       case BASELINES -> {}
       case REMOVE_PASS -> formats.remove(command.getFormat());
       case HAS_UNCHECKED_FAILURE ->
@@ -79,8 +83,46 @@ public final class BackfillState {
     return getStoredCheck(capability).getHasUncheckedFailure();
   }
 
+  /** Makes the check of {@code capability} visit every record again. */
+  public void restartCheck(FormatCapability capability) {
+    restartScan(formatCheckKey(capability));
+  }
+
+  /**
+   * Returns whether a worker has begun one of the checks, and none of them has finished its latest
+   * scan.
+   */
+  public boolean isCheckRunning(List<FormatCapability> capabilities) {
+    List<FormatBackfill> checks = capabilities.stream().map(this::getStoredCheck).toList();
+    return checks.stream().anyMatch(FormatBackfill::getHadWorker)
+        && checks.stream().noneMatch(FormatBackfill::getScanFinished);
+  }
+
+  /** Gives the check of {@code capability} the results of that of {@code source}. */
+  public void copyCheck(FormatCapability source, FormatCapability capability) {
+    if (formats.containsKey(formatCheckKey(source))) {
+      formats.put(formatCheckKey(capability), getStoredCheck(source));
+    }
+  }
+
+  private void restartScan(String key) {
+    FormatBackfill stored = getStoredBackfill(key);
+    formats.put(
+        key,
+        stored.toBuilder()
+            .setScanNumber(stored.getScanNumber() + 1)
+            .clearScanFinished()
+            .clearCheckpoints()
+            .clearConvertedRecordCount()
+            .build());
+  }
+
   private FormatBackfill getStoredCheck(FormatCapability capability) {
-    return getStoredBackfill(RecordPasses.formatKey(RecordPasses.createCheck(capability)));
+    return getStoredBackfill(formatCheckKey(capability));
+  }
+
+  private static String formatCheckKey(FormatCapability capability) {
+    return RecordPasses.formatKey(RecordPasses.createCheck(capability));
   }
 
   List<String> listCheckKeys() {
@@ -121,19 +163,22 @@ public final class BackfillState {
   }
 
   private void applyCheckpoint(String format, BackfillCheckpoint checkpoint) {
-    FormatBackfill.Builder next =
-        getBackfill(format, checkpoint.getTarget()).toBuilder()
-            .setConvertedRecordCount(checkpoint.getConvertedRecordCount());
-    checkpoint
-        .getCheckpointsMap()
-        .forEach(
-            (shardName, shard) -> {
-              if (shard.equals(ShardCheckpoint.getDefaultInstance())) {
-                next.removeCheckpoints(shardName);
-              } else {
-                next.putCheckpoints(shardName, shard);
-              }
-            });
+    FormatBackfill.Builder next = getBackfill(format, checkpoint.getTarget()).toBuilder();
+    next.setHadWorker(next.getHadWorker() || checkpoint.getHadWorker());
+    if (checkpoint.getScanNumber() == next.getScanNumber()) {
+      next.setConvertedRecordCount(checkpoint.getConvertedRecordCount())
+          .setScanFinished(checkpoint.getScanFinished());
+      checkpoint
+          .getCheckpointsMap()
+          .forEach(
+              (shardName, shard) -> {
+                if (shard.equals(ShardCheckpoint.getDefaultInstance())) {
+                  next.removeCheckpoints(shardName);
+                } else {
+                  next.putCheckpoints(shardName, shard);
+                }
+              });
+    }
     if (checkpoint.getQuarantinedRecordsCount() > 0) {
       // A format's name addresses the lists of its conversion and its checks, so they share IDs.
       String formatName = format.split("/", -1)[0];

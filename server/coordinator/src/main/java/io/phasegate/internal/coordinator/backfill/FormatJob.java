@@ -46,6 +46,9 @@ final class FormatJob {
    */
   private final FormatState checkpointTarget;
 
+  /** Of a check: the scan that this job performs. */
+  final long scanNumber;
+
   final Quarantine quarantine;
   final FormatStaging staging;
   private final BackfillContext context;
@@ -57,6 +60,7 @@ final class FormatJob {
   private long completedEpoch;
   private long convertedCount;
   private boolean closed;
+  private boolean hadWorker;
 
   /**
    * Resumes from the replicated checkpoints. {@code rangeListener} is told of new pending ranges.
@@ -76,8 +80,9 @@ final class FormatJob {
     this.staging = new FormatStaging(target);
     this.key = pass == null ? format : RecordPasses.formatKey(pass);
     this.checkpointTarget = pass == null ? target : FormatState.getDefaultInstance();
-    this.quarantine = new Quarantine(context, format, key, checkpointTarget);
+    this.quarantine = new Quarantine(context, format, key, checkpointTarget, isCheck());
     FormatBackfill stored = context.state().getBackfill(key, checkpointTarget);
+    this.scanNumber = stored.getScanNumber();
     FormatJob continued =
         predecessor != null && predecessor.target.getWriteVersion() == target.getWriteVersion()
             ? predecessor
@@ -136,6 +141,25 @@ final class FormatJob {
 
   boolean isNamedJob() {
     return pass != null && pass.getKind() == RecordPass.Kind.JOB;
+  }
+
+  boolean isCheck() {
+    return pass != null && !isNamedJob();
+  }
+
+  /** Returns whether a pass has visited every record. */
+  boolean isFinished() {
+    return shards.values().stream()
+        .map(ShardJob::getCheckpoint)
+        .allMatch(checkpoint -> isNamedJob() ? checkpoint.getSettled() : checkpoint.getScanned());
+  }
+
+  /** Logs the first lease of a check at once, because from then on a change waits for it. */
+  void recordLease() {
+    if (isCheck() && !hadWorker) {
+      hadWorker = true;
+      submitCheckpoint(BackfillCheckpoint.newBuilder());
+    }
   }
 
   boolean isClosed() {
@@ -209,8 +233,10 @@ final class FormatJob {
   }
 
   void saveCheckpointIfChanged() {
+    FormatBackfill stored = context.state().getStoredBackfill(key);
     if (changedShards.isEmpty()
-        && context.state().getStoredBackfill(key).getTarget().equals(checkpointTarget)) {
+        && stored.getTarget().equals(checkpointTarget)
+        && (!isCheck() || stored.getScanFinished() == isFinished())) {
       return;
     }
     BackfillCheckpoint.Builder checkpoint = BackfillCheckpoint.newBuilder();
@@ -296,6 +322,9 @@ final class FormatJob {
 
   private CompletableFuture<?> submitCheckpoint(BackfillCheckpoint.Builder checkpoint) {
     checkpoint.setTarget(checkpointTarget).setConvertedRecordCount(convertedCount);
+    if (isCheck()) {
+      checkpoint.setScanNumber(scanNumber).setScanFinished(isFinished()).setHadWorker(hadWorker);
+    }
     return context
         .host()
         .submitCommand(

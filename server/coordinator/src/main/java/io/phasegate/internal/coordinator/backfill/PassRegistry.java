@@ -42,7 +42,9 @@ final class PassRegistry {
         .filter(pass -> state.containsFormats(pass.getFormat()))
         .forEach(pass -> passes.put(RecordPasses.formatKey(pass), pass));
     for (FormatJob job : List.copyOf(jobs.values())) {
-      if (!passes.containsKey(job.key) || !job.target.equals(state.getFormatsOrThrow(job.format))) {
+      if (!passes.containsKey(job.key)
+          || !job.target.equals(state.getFormatsOrThrow(job.format))
+          || job.scanNumber != context.state().getStoredBackfill(job.key).getScanNumber()) {
         job.close();
         jobs.remove(job.key);
         recheckedKeys.remove(job.key);
@@ -121,7 +123,7 @@ final class PassRegistry {
 
   /** Repeats a marked check, because the failed record may be behind its scan, and unmarks it. */
   private void advanceRecheck(FormatJob job) {
-    if (!hasUncheckedFailure(job) || !isFinished(job)) {
+    if (!hasUncheckedFailure(job) || !job.isFinished()) {
       return;
     }
     Long lastNanos = recheckNanos.get(job.key);
@@ -155,7 +157,7 @@ final class PassRegistry {
             job ->
                 PassStatus.newBuilder()
                     .setPass(Objects.requireNonNull(passes.get(job.key)))
-                    .setFinished(isFinished(job))
+                    .setFinished(job.isFinished())
                     .setProgress(
                         job.getProgress()
                             .clearEtaSeconds()
@@ -171,12 +173,5 @@ final class PassRegistry {
 
   private Stream<FormatJob> streamChecks(String format) {
     return jobs.values().stream().filter(job -> job.format.equals(format) && !job.isNamedJob());
-  }
-
-  private static boolean isFinished(FormatJob job) {
-    return job.getShards().stream()
-        .map(ShardJob::getCheckpoint)
-        .allMatch(
-            checkpoint -> job.isNamedJob() ? checkpoint.getSettled() : checkpoint.getScanned());
   }
 }

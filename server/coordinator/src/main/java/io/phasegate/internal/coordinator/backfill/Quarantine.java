@@ -21,9 +21,12 @@ final class Quarantine {
   private final String format;
   private final String key;
   private final FormatState target;
+  private final boolean isCheck;
   private int acknowledgedCount;
 
-  Quarantine(BackfillContext context, String format, String key, FormatState target) {
+  Quarantine(
+      BackfillContext context, String format, String key, FormatState target, boolean isCheck) {
+    this.isCheck = isCheck;
     this.key = key;
     this.context = context;
     this.format = format;
@@ -101,7 +104,17 @@ final class Quarantine {
 
   /** Removes {@code records} from the list. The future completes on the event loop. */
   CompletableFuture<Void> releaseRecords(List<QuarantinedRecord> records) {
-    ReleaseQuarantine.Builder release = ReleaseQuarantine.newBuilder();
+    return releaseRecords(records, /* areUnchanged= */ false);
+  }
+
+  /** A check scans again if the records can still fail, or if a full list has left others out. */
+  CompletableFuture<Void> releaseRecords(List<QuarantinedRecord> records, boolean areUnchanged) {
+    ReleaseQuarantine.Builder release =
+        ReleaseQuarantine.newBuilder()
+            .setRepeatsScan(
+                isCheck
+                    && (areUnchanged
+                        || getRecords().size() >= BackfillState.MAX_QUARANTINED_RECORDS));
     records.forEach(record -> release.addIds(record.getId()));
     return context
         .host()

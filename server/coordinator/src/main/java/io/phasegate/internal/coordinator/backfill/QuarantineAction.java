@@ -85,7 +85,9 @@ record QuarantineAction(
 
   private CompletableFuture<QuarantineResponse> retryRecords(List<QuarantinedRecord> records) {
     return recordAudit("retry of quarantinedRecordCount=" + records.size())
-        .thenComposeAsync(unused -> job.quarantine.releaseRecords(records), context.executor())
+        .thenComposeAsync(
+            unused -> job.quarantine.releaseRecords(records, /* areUnchanged= */ true),
+            context.executor())
         .thenApplyAsync(
             unused -> {
               Set<ShardId> shardIds = records.stream().map(ShardId::of).collect(Collectors.toSet());

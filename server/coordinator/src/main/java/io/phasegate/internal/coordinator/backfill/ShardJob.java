@@ -160,6 +160,7 @@ final class ShardJob {
             pendingRanges.remove(),
             context.getNowNanos());
     leases.add(lease);
+    job.recordLease();
     return lease;
   }
 

@@ -63,7 +63,7 @@ public final class Admission {
                     .flatMap(
                         capability -> SqlTableRules.findUnreadyVersion(state, capability).stream())
                     .findFirst())
-        .or(() -> ConverterRules.findChainConflict(build, state, members, versions))
+        .or(() -> ConverterRules.findChainConflict(build, state, members, versions, encoding))
         .map(reason -> new PhasegateException(ErrorCode.NOT_ADMITTED, reason));
   }
 
@@ -253,6 +253,11 @@ public final class Admission {
               capability,
               versions,
               changes.isRollingBack(format)));
+      if (!encoding.isLegacy()) {
+        state.putFormats(
+            format,
+            ConverterRules.markAbandonedVersions(state.getFormatsOrThrow(format), capability));
+      }
     }
   }
 

@@ -378,10 +378,16 @@ final class ChangeCommands {
     };
   }
 
-  private static Change.Builder releaseHold(Change change, Hold hold) {
-    return (hold == Hold.BEFORE_EXPAND
-            ? change.toBuilder().clearRevertWindow()
-            : change.toBuilder())
+  private Change.Builder releaseHold(Change change, Hold hold) {
+    Change.Builder released = change.toBuilder();
+    if (hold == Hold.BEFORE_EXPAND && change.hasRevertWindow()) {
+      if (encoding.isLegacy() || steps.isSqlTable(change.getFormat())) {
+        released.clearRevertWindow();
+      } else if (change.getPhase() == Phase.PENDING) {
+        released.getRevertWindowBuilder().clearDurationMillis().setPromoted(true);
+      }
+    }
+    return released
         .clearHolds()
         .addAllHolds(change.getHoldsList().stream().filter(other -> other != hold).toList());
   }

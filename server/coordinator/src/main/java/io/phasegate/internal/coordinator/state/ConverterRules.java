@@ -55,7 +55,11 @@ public final class ConverterRules {
 
   /** Returns why {@code build} would miss fields that another build keeps in another residual. */
   static Optional<String> findChainConflict(
-      ServiceBuild build, FleetState state, MemberRegistry members, VersionRegistry versions) {
+      ServiceBuild build,
+      FleetState state,
+      MemberRegistry members,
+      VersionRegistry versions,
+      LogEncoding encoding) {
     for (FormatCapability capability : build.getCapabilitiesList()) {
       String format = capability.getFormat();
       if (capability.getIdentityScheme() == 0 || !state.containsFormats(format)) {
@@ -63,6 +67,18 @@ public final class ConverterRules {
       }
       int oldestVersion = state.getFormatsOrThrow(format).getLiveVersions(0);
       List<Integer> chain = listChain(build, format, oldestVersion);
+      for (ServiceBuild running : members.getRunningBuilds()) {
+        List<Integer> other = listChain(running, format, oldestVersion);
+        int sharedLength = Math.min(chain.size(), other.size());
+        // A shard can have admitted a process of an abandoned chain, which is refused in its turn.
+        if (!chain.subList(0, sharedLength).equals(other.subList(0, sharedLength))
+            && (isAbandoned(state.getFormatsOrThrow(format), chain)
+                || !isAbandoned(state.getFormatsOrThrow(format), other))) {
+          return Optional.of(
+              "this build converts format=%s through versions=%s, and the running build=%s of service=%s through versions=%s, so each would miss the other's fields; use the same chain, or stop that build first"
+                  .formatted(format, chain, running.getBuild(), running.getService(), other));
+        }
+      }
       for (int index = 1; index < chain.size(); index++) {
         int predecessor =
             versions
@@ -74,14 +90,15 @@ public final class ConverterRules {
               "an earlier build converted format=%s to version=%d through version=%d, whose residuals hold its fields; add that version to versions=%s"
                   .formatted(format, chain.get(index), predecessor, chain));
         }
-      }
-      for (ServiceBuild running : members.getRunningBuilds()) {
-        List<Integer> other = listChain(running, format, oldestVersion);
-        int sharedLength = Math.min(chain.size(), other.size());
-        if (!chain.subList(0, sharedLength).equals(other.subList(0, sharedLength))) {
+        if (predecessor != 0 && predecessor < chain.get(index - 1) && !encoding.isLegacy()) {
           return Optional.of(
-              "this build converts format=%s through versions=%s, and the running build=%s of service=%s through versions=%s, so each would miss the other's fields; use the same chain, or stop that build first"
-                  .formatted(format, chain, running.getBuild(), running.getService(), other));
+              "an earlier build converted format=%s to version=%d directly from version=%d, and its residuals do not fit a conversion from version=%d; skip that version too, or give version=%d a new number"
+                  .formatted(
+                      format,
+                      chain.get(index),
+                      predecessor,
+                      chain.get(index - 1),
+                      chain.get(index)));
         }
       }
     }
@@ -132,6 +149,37 @@ public final class ConverterRules {
         .clearRegisteredVersions()
         .addAllRegisteredVersions(registered.values())
         .build();
+  }
+
+  /**
+   * Marks the versions that diverge from the chain of {@code capability}, which is now the one in
+   * use. A shard leaves the builds with such a version to the coordinator.
+   */
+  static FormatState markAbandonedVersions(FormatState state, FormatCapability capability) {
+    List<Integer> chain =
+        capability.getVersionsList().stream().map(VersionLayout::getVersion).toList();
+    int newestVersion = Collections.max(chain);
+    FormatState.Builder marked = state.toBuilder();
+    for (VersionLayout.Builder layout : marked.getRegisteredVersionsBuilderList()) {
+      int ancestor = layout.getVersion();
+      while (ancestor > newestVersion) {
+        ancestor =
+            BuildCompatibility.findRegisteredVersion(state, ancestor)
+                .map(VersionLayout::getPredecessorVersion)
+                .orElse(0);
+      }
+      if (chain.contains(layout.getVersion())) {
+        layout.clearAbandoned();
+      } else if (ancestor != newestVersion && ancestor != 0) {
+        layout.setAbandoned(true);
+      }
+    }
+    return marked.build();
+  }
+
+  private static boolean isAbandoned(FormatState state, List<Integer> chain) {
+    return state.getRegisteredVersionsList().stream()
+        .anyMatch(layout -> layout.getAbandoned() && chain.contains(layout.getVersion()));
   }
 
   /**

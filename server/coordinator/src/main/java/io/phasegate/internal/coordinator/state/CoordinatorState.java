@@ -80,8 +80,8 @@ public final class CoordinatorState {
     transitions = new FleetStepTransitions(encoding, steps, versions, changes, planner);
     changeCommands = new ChangeCommands(encoding, steps, members, changes, transitions);
     fleetCommands = new FleetCommands(steps, members, transitions);
-    releases = new Releases(encoding, steps, members, changes, admission, changeCommands);
-    recoveryCommands = new RecoveryCommands(steps, versions, changes, auditLog);
+    releases = new Releases(encoding, steps, members, changes, admission, changeCommands, planner);
+    recoveryCommands = new RecoveryCommands(encoding, steps, versions, changes, auditLog);
     backfill.restore(snapshot.getBackfill());
   }
 
@@ -161,7 +161,11 @@ public final class CoordinatorState {
    * @throws PhasegateException if the command is refused, which leaves the state unchanged
    */
   public AdminResult applyCommand(LogCommand command) {
+    boolean wasLegacy = encoding.isLegacy();
     encoding.setVersion(command.getEncodingVersion());
+    if (wasLegacy && !encoding.isLegacy()) {
+      planner.renameLegacyChecks();
+    }
     long timeMillis = command.getTimeMillis();
     AdminResult result = AdminResult.getDefaultInstance();
     switch (command.getActionCase()) {
@@ -243,6 +247,12 @@ public final class CoordinatorState {
     termCount +=
         LOST_TERMS_PER_GENERATION
             * (Generations.getGeneration(steps.getCommittedEpoch()) - previousGeneration);
+    if (!encoding.isLegacy()) {
+      // Like the changes, because a `job pause` may be among the lost commands.
+      backfill
+          .listJobs()
+          .forEach(job -> backfill.configureJob(job.toBuilder().setPaused(true).build()));
+    }
     recoveryId = recovery.getRecoveryId();
     behindStores = false;
   }

@@ -154,13 +154,46 @@ public final class FleetStepPlanner {
     return streamCheckedCapabilities(change).anyMatch(backfill::hasUncheckedFailure);
   }
 
+  /** Returns whether a change of {@code apply} waits for the end of the check of its records. */
+  public boolean isCheckRunning(Change change) {
+    return backfill.isCheckRunning(
+        streamCheckedCapabilities(change)
+            .filter(
+                capability ->
+                    capability.getVersionsList().stream()
+                        .anyMatch(layout -> layout.getVersion() == change.getTargetVersion()))
+            .toList());
+  }
+
+  /** Checks again for {@code change}, because the old builds have written behind the scans. */
+  void restartChecks(Change change) {
+    streamCheckedCapabilities(change).forEach(backfill::restartCheck);
+  }
+
+  /** Gives the checks that release 0.2 stored their present names. */
+  void renameLegacyChecks() {
+    members
+        .streamBuilds()
+        .flatMap(build -> build.getCapabilitiesList().stream())
+        .forEach(capability -> backfill.copyCheck(keepNewestVersion(capability), capability));
+  }
+
   private Stream<FormatCapability> streamCheckedCapabilities(Change change) {
     return members
         .streamBuilds(change.getFormat())
         .flatMap(build -> build.getCapabilitiesList().stream())
         .filter(
             capability ->
-                change.hasRevertWindow() && capability.getFormat().equals(change.getFormat()));
+                change.hasRevertWindow() && capability.getFormat().equals(change.getFormat()))
+        .map(capability -> encoding.isLegacy() ? keepNewestVersion(capability) : capability);
+  }
+
+  /** Release 0.2 named a check after the newest converter alone. */
+  private static FormatCapability keepNewestVersion(FormatCapability capability) {
+    return capability.toBuilder()
+        .clearVersions()
+        .addVersions(capability.getVersions(capability.getVersionsCount() - 1))
+        .build();
   }
 
   private boolean canExpand(Change change) {
@@ -174,6 +207,7 @@ public final class FleetStepPlanner {
         && !isInRevertWindow(change)
         && countBlockingRecords(change) == 0
         && !hasUncheckedFailure(change)
+        && !isCheckRunning(change)
         && members
             .streamBuilds(change.getFormat())
             .noneMatch(

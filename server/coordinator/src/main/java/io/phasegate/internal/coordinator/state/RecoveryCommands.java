@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts a generation after a shard or the coordinator was recovered from older state. */
 record RecoveryCommands(
-    FleetStepProgress steps, VersionRegistry versions, ChangeRegistry changes, AuditLog auditLog) {
+    LogEncoding encoding,
+    FleetStepProgress steps,
+    VersionRegistry versions,
+    ChangeRegistry changes,
+    AuditLog auditLog) {
   private static final String PAUSE_REASON =
       "the coordinator was recovered from older state; repeat any lost command, then resume";
 
@@ -158,7 +162,14 @@ record RecoveryCommands(
   }
 
   private void restoreLayouts(String format, FormatState state) {
-    state.getRegisteredVersionsList().forEach(layout -> versions.reserveVersion(format, layout));
+    for (VersionLayout layout : state.getRegisteredVersionsList()) {
+      VersionLayout.Builder restored = layout.toBuilder().clearAbandoned();
+      if (!encoding.isLegacy()) {
+        // The registry takes the predecessor from the converter, which a fence has only if pinned.
+        restored.getConverterBuilder().setSourceVersion(layout.getPredecessorVersion());
+      }
+      versions.reserveVersion(format, restored.build());
+    }
     for (int version : state.getLiveVersionsList()) {
       versions.reserveVersion(format, VersionLayout.newBuilder().setVersion(version).build());
     }

@@ -24,6 +24,7 @@ final class Releases {
   private final ChangeRegistry changes;
   private final Admission admission;
   private final ChangeCommands commands;
+  private final FleetStepPlanner planner;
   private final SqlTableChanges sqlTables;
 
   Releases(
@@ -32,7 +33,9 @@ final class Releases {
       MemberRegistry members,
       ChangeRegistry changes,
       Admission admission,
-      ChangeCommands commands) {
+      ChangeCommands commands,
+      FleetStepPlanner planner) {
+    this.planner = planner;
     this.encoding = encoding;
     this.steps = steps;
     this.members = members;
@@ -129,6 +132,7 @@ final class Releases {
                     !encoding.isLegacy()
                         && candidate.getFormat().equals(format)
                         && candidate.getTargetVersion() == version
+                        && !candidate.getRevertWindow().getPromoted()
                         && candidate.getRevertWindow().getDurationMillis() < durationMillis)
             .findFirst();
     change.ifPresent(
@@ -156,6 +160,9 @@ final class Releases {
                 .setRunning(running)
                 .clearElapsedMillis()
                 .setStartCount(window.getStartCount() + (running ? 1 : 0)));
+        if (running && !encoding.isLegacy() && !steps.isSqlTable(change.getFormat())) {
+          planner.restartChecks(change);
+        }
       }
     }
   }

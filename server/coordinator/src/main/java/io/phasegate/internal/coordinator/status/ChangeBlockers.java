@@ -90,6 +90,11 @@ final class ChangeBlockers {
           Blocker.Kind.QUARANTINE,
           "a conversion has failed in a client, and the stored records have not been checked since",
           "wait for the check; if it has no worker, run `phasegate worker` with the new build's jar");
+    } else if (state.getPlanner().isCheckRunning(change)) {
+      blockers.add(
+          Blocker.Kind.OLD_RECORDS,
+          "the check of the stored records has not finished",
+          "wait for the check; if it has no worker, run `phasegate worker` with the new build's jar");
     }
     addConverterBlocker();
     addOldBuildBlockers();

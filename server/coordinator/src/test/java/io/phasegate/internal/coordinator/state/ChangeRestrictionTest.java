@@ -8,6 +8,7 @@ import static io.phasegate.internal.coordinator.TestRequests.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.internal.coordinator.log.CoordinatorRecovery;
 import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.AdminResult;
@@ -17,6 +18,8 @@ import io.phasegate.internal.protocol.Change;
 import io.phasegate.internal.protocol.HistoryRequest;
 import io.phasegate.internal.protocol.Hold;
 import io.phasegate.internal.protocol.Phase;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RecordPass;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +81,28 @@ class ChangeRestrictionTest extends StateFixture {
     executeCommand(createStart("cart", 3));
     applyBuild("web", 0, 1, 2, 3, 4);
     assertThat(listChanges()).extracting(Change::getTargetVersion).containsExactly(3, 3, 4);
+  }
+
+  @Test
+  void recoveredCoordinatorKeepsLostRollbackAndPausesJobs() {
+    registerVersions(1, 2);
+    FleetState rolledBackFence = steps.getFence().toBuilder().setEpoch(100).build();
+    executeCommand(createStart("cart", 2));
+    executeCommand(
+        AdminCommand.newBuilder()
+            .setConfigureJob(
+                RecordPass.newBuilder()
+                    .setKind(RecordPass.Kind.JOB)
+                    .setFormat("cart")
+                    .setName("job")));
+    runReadySteps();
+
+    applyCommand(
+        LogCommand.newBuilder()
+            .setRecovery(CoordinatorRecovery.newBuilder().setFence(rolledBackFence)));
+
+    assertThat(applyBuild("web", 0, 1, 2).getMessage()).contains("stays rolled back");
+    assertThat(state.getBackfill().listJobs()).singleElement().matches(RecordPass::getPaused);
   }
 
   @Test

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
+import io.phasegate.internal.coordinator.log.CoordinatorRecovery;
+import io.phasegate.internal.coordinator.log.LogCommand;
+import io.phasegate.internal.coordinator.state.CoordinatorState;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.Blocker;
 import io.phasegate.internal.protocol.Hold;
@@ -15,6 +18,15 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class ConverterAdmissionTest extends AccountFixture {
+  private static final Format<AccountV2> STEPWISE_BUILD =
+      DUAL_BUILD.addVersion(
+          3, JsonCodec.of(AccountV2.class), account -> account, account -> account);
+  private static final Format<AccountV2> DIRECT_BUILD =
+      OLD_BUILD.addVersion(
+          3,
+          JsonCodec.of(AccountV2.class),
+          old -> new AccountV2(old.balance(), ""),
+          account -> new AccountV1(account.balance(), ""));
   private static final AccountV1 ORIGINAL = new AccountV1(25, "fax");
 
   @Test
@@ -99,24 +111,43 @@ class ConverterAdmissionTest extends AccountFixture {
 
   @Test
   void buildsWithDifferentChainsAreRefusedTogether() {
-    JsonCodec<AccountV2> codec = JsonCodec.of(AccountV2.class);
-    Format<AccountV2> stepwise =
-        DUAL_BUILD.addVersion(3, codec, account -> account, account -> account);
-    Format<AccountV2> direct =
-        OLD_BUILD.addVersion(
-            3,
-            codec,
-            old -> new AccountV2(old.balance(), ""),
-            account -> new AccountV1(account.balance(), ""));
-    Application<AccountV2> running = startApplication("direct", direct);
-    assertThatThrownBy(() -> startApplication("together", stepwise))
+    Application<AccountV2> running = startApplication("direct", DIRECT_BUILD);
+    assertThatThrownBy(() -> startApplication("together", STEPWISE_BUILD))
         .hasMessageContainingAll("NOT_ADMITTED", "[1, 2, 3]", "[1, 3]");
 
     running.stop();
-    startApplication("stepwise", stepwise).stop();
 
-    assertThatThrownBy(() -> startApplication("later", direct))
+    assertThatThrownBy(() -> startApplication("later", STEPWISE_BUILD))
+        .hasMessageContaining("directly from version=1");
+  }
+
+  @Test
+  void laterBuildCannotSkipVersionThatHoldsResiduals() {
+    startApplication("stepwise", STEPWISE_BUILD).stop();
+    CoordinatorState recovered = new CoordinatorState();
+    recovered.applyCommand(
+        LogCommand.newBuilder()
+            .setEncodingVersion(CoordinatorState.ENCODING_VERSION)
+            .setRecovery(
+                CoordinatorRecovery.newBuilder().setFence(cluster.getStatus().getCommittedState()))
+            .build());
+
+    assertThatThrownBy(() -> startApplication("later", DIRECT_BUILD))
         .hasMessageContaining("through version=2");
+    assertThat(recovered.getAdmission().findRefusal(describeBuild(DIRECT_BUILD)))
+        .hasValueSatisfying(
+            refusal -> assertThat(refusal).hasMessageContaining("through version=2"));
+  }
+
+  @Test
+  void shardAdmitsOnlyChainInUseDuringOutage() {
+    startApplication("canary", DUAL_BUILD).stop();
+    startApplication("fleet", DIRECT_BUILD);
+    killCoordinator();
+
+    assertThatThrownBy(() -> startApplication("cancelled", DUAL_BUILD))
+        .hasMessageStartingWith("UNAVAILABLE");
+    assertThat(startApplication("same", DIRECT_BUILD).get("key")).isEmpty();
   }
 
   @Test

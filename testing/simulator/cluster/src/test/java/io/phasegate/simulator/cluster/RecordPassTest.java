@@ -13,6 +13,7 @@ import io.phasegate.internal.protocol.HaltCause;
 import io.phasegate.internal.protocol.ListQuarantineRequest;
 import io.phasegate.internal.protocol.PassStatus;
 import io.phasegate.internal.protocol.Phase;
+import io.phasegate.internal.protocol.PromoteChange;
 import io.phasegate.internal.protocol.QuarantineRequest;
 import io.phasegate.internal.protocol.QuarantinedRecord;
 import io.phasegate.protocol.RecordPass;
@@ -67,6 +68,48 @@ class RecordPassTest extends AccountFixture {
 
     repairBalance(7);
     cluster.runUntilPhase(FORMAT, Phase.STABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"window", "promote", "retry"})
+  void rowWrittenAfterFirstCheckKeepsAppliedChangeRevertible(String action) {
+    applyStrictBuild();
+    startApplication("canary", STRICT_BUILD);
+    simulation.runFor(Duration.ofSeconds(5));
+    old.put("broken", new AccountV1(Long.MAX_VALUE, "")).getOrThrow();
+    if (action.equals("promote")) {
+      cluster.executeCommand(
+          AdminCommand.newBuilder().setPromote(PromoteChange.newBuilder().setFormat(FORMAT)));
+    }
+    old.stop();
+    simulation.runFor(Duration.ofSeconds(20));
+    if (action.equals("retry")) {
+      simulation.awaitResult(
+          cluster
+              .getAdmin()
+              .manageQuarantine(
+                  QuarantineRequest.newBuilder()
+                      .setAction(QuarantineRequest.Action.RETRY)
+                      .setFormat(FORMAT)
+                      .build()));
+      simulation.runFor(Duration.ofSeconds(20));
+    }
+    assertThat(cluster.getChangeStatus(FORMAT).getChange().getPhase()).isEqualTo(Phase.PENDING);
+
+    repairBalance(7);
+    cluster.runUntilPhase(FORMAT, Phase.STABLE);
+  }
+
+  @Test
+  void correctedEarlierConverterIsCheckedAfresh() {
+    JsonCodec<AccountV2> codec = JsonCodec.of(AccountV2.class);
+    Format<AccountV2> faulty = STRICT_BUILD.addVersion(3, codec, row -> row, row -> row);
+    old.put("broken", new AccountV1(Long.MAX_VALUE, "")).getOrThrow();
+    startApplication("canary", faulty);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(isDeployable(faulty)).isFalse();
+    assertThat(isDeployable(DUAL_BUILD.addVersion(3, codec, row -> row, row -> row))).isTrue();
   }
 
   @Test

@@ -1,0 +1,19 @@
+# Builds with diverging converter chains were admitted
+
+Found by independent testers (models), areas releases and operator's tools. Cases: `outage-admits-other-chain`, `refused-member-locks-out-fleet`,
+`skipped-version-restores-canary-value`, `restore-forgets-converter-chain`, `apply-locks-out-recorded-build`.
+
+**Symptom.** Two builds read different values of one row, or an older value replaced an acknowledged write.
+
+| Cause | Fix |
+|---|---|
+| A shard knew the registered versions, but not which chain runs | The fence marks the versions that diverge from the latest admitted build. A shard leaves such a build to the coordinator |
+| A process that a shard had admitted counted against the fleet's build | A running build of an abandoned chain refuses no other |
+| Only a lower predecessor than the registered one was refused | So is a higher one |
+| A recovered coordinator dropped the fence's predecessors | It keeps them |
+
+**Rejected.** Refusing at a shard whenever the fence has diverging versions would also keep the fleet's own build from starting during an outage.
+
+**Cost.** After versions [1, 3], a build with [1, 2, 3] needs a new number for version 3. `ConverterAdmissionTest` had expected that build to be admitted.
+
+**Test.** `ConverterAdmissionTest`: `buildsWithDifferentChainsAreRefusedTogether`, `laterBuildCannotSkipVersionThatHoldsResiduals`, `shardAdmitsOnlyChainInUseDuringOutage`.

@@ -1,0 +1,20 @@
+# The check of stored records missed rows and converters
+
+Found by independent testers (models), areas releases and operator's tools. Cases: `check-misses-later-row`, `check-ignores-earlier-converter`,
+`retry-ends-failed-check`, `promote-overrides-failed-check`; K27.
+
+**Symptom.** A change expanded although a stored row did not convert, which locked the previous build out.
+
+**Cause.** A check scanned once, during the rollout, and the expand needed only an empty list of failures. `retry` emptied the list, and `promote` removed the window
+that marked a change as checked. A check was named after the newest converter alone.
+
+**Fix.** The log has a scan number for each check. It rises when the last old build leaves, on `retry`, and when a full list shrinks; checkpoints of an earlier scan are ignored.
+The expand waits until one check that includes the target version has finished its latest scan. `promote` keeps the window with a duration of 0. The name covers all converters.
+
+**Rejected.** Waiting for every check would stall on the check of a stopped service, which no worker runs. Waiting although no worker has ever run would stop fleets that start their worker after the switch.
+
+**Still open.** `can-deploy` exits with 0 before a check has ended, because the canary that runs the check must be deployable.
+
+**Cost.** A second scan. `promote` waits for it: 50,000 records a second, and up to 2 s until its end is logged.
+
+**Test.** `RecordPassTest.rowWrittenAfterFirstCheckKeepsAppliedChangeRevertible`, `correctedEarlierConverterIsCheckedAfresh`.
