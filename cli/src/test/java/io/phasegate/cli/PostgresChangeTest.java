@@ -145,6 +145,47 @@ class PostgresChangeTest {
   }
 
   @Test
+  void namedJobWritesOldColumnsAndQuarantinesRowThatTriggerRefuses() throws Exception {
+    try (PostgresCluster cluster = new PostgresCluster(directory)) {
+      TestCluster nodes = cluster.nodes;
+      cluster.executeSql(
+          """
+          CREATE TABLE accounts (id bigint PRIMARY KEY, mail text);
+          INSERT INTO accounts VALUES (1, 'kim'), (2, 'lee'), (3, 'max')
+          """);
+      cluster.baselineAndEnforceTable("accounts", RENAMED_COLUMN);
+      try (Phasegate unused =
+          cluster
+              .createBuilder("1")
+              .backfillJob(
+                  defineFormat("accounts"), "mark", (key, row) -> new Account(row.email() + "+"))
+              .connect()) {
+        nodes.runSuccessfully("start accounts --to 2");
+        nodes.runSuccessfully("wait accounts --until migrated");
+        cluster.executeSql(
+            """
+            CREATE FUNCTION refuse_row() RETURNS trigger LANGUAGE plpgsql
+              AS 'BEGIN RAISE EXCEPTION ''the row is frozen''; END';
+            CREATE TRIGGER frozen BEFORE UPDATE ON accounts
+              FOR EACH ROW WHEN (OLD.id = 2) EXECUTE FUNCTION refuse_row()
+            """);
+
+        nodes.runSuccessfully("job start accounts mark");
+
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .untilAsserted(
+                () -> {
+                  assertThat(cluster.executeSql("SELECT mail FROM accounts ORDER BY id"))
+                      .containsExactly("kim+", "lee", "max+");
+                  assertThat(nodes.runSuccessfully("quarantine list accounts/mark"))
+                      .contains("the row is frozen");
+                });
+      }
+    }
+  }
+
+  @Test
   void repairsColumnsOfOlderVersionToo() throws Exception {
     try (PostgresCluster cluster = new PostgresCluster(directory)) {
       TestCluster nodes = cluster.nodes;

@@ -168,7 +168,12 @@ public final class BackfillWorker implements AutoCloseable {
     FencedStore store = Objects.requireNonNull(stores.get(lease.getStore()));
     if (lease.getPass().getKind() == RecordPass.Kind.JOB) {
       return new RowJobWork(
-          context, (TableStore) store, jobs.committer().get(), jobs.getJob(lease.getPass()), lease);
+          context,
+          (TableStore) store,
+          jobs.committer().get(),
+          jobs.getJob(lease.getPass()),
+          lease,
+          new JobPageSize());
     }
     Format<?> format = getFormat(lease.getFormat());
     ShardAccess shard = new ShardAccess(context.runner(), store, format, lease);

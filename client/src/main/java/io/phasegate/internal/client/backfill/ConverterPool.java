@@ -11,6 +11,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Runs batch conversions, and replaces threads whose converter hangs. Confined to one executor. */
 final class ConverterPool implements AutoCloseable {
@@ -26,6 +28,8 @@ final class ConverterPool implements AutoCloseable {
   private final int threadCount;
   private final Deque<BatchConversion> queued = new ArrayDeque<>();
   private final List<BatchConversion> running = new ArrayList<>();
+  private final Deque<CompletableFuture<Void>> waitingReaders = new ArrayDeque<>();
+  private int readingCount;
   private int hungThreadCount;
   private boolean checkScheduled;
 
@@ -42,6 +46,36 @@ final class ConverterPool implements AutoCloseable {
     queued.add(batch);
     startBatches();
     return batch.getCompletion();
+  }
+
+  /**
+   * Waits for a free thread, and keeps it while {@code reader} reads the batch. So no other batch
+   * runs between that read and its conversion.
+   */
+  CompletableFuture<BatchConversion.Result> readAndConvertBatch(
+      Supplier<CompletableFuture<BatchConversion>> reader) {
+    CompletableFuture<Void> threadFree = new CompletableFuture<>();
+    CompletableFuture<BatchConversion.Result> result =
+        threadFree
+            .thenCompose(unused -> reader.get())
+            .handleAsync(
+                (batch, error) -> {
+                  readingCount--;
+                  if (error == null && isExhausted()) {
+                    queued.add(batch);
+                  } else if (error == null) {
+                    startBatch(batch);
+                  }
+                  startBatches();
+                  return error == null
+                      ? batch.getCompletion()
+                      : CompletableFuture.<BatchConversion.Result>failedFuture(error);
+                },
+                executor)
+            .thenCompose(Function.identity());
+    waitingReaders.add(threadFree);
+    startBatches();
+    return result;
   }
 
   /** Returns whether so many threads hang and ignore interruption that batches are refused. */
@@ -67,19 +101,29 @@ final class ConverterPool implements AutoCloseable {
                       + " exceeds the limit of "
                       + MAX_HUNG_THREADS));
     }
-    while (!queued.isEmpty() && running.size() < threadCount) {
-      BatchConversion batch = queued.remove();
-      running.add(batch);
-      threads.execute(
-          () -> {
-            boolean finished = batch.convertRemaining();
-            executor.execute(() -> releaseThread(batch, finished));
-          });
+    while (running.size() + readingCount < threadCount) {
+      if (!waitingReaders.isEmpty()) {
+        readingCount++;
+        waitingReaders.remove().complete(null);
+      } else if (!queued.isEmpty()) {
+        startBatch(queued.remove());
+      } else {
+        break;
+      }
     }
     if (!running.isEmpty() && !checkScheduled) {
       checkScheduled = true;
       environment.schedule(CHECK_INTERVAL, () -> executor.execute(this::replaceHungThreads));
     }
+  }
+
+  private void startBatch(BatchConversion batch) {
+    running.add(batch);
+    threads.execute(
+        () -> {
+          boolean finished = batch.convertRemaining();
+          executor.execute(() -> releaseThread(batch, finished));
+        });
   }
 
   private void releaseThread(BatchConversion batch, boolean finished) {

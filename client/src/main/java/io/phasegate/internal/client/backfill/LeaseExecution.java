@@ -14,7 +14,9 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.ScanResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +37,8 @@ final class LeaseExecution {
 
   /** The start locators of the batches that are not yet written, in scan order. */
   private final Deque<ByteString> unwrittenStarts = new ArrayDeque<>();
+
+  private final List<CompletableFuture<?>> conversions = new ArrayList<>();
 
   private LeaseTerms terms;
   private long termsReceivedNanos;
@@ -59,6 +63,11 @@ final class LeaseExecution {
 
   /** Returns a future that completes when the lease has ended. */
   CompletableFuture<Empty> start() {
+    // The next lease repeats these batches, and would otherwise wait behind them.
+    completion.whenComplete(
+        (unused, error) ->
+            conversions.forEach(
+                conversion -> conversion.cancel(/* mayInterruptIfRunning= */ false)));
     scheduleReport();
     advancePipeline();
     return completion;
@@ -135,11 +144,12 @@ final class LeaseExecution {
     if (!exhausted) {
       cursor = scan.getNextStart();
     }
+    CompletableFuture<BatchConversion.Result> conversion =
+        context.converters().convertBatch(shard.createConversion(scan));
+    conversions.removeIf(CompletableFuture::isDone);
+    conversions.add(conversion);
     CompletableFuture<BatchResult> result =
-        context
-            .converters()
-            .convertBatch(shard.createConversion(scan))
-            .thenCompose(converted -> shard.writeBatch(scan, converted));
+        conversion.thenCompose(converted -> shard.writeBatch(scan, converted));
     lastScanRecordCount = ScannedPages.countRecords(scan);
     lastScanNanos = context.getNowNanos();
     if (terms.getMaxRecordsPerSecond() > 0 && lastScanRecordCount > 0) {

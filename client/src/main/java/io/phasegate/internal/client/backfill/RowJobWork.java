@@ -3,6 +3,7 @@ package io.phasegate.internal.client.backfill;
 import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.TableStore;
+import io.phasegate.internal.client.table.OlderForms;
 import io.phasegate.internal.client.table.RowCommitter;
 import io.phasegate.internal.protocol.QuarantinedRecord;
 import io.phasegate.internal.protocol.RangeLease;
@@ -19,8 +20,10 @@ import io.phasegate.protocol.ListRowsRequest;
 import io.phasegate.protocol.RowWrite;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -32,10 +35,17 @@ record RowJobWork(
     TableStore table,
     RowCommitter committer,
     RowJob<?> job,
-    RangeLease lease)
+    RangeLease lease,
+    JobPageSize pageSize)
     implements LeaseWork {
-  /** Each row is a commit of its own, so this bounds the commits in flight. */
-  private static final int MAX_PAGE_BYTES = 4096;
+  /** A row that is still rewritten during each call of the function is then quarantined. */
+  private static final Duration CONFLICT_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Each reservation delays the row's other writers. */
+  private static final int MAX_RESERVATION_COUNT = 3;
+
+  /** The conflicts of one row so far, and the time of its first commit. */
+  private record Conflicts(int count, long startNanos) {}
 
   @Override
   public CompletableFuture<ScanResponse> scanRecords(
@@ -51,7 +61,7 @@ record RowJobWork(
                         .setFormat(lease.getFormat())
                         .addAllReadableVersions(job.format().getVersions())
                         .setPageToken(start)
-                        .setMaxBytes(Math.min(maxBytes, MAX_PAGE_BYTES))
+                        .setMaxBytes(Math.min(maxBytes, pageSize.getMaxBytes()))
                         .build()))
         .thenApply(
             page ->
@@ -69,75 +79,116 @@ record RowJobWork(
 
   @Override
   public BatchConversion createConversion(ScanResponse scan) {
-    return new BatchConversion(
-        record ->
-            job.applyToRow(
-                record.getLocator().toStringUtf8(), record.getEnvelope(), lease.getExpectedState()),
-        scan.getRecordsList());
+    return new BatchConversion(this::applyFunction, scan.getRecordsList());
+  }
+
+  private Envelope applyFunction(ScannedRecord record) {
+    long startNanos = context.getNowNanos();
+    try {
+      return job.applyToRow(
+          record.getLocator().toStringUtf8(), record.getEnvelope(), lease.getExpectedState());
+    } finally {
+      pageSize.recordCall(record.getSerializedSize(), context.getNowNanos() - startNanos);
+    }
   }
 
   @Override
   public CompletableFuture<BatchResult> writeBatch(
       ScanResponse scan, BatchConversion.Result batch) {
+    return writeRows(batch, new Conflicts(0, context.getNowNanos()));
+  }
+
+  private CompletableFuture<BatchResult> writeRows(
+      BatchConversion.Result batch, Conflicts conflicts) {
     return Futures.collectResults(
             Stream.concat(
-                    batch.records().stream().map(this::writeRow),
+                    batch.records().stream().map(row -> writeRow(row, conflicts)),
                     batch.failures().stream().map(this::confirmFailure))
                 .toList())
         .thenApply(
             results -> results.stream().reduce(BatchResult.ofCount(0), BatchResult::combineWith));
   }
 
-  private CompletableFuture<BatchResult> writeRow(ConvertedRecord row) {
-    String key = row.getLocator().toStringUtf8();
-    return committer
-        .commitEncodedRow(
-            createRequest(createWrite(key, row.getExpectedRevision()).setPut(row.getEnvelope())),
-            lease.getExpectedState())
-        .thenCompose(
-            response ->
-                response.getOutcome() == CommitResponse.Outcome.CONFLICT
-                    ? repeatRow(key)
-                    : CompletableFuture.completedFuture(BatchResult.ofCount(1)))
-        .exceptionallyCompose(
-            error -> {
-              PhasegateException failure = PhasegateException.from(error);
-              if (failure.getCode() != ErrorCode.INVALID_ARGUMENT
-                  && failure.getCode() != ErrorCode.LIMIT_EXCEEDED) {
-                throw failure;
+  private CompletableFuture<BatchResult> writeRow(ConvertedRecord row, Conflicts conflicts) {
+    return CompletableFuture.completedFuture(row)
+        .thenCompose(this::commitRow)
+        .handle(
+            (response, error) -> {
+              if (error != null) {
+                return handleRefusal(row, PhasegateException.from(error));
               }
-              return confirmFailure(BatchConversion.describeRefusal(row, failure));
-            });
+              return response.getOutcome() == CommitResponse.Outcome.CONFLICT
+                  ? repeatRow(row, conflicts)
+                  : CompletableFuture.completedFuture(BatchResult.ofCount(1));
+            })
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<CommitResponse> commitRow(ConvertedRecord row) {
+    RowWrite.Builder write =
+        createWrite(row.getLocator().toStringUtf8(), row.getExpectedRevision())
+            .setPut(row.getEnvelope());
+    if (table.needsOlderForms(lease.getFormat())) {
+      write.addAllOlderForms(
+          OlderForms.createForms(job.format(), lease.getExpectedState(), row.getEnvelope()));
+    }
+    return committer.commitEncodedRow(createRequest(write), lease.getExpectedState());
+  }
+
+  /** A refusal that does not depend on the row also fails the confirmation, and so the lease. */
+  private CompletableFuture<BatchResult> handleRefusal(
+      ConvertedRecord row, PhasegateException failure) {
+    return switch (failure.getCode()) {
+      case INVALID_ARGUMENT, LIMIT_EXCEEDED, CONVERSION_FAILED, FAILED_PRECONDITION ->
+          confirmFailure(BatchConversion.describeRefusal(row, failure));
+      default -> CompletableFuture.failedFuture(failure);
+    };
   }
 
   /** Applies the function to the value that a concurrent write has stored. */
-  private CompletableFuture<BatchResult> repeatRow(String key) {
+  private CompletableFuture<BatchResult> repeatRow(ConvertedRecord row, Conflicts earlier) {
+    Conflicts conflicts = new Conflicts(earlier.count() + 1, earlier.startNanos());
+    if (conflicts.count() > MAX_RESERVATION_COUNT
+        && context.getNowNanos() - conflicts.startNanos() > CONFLICT_TIMEOUT.toNanos()) {
+      return confirmFailure(
+          BatchConversion.describeRefusal(
+              row,
+              new PhasegateException(
+                  ErrorCode.CONFLICT,
+                  "the row was rewritten during each of callCount=%d calls of the function"
+                      .formatted(conflicts.count()))));
+    }
+    String key = row.getLocator().toStringUtf8();
+    boolean reserves = conflicts.count() <= MAX_RESERVATION_COUNT;
+    return CompletableFuture.completedFuture(key)
+        .thenComposeAsync(
+            unused -> context.converters().readAndConvertBatch(() -> readRow(key, reserves)),
+            context.executor())
+        .thenCompose(batch -> writeRows(batch, conflicts));
+  }
+
+  private CompletableFuture<BatchConversion> readRow(String key, boolean reserves) {
     return context
         .runner()
         .run(
-            attempt ->
-                table.getRow(
-                    GetRowRequest.newBuilder()
-                        .setHeader(attempt.header())
-                        .setFormat(lease.getFormat())
-                        .setKey(key)
-                        .addAllReadableVersions(job.format().getVersions())
-                        .build()))
-        .thenComposeAsync(
+            attempt -> {
+              GetRowRequest.Builder request =
+                  GetRowRequest.newBuilder()
+                      .setHeader(attempt.header())
+                      .setFormat(lease.getFormat())
+                      .setKey(key)
+                      .addAllReadableVersions(job.format().getVersions());
+              return reserves
+                  ? table.reserveRow(request.setLongReservation(true).build())
+                  : table.getRow(request.build());
+            })
+        .thenApply(
             row ->
-                context
-                    .converters()
-                    .convertBatch(
-                        createConversion(
-                            ScanResponse.newBuilder()
-                                .addAllRecords(
-                                    row.hasEnvelope()
-                                        ? List.of(
-                                            createRecord(key, row.getRevision(), row.getEnvelope()))
-                                        : List.of())
-                                .build())),
-            context.executor())
-        .thenCompose(batch -> writeBatch(ScanResponse.getDefaultInstance(), batch));
+                new BatchConversion(
+                    this::applyFunction,
+                    row.hasEnvelope()
+                        ? List.of(createRecord(key, row.getRevision(), row.getEnvelope()))
+                        : List.of()));
   }
 
   /**

@@ -40,7 +40,8 @@ public final class ClientMetrics implements ConversionMonitor {
       OperationType type, Supplier<CompletableFuture<R>> operation) {
     long startNanos = environment.getMonotonicNanos();
     CompletableFuture<R> result = operation.get();
-    result.whenComplete((value, error) -> recordLatency(type, startNanos));
+    result.whenComplete(
+        (value, error) -> recordLatency(type, environment.getMonotonicNanos() - startNanos));
     return result;
   }
 

@@ -87,6 +87,12 @@ public final class RowCommitter {
             exchange ->
                 invalidator
                     .invalidateCommit(exchange.request(), exchange.response())
+                    .thenCompose(
+                        unused ->
+                            invalidator.invalidateChangedRows(
+                                runner.getState(),
+                                request.getShard(),
+                                exchange.response().getChangedRows()))
                     .thenApply(unused -> exchange.response()));
   }
 

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,18 @@ class OperationRunnerTest {
       new OperationRunner(process, epochs, epochs::adoptState, metrics);
 
   record Item(String name) {}
+
+  @Test
+  void measuresElapsedTimeOfHandlerStep() {
+    simulation.runFor(Duration.ofSeconds(60));
+    CompletableFuture<String> step = new CompletableFuture<>();
+    metrics.measureLatency(OperationType.HANDLER_STEP, () -> step);
+    simulation.runFor(Duration.ofMillis(5));
+    step.complete("done");
+
+    assertThat(registry.get("phasegate.client.operations").timer().totalTime(TimeUnit.MILLISECONDS))
+        .isBetween(4.0, 6.0);
+  }
 
   @Test
   void adoptionWaitsForAttemptsOfEveryOlderEpochOnly() {

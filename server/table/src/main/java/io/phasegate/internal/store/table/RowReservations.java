@@ -44,6 +44,7 @@ final class RowReservations {
     final long sessionId;
     final Mode mode;
     final CompletableFuture<Void> ready = new CompletableFuture<>();
+    int holdCheckCount = MAX_HOLD_CHECK_COUNT;
     long expiryCheckCount;
 
     Reservation(RowId row, RequestHeader header, Mode mode) {
@@ -77,6 +78,9 @@ final class RowReservations {
             new RowId(request.getFormat(), request.getKey()),
             request.getHeader(),
             request.getSharedReservation() ? Mode.MERGING_PUT : Mode.UPDATE);
+    if (request.getLongReservation() && reservation.mode == Mode.UPDATE) {
+      reservation.holdCheckCount = MAX_WAIT_CHECK_COUNT - 1;
+    }
     addReservation(reservation);
     return runWhenReady(reservation, read);
   }
@@ -184,7 +188,7 @@ final class RowReservations {
   }
 
   private void addHolder(RowQueue queue, Reservation reservation) {
-    reservation.expiryCheckCount = checkCount + MAX_HOLD_CHECK_COUNT;
+    reservation.expiryCheckCount = checkCount + reservation.holdCheckCount;
     queue.holders().add(reservation);
   }
 

@@ -272,6 +272,26 @@ class RecordPassTest extends AccountFixture {
   }
 
   @Test
+  void jobPassesRowThatIsRewrittenDuringEveryCall() {
+    writeRows();
+    startJobWorker(
+        "worker",
+        (key, row) -> {
+          if (key.equals("key-0")) {
+            old.put(key, new AccountV1(row.balance() + 1, "")).getOrThrow();
+          }
+          return new AccountV1(row.balance(), "done");
+        });
+    startJob(0);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(old.get("key-99")).contains(new AccountV1(0, "done"));
+    assertThat(listQuarantine(FORMAT + "/credit"))
+        .singleElement()
+        .satisfies(record -> assertThat(record.getReason()).contains("key=key-0", "rewritten"));
+  }
+
+  @Test
   void jobQuarantinesFailedRowAndRetriesOnlyThatRow() {
     writeRows();
     old.put("key-7", new AccountV1(0, "invalid")).getOrThrow();
