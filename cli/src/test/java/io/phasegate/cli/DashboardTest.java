@@ -111,6 +111,36 @@ class DashboardTest {
         .isEqualTo(true);
   }
 
+  @Test
+  void showsFailedCheckStagedRecordsAndSeal(@TempDir Path directory) throws Exception {
+    browser = Browser.startHeadless();
+    cluster = TestCluster.start(directory);
+    browser.get(cluster.getHttpUri("coordinator-1", "/").toString());
+    Ratings.writeOldRows(cluster, "1", "many");
+    try (Phasegate unused = cluster.connectClient("web", Ratings.NEW_FORMAT)) {
+      waitForText("#alerts", "1 quarantined", "phasegate quarantine list rating");
+      waitForText("#summary", "Quarantined records1");
+      waitForText("#deployable", "failed the check");
+      cluster.runSuccessfully("start rating --to 2");
+      waitForText(".change .current", "MIGRATING");
+    }
+
+    // A seal lasts only milliseconds on a healthy cluster, so the view gets an edited status.
+    Object text =
+        browser.executeAsyncScript(
+            """
+            const [resolve] = arguments;
+            Promise.all([import('./views.js'), fetch('api/status').then(reply => reply.json())])
+              .then(([views, status]) => {
+                status.committedState.formats.rating.sealed = true;
+                status.changes[0].backfill.stagedRecordCount = '30000';
+                resolve(views.createChanges(status, [])[0].textContent);
+              });
+            """);
+
+    assertThat((String) text).contains("cannot be undone", "30,000 staged in v2");
+  }
+
   private void waitForText(String selector, String... expectedTexts) {
     await()
         .atMost(TestCluster.TIMEOUT)

@@ -53,6 +53,7 @@ final class AdaptiveBudget {
     final PairedLatency pairs;
     final LatencyBaseline baseline = new LatencyBaseline();
     Optional<Budget.Signal> signal = Optional.empty();
+    int emptyWindowCount;
 
     FleetOperation(String name) {
       pairs = new PairedLatency("operation=" + name, TARGET_EXCESS);
@@ -92,6 +93,7 @@ final class AdaptiveBudget {
           operations.computeIfAbsent(report.getOperation(), FleetOperation::new);
       operation.pairs.addReport(report);
       operation.baseline.addReport(report);
+      operation.emptyWindowCount = 0;
       emptyWindowCount = 0;
     }
   }
@@ -131,6 +133,7 @@ final class AdaptiveBudget {
     for (FleetOperation operation : operations.values()) {
       operation.signal = operation.pairs.closeWindow();
       operation.baseline.closeWindow(isIdle);
+      operation.emptyWindowCount = Math.min(operation.emptyWindowCount + 1, WINDOWS_WITHOUT_LOAD);
     }
     // A long stop would also break an operator's minimum.
     if (isIdle
@@ -210,11 +213,16 @@ final class AdaptiveBudget {
         && getStore(kind).getConcurrency() >= LOW_CONCURRENCY;
   }
 
-  /** Returns the latest p99 of each operation type. */
+  /** Returns the latest p99 of each operation type that clients still report. */
   Map<String, Long> getP99Micros() {
     Map<String, Long> p99Micros = new TreeMap<>();
-    operations.forEach((name, operation) -> p99Micros.put(name, operation.baseline.getP99Micros()));
-    p99Micros.values().removeIf(micros -> micros == 0 || !hasLoad());
+    operations.forEach(
+        (name, operation) -> {
+          if (operation.emptyWindowCount < WINDOWS_WITHOUT_LOAD
+              && operation.baseline.getP99Micros() > 0) {
+            p99Micros.put(name, operation.baseline.getP99Micros());
+          }
+        });
     return p99Micros;
   }
 

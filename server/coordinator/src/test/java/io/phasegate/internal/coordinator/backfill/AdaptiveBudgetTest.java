@@ -31,6 +31,18 @@ class AdaptiveBudgetTest {
   }
 
   @Test
+  void omitsP99OfOperationThatHasStopped() {
+    assertThat(budget.getP99Micros()).containsKey("table-write");
+
+    for (int window = 0; window < 3; window++) {
+      createReports("table-read", 1, 1).forEach(budget::recordClientLatency);
+      budget.closeWindow();
+    }
+
+    assertThat(budget.getP99Micros()).containsOnlyKeys("table-read");
+  }
+
+  @Test
   void usesTheHeadroomWithoutExceedingTheLimit() {
     runBackfill(15, () -> reportHarm("table-write", 0.2 * getConcurrency(TABLE)));
 

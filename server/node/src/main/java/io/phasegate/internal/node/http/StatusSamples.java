@@ -24,7 +24,7 @@ final class StatusSamples {
     Map<String, Map<Integer, Long>> recordCounts = new TreeMap<>();
     for (ChangeStatus change : status.getChangesList()) {
       if (change.getRecordCountsCount() > 0) {
-        recordCounts.put(change.getChange().getFormat(), Map.copyOf(change.getRecordCountsMap()));
+        recordCounts.putIfAbsent(change.getChange().getFormat(), countByVersion(change));
       }
     }
     samples.addLast(
@@ -32,6 +32,18 @@ final class StatusSamples {
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeFirst();
     }
+  }
+
+  /** Counts a staged record in the version of its copy, so that the plot shows the progress. */
+  private static Map<Integer, Long> countByVersion(ChangeStatus change) {
+    TreeMap<Integer, Long> counts = new TreeMap<>(change.getRecordCountsMap());
+    Map.Entry<Integer, Long> oldest = counts.firstEntry();
+    long stagedCount = Math.min(oldest.getValue(), change.getBackfill().getStagedRecordCount());
+    if (stagedCount > 0) {
+      counts.merge(oldest.getKey(), -stagedCount, Long::sum);
+      counts.merge(change.getChange().getTargetVersion(), stagedCount, Long::sum);
+    }
+    return counts;
   }
 
   synchronized List<Sample> listSamplesAfter(long timeMillis) {

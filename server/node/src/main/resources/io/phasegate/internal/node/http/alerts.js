@@ -22,7 +22,11 @@ export function countNodes(cluster, status) {
 
 export const lacksWorker = ({ backfill }) => backfill?.lacksWorker ?? false;
 
+export const listFailedPasses = (passes) => passes.filter(({ progress }) => Number(progress.quarantinedRecordCount) > 0);
+
 export function listAlerts(status) {
+  // On a healthy cluster, every step waits briefly for its shards.
+  const hasStoreFailure = status.unreadyNodes.length + status.storeErrors.length > 0;
   return [
     ...status.unreadyNodes.map(({ nodeId, reason }) =>
       createAlert(`node ${nodeId} is not ready: ${reason}`, "read its log, and start it if it has stopped"),
@@ -35,10 +39,16 @@ export function listAlerts(status) {
       .map(({ change, backfill }) =>
         createAlert(`${change.format}: ${backfill.throttleReason}`, "start a process with `backfill(true)`"),
       ),
+    ...listFailedPasses(status.passes).map(({ pass, progress }) =>
+      createAlert(
+        `${pass.format}/${pass.name}: ${progress.quarantinedRecordCount} quarantined`,
+        `run \`phasegate quarantine list ${pass.kind === "JOB" ? `${pass.format}/${pass.name}` : pass.format}\``,
+      ),
+    ),
     ...status.blockers,
     ...status.changes.flatMap(({ change, blockers }) =>
       blockers
-        .filter((blocker) => ALERTING_BLOCKER_KINDS.includes(blocker.kind))
+        .filter((blocker) => ALERTING_BLOCKER_KINDS.includes(blocker.kind) && (blocker.kind !== "SHARD" || hasStoreFailure))
         .map((blocker) => ({ ...blocker, reason: `${change.format}: ${blocker.reason}` })),
     ),
     ...status.queues

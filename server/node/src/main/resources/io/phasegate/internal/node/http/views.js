@@ -1,5 +1,5 @@
 // Each exported function turns part of the status into a list of elements.
-import { lacksWorker } from "./alerts.js";
+import { lacksWorker, listFailedPasses } from "./alerts.js";
 import { createRecordChart, createSparkline, getVersionClass, sumValues } from "./chart.js";
 import { createElement, createLimitedList, createNote } from "./elements.js";
 
@@ -33,7 +33,9 @@ export function createSummary(status) {
     Sessions: formatCount(status.sessionCount),
     "Changes in progress": formatCount(activeChanges.length),
     "Records converted per second": formatCount(sumValues(backfills.map((backfill) => backfill.recordsPerSecond))),
-    "Quarantined records": formatCount(sumValues(backfills.map((backfill) => backfill.quarantinedRecordCount))),
+    "Quarantined records": formatCount(
+      sumValues([...backfills, ...status.passes.map(({ progress }) => progress)].map((backfill) => backfill.quarantinedRecordCount)),
+    ),
     "Last confirm round": `${formatCount(Math.round(status.lastConfirmRoundMicros / 1000))} ms`,
     "Completed / committed epoch": `${status.completedEpoch} / ${status.committedState.epoch}`,
   }).map(([label, value]) => createElement("section", "", createNote(label), createText("figure", value)));
@@ -67,6 +69,9 @@ function createProgress({ change, recordCounts, backfill }, samples) {
   const legend = Object.entries(recordCounts).map(([version, count]) =>
     createText(`legend ${getVersionClass(version)}`, `${formatCount(count)} in v${version}`),
   );
+  if (Number(backfill.stagedRecordCount) > 0) {
+    legend.push(createText("note", `${formatCount(backfill.stagedRecordCount)} staged in v${change.targetVersion}`));
+  }
   const converting = BACKFILL_PHASES.includes(change.phase);
   return [
     legend.length && createRow(legend, createText("value", converting ? describeBackfill(backfill) : "")),
@@ -79,7 +84,8 @@ function describeRollback({ format, fromVersion, phase }, state) {
   if (!FORWARD_PHASES.includes(phase)) {
     return "";
   }
-  return phase === "PENDING" || state.formats[format].liveVersions.includes(fromVersion)
+  const { liveVersions, sealed } = state.formats[format];
+  return phase === "PENDING" || liveVersions.slice(sealed ? 1 : 0).includes(fromVersion)
     ? " · rollback is possible until the contract"
     : " · the contract is committed and cannot be undone";
 }
@@ -103,10 +109,12 @@ function createChange(status, state, samples) {
   return createElement("section", "change", createRow(title, createPhases(phase)), details);
 }
 
-export function createDeployableBuilds({ committedState }) {
-  return createLimitedList(Object.entries(committedState.formats), MAX_LIST_LENGTH, ([format, { liveVersions }]) =>
-    createRow(format, createText("value", `builds with ${liveVersions.map((version) => `v${version}`).join(" and ")}`)),
-  );
+export function createDeployableBuilds({ committedState, passes }) {
+  return createLimitedList(Object.entries(committedState.formats), MAX_LIST_LENGTH, ([format, { liveVersions }]) => {
+    const hasFailedCheck = listFailedPasses(passes).some(({ pass }) => pass.format === format && pass.kind === "CHECK");
+    const exception = hasFailedCheck ? ", except those whose converters failed the check" : "";
+    return createRow(format, createText("value", `builds with ${liveVersions.map((version) => `v${version}`).join(" and ")}${exception}`));
+  });
 }
 
 export function createChanges({ changes, committedState }, samples) {
