@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.core.format.Converter;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.internal.membership.backfill.BackfillMethods;
@@ -109,7 +110,14 @@ class RecordPassTest extends AccountFixture {
     simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(isDeployable(faulty)).isFalse();
-    assertThat(isDeployable(DUAL_BUILD.addVersion(3, codec, row -> row, row -> row))).isTrue();
+    Format<AccountV2> corrected =
+        OLD_BUILD.addVersion(
+            2,
+            codec,
+            Converter.<AccountV1, AccountV2>of(row -> new AccountV2(row.balance(), ""))
+                .withRevision(1),
+            Converter.of(account -> new AccountV1(account.balance(), "")));
+    assertThat(isDeployable(corrected.addVersion(3, codec, row -> row, row -> row))).isTrue();
   }
 
   @Test
