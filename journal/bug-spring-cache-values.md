@@ -7,3 +7,5 @@
   read a miss.
 - **Cost.** A dirty check for each cached read of a thread that holds entities.
 - **Test.** `StarterTest.ignoresCachePutAfterFailedLoad`, `missesWhileEntityHasUnflushedChange`.
+- **Failed attempt.** `Session.isDirty` runs `@PreUpdate` and cascades (`cached-read-runs-entity-callbacks`,
+  `entity-listener-cached-read`). `DirtyEntities` compares the loaded state instead.

@@ -9,3 +9,5 @@
   reads their rows by label after the commit. A deferred trigger on an empty table still refuses a commit without the fence check.
 - **Cost.** One round trip before each DDL statement in a transaction, and one after its commit.
 - **Test.** `StatementTaggerTest.keepsCallAsFirstWord`, `SqlTransactionTest.altersTableAfterWritingItInOneTransaction`.
+- **Failed attempt.** A claim after the DDL replaced the label (`claim-after-ddl-skips-invalidation`). The wrapper now reads the
+  label again after a claim; `invalidatesRowsThatFollowSchemaChangeAndClaim` tests it.

@@ -6,9 +6,12 @@
   locks for 35 s and failed.
 - **Cause.** The outbox counter was locked before the deferred constraints ran. Key locks were limited for each call, not for the
   transaction. A fixed snapshot never sees the coordinator resume the database.
-- **Fix.** Deferred constraints run before the counter is locked, also in the library's own commits. A transaction takes up to
-  1,000 key locks and then the format's; lock IDs are CRC-32C instead of `hashCode`. Such a snapshot fails at once with `40001`.
-  Taking no lock beyond the bound was rejected: the revisions of a deleted key could then fall.
-- **Cost.** Other library writes of a format wait for a transaction that has written over 1,000 rows.
+- **Fix.** Deferred constraints run before the counter is locked, also in the library's own commits. A long transaction is refused
+  further key locks once the lock table has its guaranteed size; lock IDs are CRC-32C instead of `hashCode`. Such a snapshot fails
+  at once with `40001`. The first attempt took the format's lock after 1,000 keys, and two imports deadlocked on that upgrade
+  (`concurrent-imports-deadlock`). Taking no lock was rejected: the revisions of a deleted key could then fall.
+- **Cost.** With default settings, a transaction of single puts is refused after about 6,400 rows. A joined batch of over 64 rows
+  still locks its format until the commit.
 - **Test.** `SqlTransactionTest.commitsMessageWhileOtherCommitWaitsForDeferredConstraint`,
-  `boundsLocksOfJoinedWritesAndBlocksNoOtherKeyBelowBound`, `failsCommitWhoseSnapshotPrecedesResumption`.
+  `refusesJoinedWritesBeforeLockTableIsFull`, `blocksNoOtherKeyDuringLongJoinedImport`,
+  `failsCommitWhoseSnapshotPrecedesResumption`.

@@ -783,29 +783,65 @@ class SqlTransactionTest {
   }
 
   @Test
-  void boundsLocksOfJoinedWritesAndBlocksNoOtherKeyBelowBound() throws Exception {
+  void refusesJoinedWritesBeforeLockTableIsFull() throws Exception {
     joinTransaction();
-    for (int batch = 1; batch <= 30; batch++) {
-      int size = batch == 1 ? 100 : 50;
+    executeSql(
+        connection,
+        """
+        SELECT count(pg_advisory_xact_lock(id)) FROM generate_series(1,
+          current_setting('max_locks_per_transaction')::integer * current_setting('max_connections')::integer) id
+        """);
+    for (int id = 1; id <= 64; id++) {
+      items.put(Integer.toString(id), new Item("import")).getOrThrow();
+    }
+    assertThatThrownBy(() -> items.put("65", new Item("import")).getOrThrow())
+        .hasMessageContaining("LIMIT_EXCEEDED")
+        .hasMessageContaining("max_locks_per_transaction");
+    connection.commit();
+    assertThat(cluster.executeSql("SELECT count(*) FROM items")).containsExactly("64");
+  }
+
+  @Test
+  void blocksNoOtherKeyDuringLongJoinedImport() throws Exception {
+    joinTransaction();
+    for (int start = 100; start < 1_200; start += 50) {
       client
           .writeBatch(
-              IntStream.range(batch * 100, batch * 100 + size)
+              IntStream.range(start, start + 50)
                   .mapToObj(id -> RowMutation.put(ITEMS, Integer.toString(id), new Item("import")))
                   .toList())
           .getOrThrow();
-      if (batch == 1) {
-        CompletableFuture.supplyAsync(
-                () -> items.put("2", new Item("other")), task -> new Thread(task).start())
-            .join()
-            .getOrThrow();
-      }
     }
-    assertThat(
-            executeSql(
-                connection,
-                "SELECT count(*) < 1010 FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()"))
-        .containsExactly("t");
+    CompletableFuture.supplyAsync(
+            () -> items.put("2", new Item("other")), task -> new Thread(task).start())
+        .join()
+        .getOrThrow();
     connection.rollback();
+    assertThat(cluster.executeSql("SELECT title FROM items WHERE id > 1")).containsExactly("other");
+  }
+
+  @Test
+  void invalidatesRowsThatFollowSchemaChangeAndClaim() throws Exception {
+    Queue<Item> queue = client.getQueue(JOBS, "schema-change");
+    CompletableFuture<Optional<String>> titleAfterCommit = new CompletableFuture<>();
+    queue.enqueue(new Item("job")).getOrThrow();
+    try (QueueConsumer unused =
+        queue.consume(
+            ConsumerOptions.DEFAULT,
+            message -> {
+              try (Connection handler = client.getDataSource().getConnection()) {
+                handler.setAutoCommit(false);
+                client.joinTransaction(handler);
+                executeSql(handler, "DROP TABLE IF EXISTS absent");
+                message.claimOnce();
+                executeSql(handler, "UPDATE items SET title = 'new'");
+                handler.commit();
+              }
+              titleAfterCommit.complete(getCachedTitle("1"));
+            })) {
+      waitUntil(titleAfterCommit::isDone);
+    }
+    assertThat(titleAfterCommit.join()).contains("new");
   }
 
   @Test

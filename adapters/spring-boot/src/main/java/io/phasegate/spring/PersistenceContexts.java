@@ -39,7 +39,7 @@ final class PersistenceContexts {
   }
 
   static boolean hasUnflushedChanges() {
-    return HAS_HIBERNATE && streamSessions().anyMatch(SessionImplementor::isDirty);
+    return HAS_HIBERNATE && streamSessions().anyMatch(DirtyEntities::hasUnflushedChanges);
   }
 
   private static Stream<SessionImplementor> streamSessions() {

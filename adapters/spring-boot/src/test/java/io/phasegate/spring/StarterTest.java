@@ -2,6 +2,7 @@ package io.phasegate.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -30,6 +31,8 @@ import jakarta.persistence.EntityManager;
 import jakarta.persistence.GeneratedValue;
 import jakarta.persistence.GenerationType;
 import jakarta.persistence.Id;
+import jakarta.persistence.PreUpdate;
+import jakarta.persistence.Transient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -103,6 +106,13 @@ class StarterTest {
     Long id;
 
     String title;
+
+    @Transient int updateCount;
+
+    @PreUpdate
+    void countUpdate() {
+      updateCount++;
+    }
   }
 
   @SpringBootConfiguration
@@ -372,8 +382,12 @@ class StarterTest {
     waitUntilCached(id);
     transactions.executeWithoutResult(
         status -> {
-          entities.find(Book.class, id).title = "unflushed";
+          Book book = entities.find(Book.class, id);
+          assertThat(library.getTitle(id, () -> fail("a clean entity causes no miss")).text())
+              .isEqualTo("flushed");
+          book.title = "unflushed";
           assertThat(getTitle(id)).isEqualTo("unflushed");
+          assertThat(entities.find(Book.class, id).updateCount).isZero();
         });
   }
 

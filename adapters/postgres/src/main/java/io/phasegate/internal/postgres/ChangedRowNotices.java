@@ -8,7 +8,9 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Reads the notices in which {@code phasegate.record_change} reports the rows of a commit. */
@@ -36,6 +38,7 @@ final class ChangedRowNotices {
       Connection connection, List<SQLWarning> warnings, Consumer<ChangedRows> consumer)
       throws SQLException {
     ChangedRows.Builder page = ChangedRows.newBuilder();
+    Set<String> readLabels = new HashSet<>();
     for (SQLWarning warning : warnings) {
       if (ROW_STATE.equals(warning.getSQLState())) {
         String[] fields = requireNonNull(warning.getMessage()).split(" ", 3);
@@ -43,7 +46,8 @@ final class ChangedRowNotices {
             .addRowsBuilder()
             .setFormat(fields[1])
             .setKey(fields[2]);
-      } else if (OVERFLOW_STATE.equals(warning.getSQLState())) {
+      } else if (OVERFLOW_STATE.equals(warning.getSQLState())
+          && readLabels.add(requireNonNull(warning.getMessage()))) {
         readLabelledRows(connection, requireNonNull(warning.getMessage()), page, consumer);
       }
     }

@@ -17,9 +17,6 @@ final class Revisions {
   /** The default of max_locks_per_transaction. A larger commit locks its formats instead. */
   private static final int MAX_KEY_LOCK_COUNT = 64;
 
-  /** For all calls of an application's transaction, whose format locks would last much longer. */
-  private static final int MAX_JOINED_KEY_LOCK_COUNT = 1_000;
-
   // The high 32 bits of lock IDs, which separate them from an application's advisory locks.
   private static final long FORMAT_LOCK_PREFIX = 0x5047_4654L << Integer.SIZE;
   private static final long KEY_LOCK_PREFIX = 0x5047_4B59L << Integer.SIZE;
@@ -28,30 +25,22 @@ final class Revisions {
 
   /** Locks the keys of {@code writes}. After the commit, the result holds the revision. */
   static List<Long> addKeyAllocation(Pipeline pipeline, List<RowWrite> writes) {
-    List<String> formats = writes.stream().map(RowWrite::getFormat).toList();
-    if (writes.size() > MAX_KEY_LOCK_COUNT && !pipeline.isNested()) {
-      return addFormatAllocation(pipeline, formats.stream());
+    Stream<String> formats = writes.stream().map(RowWrite::getFormat);
+    if (writes.size() > MAX_KEY_LOCK_COUNT) {
+      return addFormatAllocation(pipeline, formats);
     }
-    Sql formatLockIds = bindLockIds(FORMAT_LOCK_PREFIX, formats.stream());
-    Sql lockIds =
+    if (pipeline.isNested()) {
+      pipeline.addStatement(Sql.of("SELECT phasegate.count_key_locks($1)", writes.size()));
+    }
+    pipeline.addStatement(
+        Sql.of(
+            "SELECT pg_advisory_xact_lock_shared(unnest($1))",
+            bindLockIds(FORMAT_LOCK_PREFIX, formats)));
+    return addAllocation(
+        pipeline,
         bindLockIds(
             KEY_LOCK_PREFIX,
-            writes.stream().map(write -> write.getFormat() + "/" + write.getKey()));
-    if (pipeline.isNested()) {
-      lockIds =
-          Sql.of(
-              """
-              CASE WHEN set_config('phasegate.key_lock_count', ($1 + coalesce(
-                nullif(current_setting('phasegate.key_lock_count', true), ''), '0')::integer)::text, true)::integer <= $2
-              THEN $3 ELSE $4 END
-              """,
-              writes.size(),
-              MAX_JOINED_KEY_LOCK_COUNT,
-              lockIds,
-              formatLockIds);
-    }
-    pipeline.addStatement(Sql.of("SELECT pg_advisory_xact_lock_shared(unnest($1))", formatLockIds));
-    return addAllocation(pipeline, lockIds);
+            writes.stream().map(write -> write.getFormat() + "/" + write.getKey())));
   }
 
   /** Locks every key of {@code formats}. After the commit, the result holds the revision. */

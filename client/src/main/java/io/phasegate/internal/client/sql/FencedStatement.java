@@ -157,7 +157,7 @@ final class FencedStatement extends JdbcProxy<Statement> {
     if (properties.contains(Property.MAY_CHANGE_SCHEMA)
         && !connection.delegate.getAutoCommit()
         && session.getTransactionState() != SqlSession.TransactionState.FAILED) {
-      transaction.addWarnings(session.prepareSchemaChange());
+      transaction.prepareSchemaChange();
     }
     if (delegate.getFetchSize() > 0
         || delegate.getResultSetConcurrency() == ResultSet.CONCUR_UPDATABLE) {

@@ -87,6 +87,7 @@ public final class SqlTransaction implements SqlCalls {
   private boolean mayHaveWritten;
   private boolean hasUncheckedStatement;
   private boolean hasLibraryWrites;
+  private boolean hasSchemaChange;
   private volatile boolean open = true;
 
   SqlTransaction(SqlSession session, OperationRunner runner, RowCommitter committer) {
@@ -154,6 +155,14 @@ public final class SqlTransaction implements SqlCalls {
                     request.setDeliveryCount(deliveryCount).getMarkerBuilder().setId(markerId))
             .response();
     hasLibraryWrites = true;
+    if (hasSchemaChange) {
+      try {
+        // The marker has replaced the label by which the commit finds its changed rows.
+        prepareSchemaChange();
+      } catch (SQLException e) {
+        throw new PhasegateException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()));
+      }
+    }
     // The delivery that committed the step may have stopped before its invalidation.
     invalidateRows(response.getChangedRows());
     return response.getOutcome();
@@ -209,6 +218,11 @@ public final class SqlTransaction implements SqlCalls {
 
   boolean hasMessages() {
     return !messages.isEmpty();
+  }
+
+  void prepareSchemaChange() throws SQLException {
+    hasSchemaChange = true;
+    addWarnings(session.prepareSchemaChange());
   }
 
   void recordSavepoint(Savepoint savepoint) {
