@@ -117,13 +117,9 @@ final class RecordHistory {
   /** A merge that restores a residual must not override what the old build wrote. */
   private void checkOldWriteIsVisible(Envelope stored) {
     Envelope withoutResiduals = stored.toBuilder().clearResiduals().build();
-    Envelope expected = copyToOldVersion(newBuild.format(), withoutResiduals);
-    // A converter that generates a field on every call has no single expected result.
-    if (expected.equals(copyToOldVersion(newBuild.format(), withoutResiduals))) {
-      checkEqual(
-          oldBuild.format().decode(copyToOldVersion(newBuild.format(), stored)),
-          oldBuild.format().decode(expected));
-    }
+    checkEqual(
+        oldBuild.format().decode(copyToOldVersion(newBuild.format(), stored)),
+        oldBuild.format().decode(copyToOldVersion(newBuild.format(), withoutResiduals)));
   }
 
   private <T> Envelope copyToOldVersion(Format<T> format, Envelope stored) {

@@ -3,6 +3,9 @@ package io.phasegate.testkit;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.fasterxml.jackson.databind.util.StdConverter;
 import com.google.protobuf.Api;
 import com.google.protobuf.Type;
 import io.phasegate.core.format.Converter;
@@ -56,6 +59,42 @@ class FormatTesterTest {
 
     assertThatThrownBy(() -> tester.checkChange(OLD_BUILD, build))
         .hasMessageContainingAll("seed=1", "user[1] writes", "'name'");
+  }
+
+  static final class NonceAppender extends StdConverter<String, String> {
+    @Override
+    public String convert(String text) {
+      return text + "/" + UUID.randomUUID();
+    }
+  }
+
+  static final class NonceRemover extends StdConverter<String, String> {
+    @Override
+    public String convert(String text) {
+      return text.substring(0, text.lastIndexOf('/'));
+    }
+  }
+
+  @Test
+  void rejectsMergeThatDiscardsWriteOfOldBuildWithNonce(FormatTester tester) {
+    record Secret(
+        @JsonSerialize(converter = NonceAppender.class)
+            @JsonDeserialize(converter = NonceRemover.class)
+            String name) {}
+    Format<Secret> oldFormat = Format.define("user", 1, JsonCodec.of(Secret.class));
+    Format<UserV2> newFormat =
+        oldFormat.addVersion(
+            2,
+            JsonCodec.of(UserV2.class),
+            Converter.<Secret, UserV2>of(user -> new UserV2(user.name(), List.of()))
+                .withMerge((converted, previous) -> previous),
+            Converter.of(user -> new Secret(user.displayName().toLowerCase(Locale.ROOT))));
+
+    assertThatThrownBy(
+            () ->
+                tester.checkChange(
+                    Build.of(oldFormat, Secret.class), Build.of(newFormat, UserV2.class)))
+        .hasMessageContaining("'name'");
   }
 
   @Test

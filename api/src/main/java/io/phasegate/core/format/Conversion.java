@@ -7,6 +7,7 @@ import io.phasegate.internal.protocol.ResidualField;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -94,36 +95,9 @@ record Conversion(
         : result;
   }
 
-  /**
-   * Throws if {@code sourceValue} has an unknown Protobuf field that the contract would discard.
-   * Those of a message that the converter drops are dropped with it.
-   */
-  void checkUnknownFields(Object sourceValue) throws IOException {
-    if (!source.hasUnknownFields(sourceValue)) {
-      return;
-    }
-    Object converted = convertForward(sourceValue);
-    for (UnknownFields.Location location : UnknownFields.listLocations((Message) sourceValue)) {
-      if (!affectsResult(UnknownFields.removeFields((Message) sourceValue, location), converted)
-          && affectsResult(
-              UnknownFields.removeOwners((Message) sourceValue, location), converted)) {
-        throw new IOException(
-            "version=%d cannot hold the unknown field=%s; handle it in the converter, or rewrite the record without it"
-                .formatted(target.number(), location));
-      }
-    }
-  }
-
-  private boolean affectsResult(@Nullable Message reduced, Object converted) throws IOException {
-    try {
-      return reduced == null
-          || !FieldDiff.findDifferences(target.shape(), converted, convertForward(reduced))
-              .isEmpty();
-    } catch (CheckedFunction.ImpurityException e) {
-      throw e;
-    } catch (RuntimeException fieldIsRequired) {
-      return true;
-    }
+  boolean rejectsValue(Object sourceValue) {
+    return Trial.runOrElse(() -> Optional.of(convertForward(sourceValue)), Optional.empty())
+        .isEmpty();
   }
 
   Object convertBackward(Object targetValue) {
@@ -138,16 +112,57 @@ record Conversion(
   /** Converts {@code sourceValue} and merges the fields of the target version's residual. */
   Object convertAndMerge(Object sourceValue, ResidualData residual) throws IOException {
     Object converted = convertStoredValue(sourceValue);
-    List<ResidualField> fields = residual.getFieldsList();
-    if (fields.isEmpty()) {
+    if (residual.getFieldsCount() == 0) {
       return converted;
     }
     Version keyedTarget = ResidualKeys.applyKeys(target, residual, converted);
     Conversion keyed =
         new Conversion(source, keyedTarget, forward, backward, samples, reverseSamples);
+    ResidualData remaining = keyed.removeFieldsEditedAsUnknown(sourceValue, converted, residual);
     return forward.merge == null
-        ? ResidualMerge.mergeResidual(keyed, sourceValue, converted, residual)
-        : keyed.restoreAllFields(converted, fields);
+        ? ResidualMerge.mergeResidual(keyed, sourceValue, converted, remaining)
+        : keyed.restoreAllFields(converted, remaining.getFieldsList());
+  }
+
+  /**
+   * A build can write a field that its version does not declare as an unknown one. No source form
+   * shows that edit, because {@link #callConverter} removes such fields from a converter's result.
+   */
+  private ResidualData removeFieldsEditedAsUnknown(
+      Object sourceValue, Object converted, ResidualData residual) throws IOException {
+    if (!source.hasUnknownFields(sourceValue)) {
+      return residual;
+    }
+    Object declaredPart = convertForward(UnknownFields.removeAllFields((Message) sourceValue));
+    ValueNode withUnknown = new ValueNode(target.shape(), converted);
+    ValueNode withoutUnknown = new ValueNode(target.shape(), declaredPart);
+    ResidualData.Builder remaining = residual.toBuilder().clearFields();
+    for (ResidualField field : residual.getFieldsList()) {
+      List<String> path = field.getPathList();
+      if (FieldDiff.computeChecksum(withUnknown.findNode(path))
+              == FieldDiff.computeChecksum(withoutUnknown.findNode(path))
+          || FieldDiff.hasRoundTripValue(withUnknown, field)
+          || withUnknown.findNode(path) == null) {
+        remaining.addFields(field);
+      }
+    }
+    return remaining.build();
+  }
+
+  /**
+   * Returns the source form of {@code written}, with the fields of {@code unconvertible} that do
+   * not affect the converter's result.
+   */
+  Object keepHiddenFields(Object unconvertible, Object written) throws IOException {
+    Object converted = convertBackward(written);
+    List<ResidualField> fields =
+        FieldDiff.findDifferences(source.shape(), unconvertible, converted);
+    if (fields.isEmpty() || forward.lossless) {
+      return converted;
+    }
+    return backward.merge == null
+        ? new ResidualMerge(reverse(), written, converted).restoreInvisibleFields(fields)
+        : reverse().restoreAllFields(converted, fields);
   }
 
   /**
@@ -227,11 +242,28 @@ record Conversion(
   }
 
   private Object restoreAllFields(Object converted, List<ResidualField> fields) throws IOException {
-    Object previous = FieldPatch.applyFields(target.shape(), converted, fields);
-    return forward.merge == null
-        ? previous
-        : Objects.requireNonNull(
-            forward.merge.merge(converted, previous), "a merge function returned null");
+    if (forward.merge == null) {
+      return FieldPatch.applyFields(target.shape(), converted, fields);
+    }
+    Object previous = fields.isEmpty() ? converted : applyValidFields(converted, fields);
+    return Objects.requireNonNull(
+        forward.merge.merge(converted, previous), "a merge function returned null");
+  }
+
+  /** Omits the fields that a constructor rejects beside the edited ones. */
+  private Object applyValidFields(Object value, List<ResidualField> fields) throws IOException {
+    try {
+      return FieldPatch.applyFields(target.shape(), value, fields);
+    } catch (FieldPatch.UnreadableFieldException e) {
+      throw e;
+    } catch (IOException | RuntimeException invalidCombination) {
+      if (fields.size() == 1) {
+        return value;
+      }
+      int index = ResidualMerge.findSplitIndex(fields);
+      return applyValidFields(
+          applyValidFields(value, fields.subList(0, index)), fields.subList(index, fields.size()));
+    }
   }
 
   /** Compares the encodings, because a codec may store more than its shape shows. */

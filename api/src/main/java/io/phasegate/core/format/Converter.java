@@ -65,8 +65,8 @@ public final class Converter<S, T> {
      * Returns the merged value, which must equal {@code previous} if the record was not edited.
      *
      * @param converted the converter's result, which has the edits made in the source version
-     * @param previous {@code converted} with every lost field set to its earlier value; for an
-     *     opaque codec, the whole earlier value
+     * @param previous {@code converted} with every lost field set to its earlier value, except
+     *     those that its constructor then rejects; for an opaque codec, the whole earlier value
      */
     T merge(T converted, T previous);
   }

@@ -333,10 +333,20 @@ final class FieldDiff {
             && !Objects.equals(originalEncoding, roundTrippedEncoding)
             && !Objects.equals(originalEncoding, encodeNullable(shape, original))
             && ValueDigests.computeDigest(shape, original)
-                == ValueDigests.computeDigest(shape, roundTripped);
+                == ValueDigests.computeDigest(shape, roundTripped)
+            && hasEqualContent(shape, original, roundTripped);
     if (!differsOnlyInNonce) {
       addIfDifferent(originalEncoding, roundTrippedEncoding);
     }
+  }
+
+  /** A digest omits private fields of the JDK. A decoded copy has no cached or unstored field. */
+  private static boolean hasEqualContent(Shape shape, Object first, Object second)
+      throws IOException {
+    Codec<Object> codec = shape.codec();
+    return StructuralEquality.isEqual(first, second)
+        || StructuralEquality.isEqual(
+            codec.decode(codec.encode(first)), codec.decode(codec.encode(second)));
   }
 
   private void addIfDifferent(@Nullable ByteString original, @Nullable ByteString roundTripped) {

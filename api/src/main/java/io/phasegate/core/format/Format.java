@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -164,7 +165,7 @@ public final class Format<T> {
         state,
         previous == null
             ? Residuals.createEmpty(getOldestLiveVersion(state))
-            : extractHiddenFields(previous, state));
+            : extractHiddenFields(previous, state, () -> value));
   }
 
   /**
@@ -172,7 +173,7 @@ public final class Format<T> {
    * {@link #encode} returned for {@code state} and no previous record.
    */
   public Envelope addHiddenFields(Envelope encoded, FormatState state, Envelope previous) {
-    Residuals hiddenFields = extractHiddenFields(previous, state);
+    Residuals hiddenFields = extractHiddenFields(previous, state, () -> decode(encoded));
     return hiddenFields.toList().isEmpty()
         ? encoded
         : encodeWithResiduals(decode(encoded), state, hiddenFields);
@@ -272,7 +273,8 @@ public final class Format<T> {
    */
   @Internal
   public ByteString computeHiddenFieldsDigest(Envelope record, FormatState state) {
-    return extractHiddenFields(record, state).computeDigest(getNewestVersion());
+    return extractHiddenFields(record, state, /* replacement= */ null)
+        .computeDigest(getNewestVersion());
   }
 
   /**
@@ -349,15 +351,34 @@ public final class Format<T> {
     return name + versionNumbers;
   }
 
-  /** Returns the residuals that {@code record} would have in the newest version. */
-  private Residuals extractHiddenFields(Envelope record, FormatState state) {
+  /**
+   * Returns the residuals that {@code record} would have in the newest version.
+   *
+   * @param replacement if a converter rejects {@code record}, supplies the visible fields
+   */
+  private Residuals extractHiddenFields(
+      Envelope record, FormatState state, @Nullable Supplier<T> replacement) {
     int storedIndex = getIndex(record.getVersion(), ErrorCode.UNREADABLE_VERSION);
     Residuals residuals = new Residuals(record, getOldestLiveVersion(state));
     if (storedIndex < getNewestIndex()) {
       try {
         Object value = decodePayload(storedIndex, record);
-        for (Conversion up : upConversions.subList(storedIndex, getNewestIndex())) {
-          Object converted = up.target().normalizeValue(residuals.convertAndMerge(up, value));
+        for (int index = storedIndex; index < getNewestIndex(); index++) {
+          Conversion up = upConversions.get(index);
+          Object merged;
+          try {
+            merged = residuals.convertAndMerge(up, value);
+          } catch (RuntimeException failure) {
+            if (replacement == null || !up.rejectsValue(value)) {
+              throw failure;
+            }
+            value = up.keepHiddenFields(value, convertDownTo(index + 1, replacement.get()));
+            merged = residuals.convertAndMerge(up, value);
+          }
+          if (up.target().number() <= state.getWriteVersion()) {
+            UnknownFieldCheck.checkConversion(up, value);
+          }
+          Object converted = up.target().normalizeValue(merged);
           residuals.recordLoss(up, value, converted);
           value = converted;
         }
@@ -366,6 +387,14 @@ public final class Format<T> {
       }
     }
     return residuals;
+  }
+
+  private Object convertDownTo(int targetIndex, T newestValue) {
+    Object value = Objects.requireNonNull(newestValue, "value is null");
+    for (int index = getNewestIndex() - 1; index >= targetIndex; index--) {
+      value = upConversions.get(index).convertBackward(value);
+    }
+    return value;
   }
 
   /** Requires that {@code sourceIndex} differs from {@code targetIndex}. */
@@ -386,7 +415,7 @@ public final class Format<T> {
   private static Version.Encoded convertOnce(
       Conversion conversion, Object value, Residuals residuals) throws IOException {
     if (conversion.isUpward()) {
-      conversion.checkUnknownFields(value);
+      UnknownFieldCheck.checkConversion(conversion, value);
     }
     Version.Encoded converted =
         conversion.target().encodeConverted(residuals.convertAndMerge(conversion, value));

@@ -258,7 +258,7 @@ final class ResidualMerge {
   }
 
   /** Splits between the outermost parts, so each object and collection is first tried whole. */
-  private static int findSplitIndex(List<ResidualField> fields) {
+  static int findSplitIndex(List<ResidualField> fields) {
     List<Integer> indexes = new ArrayList<>();
     int minDepth = Integer.MAX_VALUE;
     for (int index = 1; index < fields.size(); index++) {

@@ -65,8 +65,9 @@ final class Residuals {
   /** Converts {@code sourceValue}, and consumes the residual of the target version. */
   Object convertAndMerge(Conversion conversion, Object sourceValue) throws IOException {
     Residual residual = findResidual(conversion.target().number());
+    Object merged = conversion.convertAndMerge(sourceValue, parseData(residual));
     residuals.remove(residual);
-    return conversion.convertAndMerge(sourceValue, parseData(residual));
+    return merged;
   }
 
   List<NotationDifference> getNotations(int version) throws IOException {

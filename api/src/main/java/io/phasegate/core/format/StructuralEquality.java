@@ -13,6 +13,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,10 +88,20 @@ final class StructuralEquality {
     if (first instanceof Optional<?> optional && second instanceof Optional<?> other) {
       return compareValues(optional.orElse(null), other.orElse(null));
     }
+    if (first instanceof AtomicReference<?> reference
+        && second instanceof AtomicReference<?> other) {
+      return compareValues(reference.get(), other.get());
+    }
+    // These classes have no equals method, and their text has all their state.
+    boolean isText =
+        first instanceof AtomicInteger
+            || first instanceof AtomicLong
+            || first instanceof AtomicBoolean
+            || first instanceof CharSequence;
     return first.getClass() == second.getClass()
-        && (isNetworkAddressClass(first.getClass())
+        && ((isText || isNetworkAddressClass(first.getClass()))
             ? first.toString().equals(second.toString())
-            : Objects.deepEquals(first, second));
+            : (first.getClass() == Object.class || Objects.deepEquals(first, second)));
   }
 
   private boolean compareSets(Collection<?> first, Collection<?> second) {

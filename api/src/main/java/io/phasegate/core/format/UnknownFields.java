@@ -8,14 +8,11 @@ import com.google.protobuf.UnknownFieldSet;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of a Protobuf message that its type does not declare. */
@@ -32,76 +29,7 @@ final class UnknownFields {
           message -> splitFields(((Message) message).getUnknownFields()),
           "");
 
-  /** The unknown fields with one number in all the messages that {@code path} leads to. */
-  record Location(List<FieldDescriptor> path, int number) {
-    @Override
-    public String toString() {
-      return path.stream().map(field -> field.getName() + ".").collect(Collectors.joining())
-          + number;
-    }
-  }
-
   private UnknownFields() {}
-
-  static Set<Location> listLocations(Message message) {
-    Set<Location> locations = new LinkedHashSet<>();
-    message
-        .getUnknownFields()
-        .asMap()
-        .keySet()
-        .forEach(number -> locations.add(new Location(List.of(), number)));
-    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-      for (Object child : listChildren(message, field)) {
-        for (Location nested : listLocations((Message) child)) {
-          locations.add(
-              new Location(
-                  Stream.concat(Stream.of(field), nested.path().stream()).toList(),
-                  nested.number()));
-        }
-      }
-    }
-    return locations;
-  }
-
-  static Message removeFields(Message message, Location location) {
-    return editMessages(
-        message,
-        location.path(),
-        builder ->
-            builder.setUnknownFields(
-                builder.getUnknownFields().toBuilder().clearField(location.number()).build()));
-  }
-
-  /**
-   * Removes the messages that {@code location} is in. Returns null if that is {@code message}
-   * itself.
-   */
-  static @Nullable Message removeOwners(Message message, Location location) {
-    int lastIndex = location.path().size() - 1;
-    return lastIndex < 0
-        ? null
-        : editMessages(
-            message,
-            location.path().subList(0, lastIndex),
-            builder -> builder.clearField(location.path().get(lastIndex)));
-  }
-
-  private static Message editMessages(
-      Message message, List<FieldDescriptor> path, UnaryOperator<Message.Builder> edit) {
-    if (path.isEmpty()) {
-      return edit.apply(message.toBuilder()).buildPartial();
-    }
-    FieldDescriptor field = path.get(0);
-    List<Message> children =
-        listChildren(message, field).stream()
-            .map(child -> editMessages((Message) child, path.subList(1, path.size()), edit))
-            .toList();
-    return children.isEmpty()
-        ? message
-        : message.toBuilder()
-            .setField(field, field.isRepeated() ? children : children.get(0))
-            .buildPartial();
-  }
 
   /**
    * Removes from a converter's {@code result} the unknown fields that were not unknown in its
@@ -143,12 +71,24 @@ final class UnknownFields {
       }
       List<?> sources = listChildren(source, sourceField);
       List<?> targets = listChildren(target, targetField);
-      for (int index = 0; sources.size() == targets.size() && index < sources.size(); index++) {
+      if (sources.size() != targets.size()) {
+        continue;
+      }
+      // If all other elements are at their index, so is the one that the converter has changed.
+      boolean keepsOrder =
+          IntStream.range(0, sources.size())
+                  .filter(
+                      index ->
+                          !isSameElement(
+                              (Message) sources.get(index), (Message) targets.get(index)))
+                  .count()
+              <= 1;
+      for (int index = 0; index < sources.size(); index++) {
         Message sourceChild = (Message) sources.get(index);
         Message targetChild = (Message) targets.get(index);
         if (!targetField.isRepeated()) {
           builder.setField(targetField, copyFields(sourceChild, targetChild));
-        } else if (isSameElement(sourceChild, targetChild)) {
+        } else if (keepsOrder || isSameElement(sourceChild, targetChild)) {
           builder.setRepeatedField(targetField, index, copyFields(sourceChild, targetChild));
         }
       }
@@ -229,7 +169,7 @@ final class UnknownFields {
     return fieldsByNumber;
   }
 
-  private static List<?> listChildren(Message message, FieldDescriptor field) {
+  static List<?> listChildren(Message message, FieldDescriptor field) {
     if (field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
       return List.of();
     }

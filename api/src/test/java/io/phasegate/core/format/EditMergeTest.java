@@ -4,6 +4,7 @@ import static io.phasegate.core.format.Upgrade.mapElements;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.FormatState;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -140,6 +141,51 @@ class EditMergeTest {
         assertThat(upgrade.newBuild().decode(Upgrade.toReleasedForm(stored)).status())
             .isEqualTo(status);
       }
+    }
+  }
+
+  @Test
+  void callsMergeFunctionWithoutFieldThatAnEditMadeInvalid() {
+    record OldOffer(long cents) {}
+    record Offer(long cents, long discount, String note) {
+      Offer {
+        if (discount > cents) {
+          throw new IllegalArgumentException("discount exceeds cents");
+        }
+      }
+    }
+    Format<OldOffer> oldBuild = Format.define("offer", 1, JsonCodec.of(OldOffer.class));
+    Format<Offer> newBuild =
+        oldBuild.addVersion(
+            2,
+            JsonCodec.of(Offer.class),
+            Converter.<OldOffer, Offer>of(old -> new Offer(old.cents(), 0, ""))
+                .withMerge((converted, previous) -> previous),
+            Converter.of(offer -> new OldOffer(offer.cents())));
+
+    assertThat(
+            new Upgrade<>(oldBuild, newBuild)
+                .readAfterEdit(new Offer(50, 20, "a"), new OldOffer(10)))
+        .isEqualTo(new Offer(10, 0, "a"));
+  }
+
+  @Test
+  void replacesRecordThatTheConverterRejectsAndKeepsItsHiddenField() {
+    record OldStock(String quantity, String shelf) {}
+    record Stock(int quantity) {}
+    Upgrade<OldStock, Stock> upgrade =
+        Upgrade.of(
+            OldStock.class,
+            Stock.class,
+            old -> new Stock(Integer.parseInt(old.quantity())),
+            stock -> new OldStock(Integer.toString(stock.quantity()), ""));
+    Envelope stored = upgrade.oldBuild().encode(new OldStock("n/a", "A7"), States.ONLY_V1, null);
+
+    for (FormatState state : List.of(States.EXPANDED, States.SWITCHED)) {
+      Envelope replaced = upgrade.newBuild().encode(new Stock(4), state, stored);
+
+      assertThat(upgrade.oldBuild().decode(upgrade.newBuild().convert(replaced, States.EXPANDED)))
+          .isEqualTo(new OldStock("4", "A7"));
     }
   }
 
