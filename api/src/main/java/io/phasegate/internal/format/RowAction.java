@@ -40,7 +40,7 @@ public sealed interface RowAction {
       return Objects.requireNonNull(function.apply(current), "its result is null");
     } catch (PhasegateException refusal) {
       throw refusal;
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       throw new PhasegateException(
           Failure.newBuilder()
               .setCode(ErrorCode.INVALID_ARGUMENT)

@@ -5,18 +5,21 @@ import io.phasegate.core.store.TableStore;
 import io.phasegate.internal.client.cache.CacheQuorum;
 import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.internal.client.queue.OutboxRelay;
+import io.phasegate.internal.protocol.StoreError;
 import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ListPendingWorkRequest;
 import io.phasegate.protocol.ListPendingWorkResponse;
 import io.phasegate.protocol.PendingInvalidation;
+import io.phasegate.protocol.StoreKind;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardMaintenance {
   private static final int MAX_INVALIDATION_COUNT = 1_000;
+  private static final String INVALIDATION_JOB = "Invalidation replay";
+  private static final String RELAY_JOB_PREFIX = "Outbox relay for format=";
 
   private final OperationRunner runner;
   private final Stores stores;
@@ -35,6 +40,9 @@ final class ShardMaintenance {
   private final Map<String, ExclusiveJob> jobs = new ConcurrentHashMap<>();
 
   private volatile long invalidationIdLimit;
+
+  /** The jobs for which the latest poll found work. The failure of any other is outdated. */
+  private volatile List<String> pendingJobNames = List.of();
 
   ShardMaintenance(
       OperationRunner runner,
@@ -54,6 +62,13 @@ final class ShardMaintenance {
     pollPendingWork(this::startPendingWork);
   }
 
+  /** Returns the failures that keep invalidations or follow-ups in this shard. */
+  Stream<StoreError> streamErrors() {
+    return pendingJobNames.stream()
+        .flatMap(name -> Stream.ofNullable(jobs.get(name)))
+        .flatMap(job -> job.findError(StoreKind.TABLE, shard).stream());
+  }
+
   void pollInvalidations() {
     pollPendingWork(this::startInvalidations);
   }
@@ -71,16 +86,20 @@ final class ShardMaintenance {
   private void startInvalidations(ListPendingWorkResponse work) {
     invalidationIdLimit = work.getNextInvalidationId();
     if (cache != null && work.getInvalidationsCount() > 0) {
-      startJob(
-          "Invalidation replay", () -> replayInvalidations(cache, work.getInvalidationsList()));
+      startJob(INVALIDATION_JOB, () -> replayInvalidations(cache, work.getInvalidationsList()));
     }
   }
 
   private void startPendingWork(ListPendingWorkResponse work) {
+    pendingJobNames =
+        Stream.concat(
+                work.getInvalidationsCount() > 0 ? Stream.of(INVALIDATION_JOB) : Stream.empty(),
+                work.getOutboxFormatsList().stream().map(format -> RELAY_JOB_PREFIX + format))
+            .toList();
     startInvalidations(work);
     for (String format : work.getOutboxFormatsList()) {
       startJob(
-          "Outbox relay for format=" + format,
+          RELAY_JOB_PREFIX + format,
           () -> new OutboxRelay(runner, stores, shard).relayStoredEntries(format));
     }
     markerCleanup.startRound(work.getInboxSourcesList());

@@ -30,6 +30,7 @@ public final class StoreMaintenance implements AutoCloseable {
   private final Environment environment;
   private final SettlementCollector settlements;
   private final List<MarkerCleanup> markerCleanups = new ArrayList<>();
+  private final List<ShardMaintenance> shards = new ArrayList<>();
   private volatile boolean closed;
 
   private StoreMaintenance(Environment environment, Stores stores) {
@@ -71,8 +72,14 @@ public final class StoreMaintenance implements AutoCloseable {
     return maintenance;
   }
 
-  /** Returns the failures that currently keep inbox markers from being removed. */
+  /** Returns the failures that currently keep follow-ups, invalidations or markers in the table. */
   public List<StoreError> listErrors() {
+    return Stream.concat(
+            shards.stream().flatMap(ShardMaintenance::streamErrors), listMarkerErrors().stream())
+        .toList();
+  }
+
+  private List<StoreError> listMarkerErrors() {
     return markerCleanups.stream().noneMatch(MarkerCleanup::hasMarkers)
         ? List.of()
         : Stream.concat(
@@ -104,6 +111,7 @@ public final class StoreMaintenance implements AutoCloseable {
       MarkerCleanup cleanup = new MarkerCleanup(environment, stores.getTable(), settlements, shard);
       markerCleanups.add(cleanup);
       ShardMaintenance maintenance = new ShardMaintenance(runner, stores, cache, cleanup, shard);
+      shards.add(maintenance);
       schedulePoll(
           () -> poller.accept(maintenance),
           interval.multipliedBy(shard).dividedBy(shardCount),

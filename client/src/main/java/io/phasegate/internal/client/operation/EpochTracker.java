@@ -18,6 +18,7 @@ public final class EpochTracker {
   private final AtomicLong completedEpoch = new AtomicLong();
   private volatile Epoch current;
   private volatile @Nullable Failure refusal;
+  private volatile @Nullable Failure callRefusal;
   private CompletableFuture<Void> olderEpochsDrained = CompletableFuture.allOf();
   private boolean closed;
 
@@ -81,9 +82,22 @@ public final class EpochTracker {
     closed = true;
   }
 
+  /** Makes every later call fail with {@code failure}. Calls in progress still make attempts. */
+  void refuseCalls(Failure failure) {
+    callRefusal = failure;
+  }
+
+  @Nullable Failure getCallRefusal() {
+    return callRefusal;
+  }
+
+  boolean refusesAttempts() {
+    return refusal != null;
+  }
+
   /** Returns why operations are refused, or empty if the session is admitted. */
   public Optional<Failure> findRefusal() {
-    return Optional.ofNullable(refusal);
+    return Optional.ofNullable(callRefusal).or(() -> Optional.ofNullable(refusal));
   }
 
   /** Starts an attempt, or throws the refusal. The caller releases the result exactly once. */

@@ -5,6 +5,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.client.operation.EpochTracker.Epoch;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import java.time.Duration;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the store operations of one session, and repeats each one that a fence refuses, so that no
@@ -25,6 +27,9 @@ public final class OperationRunner {
   private final ClientMetrics metrics;
   final DeadlineTracker deadlines;
   private final ReferenceCount openOperations = new ReferenceCount();
+
+  /** The application's calls without a result. One can wait before or between its operations. */
+  private final ReferenceCount openCalls = new ReferenceCount();
 
   public OperationRunner(
       Environment environment,
@@ -140,6 +145,10 @@ public final class OperationRunner {
    */
   public <R, E extends Exception> R runBlocking(BlockingOperation<R, E> operation) throws E {
     BlockingCalls.checkBlockingAllowed();
+    Failure callRefusal = epochs.getCallRefusal();
+    if (callRefusal != null) {
+      throw new PhasegateException(callRefusal);
+    }
     RetryPolicy retryPolicy = new RetryPolicy(environment);
     while (true) {
       Epoch epoch = epochs.acquireEpoch();
@@ -171,12 +180,46 @@ public final class OperationRunner {
     return result;
   }
 
-  /** Refuses every later attempt, and completes when no operation is in progress. Call it once. */
+  /** Starts an application's call that has no deadline, unless the session is closing. */
+  public <R> CompletableFuture<R> runCall(Supplier<CompletableFuture<R>> call) {
+    Failure refusal = openCall();
+    if (refusal != null) {
+      return CompletableFuture.failedFuture(new PhasegateException(refusal));
+    }
+    CompletableFuture<R> result = CompletableFuture.allOf().thenCompose(unused -> call.get());
+    result.whenComplete((value, error) -> closeCall());
+    return result;
+  }
+
+  /** Returns null, and then requires {@link #closeCall}, unless the session is closing. */
+  @Nullable Failure openCall() {
+    // If closeAsync runs after the check, it already sees the reference.
+    openCalls.retain();
+    Failure refusal = epochs.getCallRefusal();
+    if (refusal != null) {
+      openCalls.release();
+    }
+    return refusal;
+  }
+
+  void closeCall() {
+    openCalls.release();
+  }
+
+  /**
+   * Refuses every later call, and once the others have their results, every later attempt.
+   * Completes when no operation is in progress. Call it once.
+   */
   public CompletableFuture<Void> closeAsync() {
-    epochs.refuseOperationsPermanently(
-        new PhasegateException(ErrorCode.FAILED_PRECONDITION, "the session is closed")
-            .getFailure());
-    openOperations.release();
+    Failure closed =
+        new PhasegateException(ErrorCode.FAILED_PRECONDITION, "the session is closed").getFailure();
+    epochs.refuseCalls(closed);
+    openCalls.drained.thenRun(
+        () -> {
+          epochs.refuseOperationsPermanently(closed);
+          openOperations.release();
+        });
+    openCalls.release();
     return openOperations.drained;
   }
 
@@ -323,7 +366,7 @@ public final class OperationRunner {
     }
 
     private void retryAttempt(Attempt refusedAttempt) {
-      if (!isAdmitted() || getState().getEpoch() > refusedAttempt.state().getEpoch()) {
+      if (epochs.refusesAttempts() || getState().getEpoch() > refusedAttempt.state().getEpoch()) {
         submitAttempt();
       } else {
         scheduleAttempt(RetryPolicy.UNCHANGED_STATE_BACKOFF);

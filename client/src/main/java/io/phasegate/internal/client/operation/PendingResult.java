@@ -1,6 +1,7 @@
 package io.phasegate.internal.client.operation;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.protocol.Failure;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ public class PendingResult<R> {
   private @Nullable OperationType measuredType;
   private @Nullable Function<Throwable, R> errorMapper;
   private @Nullable Deadline deadline;
+  private boolean isOpenCall;
 
   PendingResult(OperationRunner runner) {
     this.runner = runner;
@@ -31,8 +33,17 @@ public class PendingResult<R> {
     errorMapper = mapper;
   }
 
-  /** Takes a slot of {@code destination} and starts the deadline, or fails with OVERLOADED. */
+  /**
+   * Takes a slot of {@code destination} and starts the deadline. Fails with OVERLOADED, or if the
+   * session is closing.
+   */
   final void startDeadline(Destination destination) {
+    Failure refusal = runner.openCall();
+    if (refusal != null) {
+      reportFailure(new PhasegateException(refusal));
+      return;
+    }
+    isOpenCall = true;
     deadline = runner.deadlines.addDeadline(destination, startNanos, this::reportFailure);
   }
 
@@ -52,6 +63,7 @@ public class PendingResult<R> {
     if (finishBeforeDeadline()) {
       recordLatency();
       future.complete(value);
+      closeCall();
     }
   }
 
@@ -71,6 +83,14 @@ public class PendingResult<R> {
       future.completeExceptionally(failure);
     } else {
       future.complete(errorMapper.apply(failure));
+    }
+    closeCall();
+  }
+
+  private void closeCall() {
+    if (isOpenCall) {
+      isOpenCall = false;
+      runner.closeCall();
     }
   }
 

@@ -5,6 +5,7 @@ import io.phasegate.client.queue.DeadLetters;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.internal.client.operation.BlockingCalls;
+import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.protocol.DeadLetterEntry;
 import io.phasegate.protocol.ListDeadLettersRequest;
 import io.phasegate.protocol.QueuePartition;
@@ -17,19 +18,23 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Pages through the dead letters of each shard of the queue store. */
 public final class DefaultDeadLetters extends DeadLetters {
   private final QueueStore store;
   private final QueuePartition firstPartition;
   private final Executor applicationExecutor;
+  private final @Nullable OperationRunner runner;
 
   public DefaultDeadLetters(QueueStore store, String format, String queue) {
-    this(store, format, queue, Runnable::run);
+    this(store, format, queue, /* runner= */ null);
   }
 
-  DefaultDeadLetters(QueueStore store, String format, String queue, Executor applicationExecutor) {
-    this.applicationExecutor = applicationExecutor;
+  DefaultDeadLetters(
+      QueueStore store, String format, String queue, @Nullable OperationRunner runner) {
+    this.runner = runner;
+    this.applicationExecutor = runner == null ? Runnable::run : runner.getApplicationExecutor();
     QueueRules.checkName("queue", queue);
     this.store = store;
     this.firstPartition = QueuePartition.newBuilder().setFormat(format).setQueue(queue).build();
@@ -44,9 +49,7 @@ public final class DefaultDeadLetters extends DeadLetters {
   public CompletableFuture<List<DeadLetter>> listAsync(int maxCount) {
     QueueRules.checkRange("maxCount", maxCount, 1, Integer.MAX_VALUE);
     List<DeadLetter> listed = new ArrayList<>();
-    return visitPages(
-            0,
-            0,
+    return visitAllPages(
             page -> {
               listed.addAll(page.subList(0, Math.min(page.size(), maxCount - listed.size())));
               return CompletableFuture.completedFuture(listed.size() < maxCount);
@@ -63,9 +66,7 @@ public final class DefaultDeadLetters extends DeadLetters {
   @Override
   public CompletableFuture<Long> replayAsync(Predicate<DeadLetter> filter) {
     AtomicLong replayedCount = new AtomicLong();
-    return visitPages(
-            0,
-            0,
+    return visitAllPages(
             page -> {
               List<Long> sequences =
                   page.stream().filter(filter).map(DeadLetter::sequence).toList();
@@ -93,6 +94,13 @@ public final class DefaultDeadLetters extends DeadLetters {
   @Override
   public CompletableFuture<Long> replayAllAsync() {
     return replayAsync(deadLetter -> true);
+  }
+
+  private CompletableFuture<Void> visitAllPages(
+      Function<List<DeadLetter>, CompletableFuture<Boolean>> visitor) {
+    return runner == null
+        ? visitPages(0, 0, visitor)
+        : runner.runCall(() -> visitPages(0, 0, visitor));
   }
 
   /** Passes each page, which is within one shard, to {@code visitor} until it yields false. */

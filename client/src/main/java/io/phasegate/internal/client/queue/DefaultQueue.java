@@ -122,8 +122,7 @@ final class DefaultQueue<T> extends Queue<T> {
 
   @Override
   public DeadLetters getDeadLetters() {
-    return new DefaultDeadLetters(
-        client.getStore(), format.getName(), name, client.getRunner().getApplicationExecutor());
+    return new DefaultDeadLetters(client.getStore(), format.getName(), name, client.getRunner());
   }
 
   @Override

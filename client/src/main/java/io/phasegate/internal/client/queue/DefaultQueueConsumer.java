@@ -35,6 +35,7 @@ final class DefaultQueueConsumer extends QueueConsumer {
             QueueRules.MAX_PAGE_COUNT,
             Math.max(1, options.concurrency() / Math.min(2, pollerCount)));
     Permits permits = new Permits(options.concurrency(), maxReceiveCount);
+    client.getSuspectIsolation().addConsumer(permits);
     MessageReceiver<T> receiver =
         new MessageReceiver<>(client, queue.getFormat(), options, permits, handler);
     for (int firstShard = 0; firstShard < pollerCount; firstShard++) {
@@ -45,7 +46,9 @@ final class DefaultQueueConsumer extends QueueConsumer {
       new PartitionPoller(client.getRunner(), client.getStore(), partitions, permits, receiver)
           .visitNextPartition();
     }
-    return new DefaultQueueConsumer(permits);
+    DefaultQueueConsumer consumer = new DefaultQueueConsumer(permits);
+    consumer.addCloseListener(() -> client.getSuspectIsolation().removeConsumer(permits));
+    return consumer;
   }
 
   @Override

@@ -46,12 +46,7 @@ final class MessageReceiver<T> {
             .addAllSteps(options.steps())
             .addAllVersions(format.getVersions())
             .build();
-    this.isolation =
-        new SuspectIsolation(
-            client.getRunner().getEnvironment(),
-            permits,
-            client.getSuspectRunning(),
-            options.visibilityTimeout());
+    this.isolation = client.getSuspectIsolation();
     this.permits = permits;
     this.handler = handler;
     this.settlements = new SettlementBatcher(this::sendSettlements);
@@ -111,10 +106,12 @@ final class MessageReceiver<T> {
             messages.size(),
             options.visibilityTimeout(),
             batch -> settlements.addSettlements(partition, batch));
+    int generation = permits.recordHandlerStarts(deliveries.size());
     for (Delivery delivery : deliveries) {
       startDelivery(delivery)
           .thenAccept(
               settlement -> {
+                permits.recordHandlerEnd(generation);
                 renewal.removeDelivery(delivery);
                 group.addSettlement(settlement);
               });
@@ -124,7 +121,7 @@ final class MessageReceiver<T> {
   private CompletableFuture<Settlement> startDelivery(Delivery delivery) {
     return delivery.isSuspect()
         ? isolation
-            .tryRunAlone(() -> handleDelivery(delivery))
+            .tryRunAlone(permits, options.visibilityTimeout(), () -> handleDelivery(delivery))
             .orElseGet(() -> CompletableFuture.completedFuture(postponeMessage(delivery)))
         : handleDelivery(delivery);
   }

@@ -5,10 +5,14 @@ import io.phasegate.core.store.QueueRules;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.protocol.AwaitMessagesRequest;
+import io.phasegate.protocol.AwaitMessagesResponse;
 import io.phasegate.protocol.QueuePartition;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -30,6 +34,10 @@ final class PartitionPoller {
   private final Permits permits;
   private final MessageReceiver<?> receiver;
   private final BitSet backlogIndexes = new BitSet();
+
+  /** Partitions outside the cycle, in which each call would wait for its timeout. */
+  private final Set<Integer> failedIndexes = ConcurrentHashMap.newKeySet();
+
   private int index;
   private int waitMillis = WAIT_MILLIS_PER_CONSUMER;
 
@@ -54,7 +62,10 @@ final class PartitionPoller {
       return;
     }
     index = (index + 1) % partitions.size();
-    if (!runner.isAdmitted()) {
+    for (int count = 1; count < partitions.size() && failedIndexes.contains(index); count++) {
+      index = (index + 1) % partitions.size();
+    }
+    if (!runner.isAdmitted() || failedIndexes.contains(index)) {
       environment.schedule(FAILURE_BACKOFF, this::visitNextPartition);
     } else if (backlogIndexes.get(index)) {
       receiveMessages();
@@ -67,13 +78,7 @@ final class PartitionPoller {
   private void awaitMessages(int timeoutMillis) {
     long deadlineNanos =
         environment.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-    store
-        .awaitMessages(
-            AwaitMessagesRequest.newBuilder()
-                .setPartition(partitions.get(index))
-                .setTimeoutMillis(timeoutMillis)
-                .setConsumer(receiver.getProfile())
-                .build())
+    sendAwait(index, timeoutMillis)
         .whenComplete(
             (response, error) -> {
               if (permits.isClosed()) {
@@ -81,8 +86,7 @@ final class PartitionPoller {
                 return;
               }
               if (error != null) {
-                receiver.reportFailure(error);
-                environment.schedule(FAILURE_BACKOFF, this::visitNextPartition);
+                handleFailure(error);
                 return;
               }
               waitMillis =
@@ -99,6 +103,48 @@ final class PartitionPoller {
             });
   }
 
+  private CompletableFuture<AwaitMessagesResponse> sendAwait(
+      int partitionIndex, int timeoutMillis) {
+    return store.awaitMessages(
+        AwaitMessagesRequest.newBuilder()
+            .setPartition(partitions.get(partitionIndex))
+            .setTimeoutMillis(timeoutMillis)
+            .setConsumer(receiver.getProfile())
+            .build());
+  }
+
+  private void handleFailure(Throwable error) {
+    receiver.reportFailure(error);
+    if (partitions.size() == 1) {
+      environment.schedule(FAILURE_BACKOFF, this::visitNextPartition);
+      return;
+    }
+    failedIndexes.add(index);
+    scheduleProbe(index);
+    environment.schedule(Duration.ZERO, this::visitNextPartition);
+  }
+
+  /** Returns the partition to the cycle once it answers. */
+  private void scheduleProbe(int failedIndex) {
+    environment.schedule(
+        FAILURE_BACKOFF,
+        () -> {
+          if (permits.isClosed()) {
+            return;
+          }
+          sendAwait(failedIndex, /* timeoutMillis= */ 0)
+              .whenComplete(
+                  (response, error) -> {
+                    if (error == null) {
+                      failedIndexes.remove(failedIndex);
+                    } else if (!permits.isClosed()) {
+                      receiver.reportFailure(error);
+                      scheduleProbe(failedIndex);
+                    }
+                  });
+        });
+  }
+
   private void receiveMessages() {
     permits
         .acquire(partitions.get(index))
@@ -107,8 +153,7 @@ final class PartitionPoller {
             (response, error) -> {
               backlogIndexes.set(index, error == null && response.getHasMore());
               if (error != null) {
-                receiver.reportFailure(error);
-                environment.schedule(FAILURE_BACKOFF, this::visitNextPartition);
+                handleFailure(error);
               } else if (response.getMessagesCount() == 0) {
                 environment.schedule(EMPTY_RECEIVE_BACKOFF, this::visitNextPartition);
               } else {

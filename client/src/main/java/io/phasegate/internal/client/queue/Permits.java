@@ -27,6 +27,13 @@ final class Permits {
   private int openSettlementCount;
   private boolean closed;
   private @Nullable CompletableFuture<Void> pause;
+  private int pauseHeldCount;
+
+  /** The handlers of an earlier generation have outlasted a pause, so no pause waits for them. */
+  private int generation;
+
+  private int currentHandlerCount;
+  private int overdueHandlerCount;
 
   Permits(int totalCount, int maxGrantCount) {
     this.totalCount = totalCount;
@@ -78,13 +85,14 @@ final class Permits {
   }
 
   /**
-   * Grants nothing until {@link #resumeGrants}. The future completes when the caller has the only
-   * permit in use and no settlement is open.
+   * Grants nothing until {@link #resumeGrants}. The future completes when only {@code heldCount}
+   * permits and those of overdue handlers are in use, and no settlement is open.
    */
-  CompletableFuture<Void> pauseGrants() {
+  CompletableFuture<Void> pauseGrants(int heldCount) {
     CompletableFuture<Void> started = new CompletableFuture<>();
     synchronized (this) {
       pause = started;
+      pauseHeldCount = heldCount;
     }
     serveWaiters();
     return started;
@@ -98,6 +106,26 @@ final class Permits {
       }
     }
     serveWaiters();
+  }
+
+  /** Returns the argument for each handler's call of {@link #recordHandlerEnd}. */
+  synchronized int recordHandlerStarts(int count) {
+    currentHandlerCount += count;
+    return generation;
+  }
+
+  synchronized void recordHandlerEnd(int handlerGeneration) {
+    if (handlerGeneration == generation) {
+      currentHandlerCount--;
+    } else {
+      overdueHandlerCount--;
+    }
+  }
+
+  synchronized void markHandlersOverdue() {
+    overdueHandlerCount += currentHandlerCount;
+    currentHandlerCount = 0;
+    generation++;
   }
 
   synchronized boolean isClosed() {
@@ -126,17 +154,18 @@ final class Permits {
   /** Returns the next future to complete as a task, so that its callbacks run outside the lock. */
   private synchronized @Nullable Runnable takeCompletion(@Nullable QueuePartition preferred) {
     CompletableFuture<Void> started = pause;
-    if (started != null) {
-      return freeCount == totalCount - 1 && openSettlementCount == 0 && !started.isDone()
-          ? () -> started.complete(null)
-          : null;
+    if (started != null
+        && totalCount - freeCount <= pauseHeldCount + overdueHandlerCount
+        && openSettlementCount == 0
+        && !started.isDone()) {
+      return () -> started.complete(null);
     }
     if (closed) {
       return freeCount == totalCount && openSettlementCount == 0 && !drained.isDone()
           ? () -> drained.complete(null)
           : null;
     }
-    if (freeCount < minGrantCount || waiters.isEmpty()) {
+    if (started != null || freeCount < minGrantCount || waiters.isEmpty()) {
       return null;
     }
     int grantCount = Math.min(freeCount, maxGrantCount);

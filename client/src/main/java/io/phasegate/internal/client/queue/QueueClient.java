@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -35,7 +34,7 @@ public final class QueueClient {
   private final OperationRunner runner;
   private final ConcurrencyLimiter fenceLimiter;
   private final RowLocks rowLocks;
-  private final AtomicBoolean suspectRunning = new AtomicBoolean();
+  private final SuspectIsolation suspectIsolation;
   private final Stores stores;
   private final JoinedTransactions transactions;
   private final Supplier<RowCommitter> committer;
@@ -61,6 +60,7 @@ public final class QueueClient {
         new ConcurrencyLimiter(
             MAX_CONCURRENT_FENCE_COUNT,
             task -> runner.getEnvironment().schedule(Duration.ZERO, task));
+    this.suspectIsolation = new SuspectIsolation(runner.getEnvironment());
     this.rowLocks = new RowLocks(runner.getEnvironment());
     this.stores = stores;
     this.committer = committer;
@@ -127,9 +127,8 @@ public final class QueueClient {
     return fenceLimiter;
   }
 
-  /** Returns the flag that is set while a consumer of this session has a suspect message. */
-  AtomicBoolean getSuspectRunning() {
-    return suspectRunning;
+  SuspectIsolation getSuspectIsolation() {
+    return suspectIsolation;
   }
 
   /** Returns 0 if the cluster has no table. */

@@ -3,42 +3,93 @@ package io.phasegate.internal.client.queue;
 import io.phasegate.core.runtime.Cancellable;
 import io.phasegate.core.runtime.Environment;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a suspect message without the other messages of its consumer, so that a crash that it causes
- * costs them no attempt. A session runs one suspect at a time, so a healthy message, which two
- * crashes make a suspect too, never again runs beside the suspect that caused them.
- *
- * @param maxPause bounds the wait for the running handlers, and then the time for which the suspect
- *     runs alone, so that a slow job does not stop the consumer
+ * Runs a suspect message without the other messages of its session, so that a crash that it causes
+ * costs them no attempt. A session isolates one suspect at a time, so a healthy message, which two
+ * crashes make a suspect too, never again runs beside the suspect that caused them. Thread-safe.
  */
-record SuspectIsolation(
-    Environment environment, Permits permits, AtomicBoolean suspectRunning, Duration maxPause) {
-  /** Returns empty, without running {@code handling}, while the session has another suspect. */
-  <R> Optional<CompletableFuture<R>> tryRunAlone(Supplier<CompletableFuture<R>> handling) {
-    if (!suspectRunning.compareAndSet(false, true)) {
+final class SuspectIsolation {
+  private final Environment environment;
+  private final List<Permits> consumers = new CopyOnWriteArrayList<>();
+  private final AtomicReference<@Nullable Pause> currentPause = new AtomicReference<>();
+
+  SuspectIsolation(Environment environment) {
+    this.environment = environment;
+  }
+
+  void addConsumer(Permits permits) {
+    consumers.add(permits);
+  }
+
+  void removeConsumer(Permits permits) {
+    consumers.remove(permits);
+  }
+
+  /**
+   * Returns empty, without running {@code handling}, while the session isolates another suspect.
+   *
+   * @param owner the consumer of which the suspect holds a permit
+   * @param maxPause bounds the wait for the running handlers, and then the time for which the
+   *     suspect runs alone, so that a slow job does not stop the consumers
+   */
+  <R> Optional<CompletableFuture<R>> tryRunAlone(
+      Permits owner, Duration maxPause, Supplier<CompletableFuture<R>> handling) {
+    Pause pause = new Pause();
+    if (!currentPause.compareAndSet(null, pause)) {
       return Optional.empty();
     }
-    CompletableFuture<Void> pause = permits.pauseGrants();
-    Cancellable drainTimeout = environment.schedule(maxPause, () -> pause.complete(null));
+    consumers.forEach(
+        permits -> pause.drains.put(permits, permits.pauseGrants(permits.equals(owner) ? 1 : 0)));
+    CompletableFuture<Void> drained =
+        CompletableFuture.allOf(pause.drains.values().toArray(CompletableFuture<?>[]::new));
+    Cancellable drainTimeout =
+        environment.schedule(
+            maxPause,
+            () -> {
+              pause.markHandlersOverdue();
+              drained.complete(null);
+            });
     return Optional.of(
-        pause.thenCompose(
+        drained.thenCompose(
             unused -> {
               drainTimeout.cancel();
               Cancellable runTimeout =
-                  environment.schedule(maxPause, () -> permits.resumeGrants(pause));
+                  environment.schedule(
+                      maxPause,
+                      () -> {
+                        pause.markHandlersOverdue();
+                        pause.resumeConsumers();
+                      });
               return handling
                   .get()
                   .whenComplete(
                       (result, error) -> {
                         runTimeout.cancel();
-                        suspectRunning.set(false);
-                        permits.resumeGrants(pause);
+                        pause.resumeConsumers();
                       });
             }));
+  }
+
+  private final class Pause {
+    final Map<Permits, CompletableFuture<Void>> drains = new LinkedHashMap<>();
+
+    void markHandlersOverdue() {
+      drains.keySet().forEach(Permits::markHandlersOverdue);
+    }
+
+    void resumeConsumers() {
+      currentPause.compareAndSet(this, null);
+      drains.forEach(Permits::resumeGrants);
+    }
   }
 }

@@ -9,9 +9,11 @@ import io.phasegate.internal.format.ConversionMonitor;
 import io.phasegate.internal.format.RowAction;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FormatState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +37,7 @@ final class UpdateCombiner {
   private final boolean readsValue;
 
   /** Has an entry for each key with a batch in progress. */
-  private final Map<String, Queue<Update>> waitingUpdates = new HashMap<>();
+  private final Map<String, Deque<Update>> waitingUpdates = new HashMap<>();
 
   UpdateCombiner(
       RowCommitter committer, Executor applicationExecutor, Format<?> format, boolean readsValue) {
@@ -73,6 +75,10 @@ final class UpdateCombiner {
     return Objects.requireNonNull(waitingUpdates.get(key)).poll();
   }
 
+  private synchronized void prependUpdate(String key, Update update) {
+    Objects.requireNonNull(waitingUpdates.get(key)).addFirst(update);
+  }
+
   private synchronized @Nullable Update pollUpdateOrRemoveKey(String key) {
     Update update = pollUpdate(key);
     if (update == null) {
@@ -86,6 +92,9 @@ final class UpdateCombiner {
     private final List<Update> updates = new ArrayList<>();
     private @Nullable Update lastApplied;
 
+    /** The number of updates that had started before the batch first read the row. */
+    private int initialCount;
+
     Batch(String key, Update first) {
       this.key = key;
       updates.add(first);
@@ -93,6 +102,7 @@ final class UpdateCombiner {
 
     void start() {
       addWaitingUpdates();
+      initialCount = updates.size();
       committer
           .commitRows(
               List.of(new RowMutation(format, key, new RowAction.Write(this, readsValue))),
@@ -118,11 +128,20 @@ final class UpdateCombiner {
       for (Update update : updates) {
         try {
           update.refusal = null;
+          update.followsOtherUpdate = updated != null;
           update.result.recordSend();
           updated = update.encoder.encodeRow(state, updated == null ? previous : updated, monitor);
           lastApplied = update;
         } catch (PhasegateException refusal) {
           update.refusal = refusal;
+        } catch (RuntimeException | Error e) {
+          update.refusal =
+              new PhasegateException(
+                  Failure.newBuilder()
+                      .setCode(ErrorCode.CONVERSION_FAILED)
+                      .setMessage("a codec or converter of format=" + format + " failed: " + e)
+                      .build(),
+                  e);
         }
       }
       if (updated == null) {
@@ -132,12 +151,31 @@ final class UpdateCombiner {
     }
 
     private void completeUpdates(WriteResult result) {
+      if (readsValue && !(result instanceof WriteResult.Acknowledged)) {
+        requeueUnconfirmedRefusals();
+      }
       Update next = pollUpdateOrRemoveKey(key);
       if (next != null) {
         applicationExecutor.execute(new Batch(key, next)::start);
       }
       for (Update update : updates) {
         update.result.complete(getOwnResult(update, result));
+      }
+    }
+
+    /**
+     * Only a commit confirms the value that a function has refused, if that value is older than its
+     * call or is the result of another update.
+     */
+    private void requeueUnconfirmedRefusals() {
+      for (int index = updates.size() - 1; index >= 0; index--) {
+        Update update = updates.get(index);
+        if (update.refusal != null
+            && (index >= initialCount || update.followsOtherUpdate)
+            && !update.result.getFuture().isDone()) {
+          update.refusal = null;
+          prependUpdate(key, updates.remove(index));
+        }
       }
     }
 
@@ -162,6 +200,7 @@ final class UpdateCombiner {
     final RowAction.Encoder encoder;
     final PendingResult<WriteResult> result;
     @Nullable PhasegateException refusal;
+    boolean followsOtherUpdate;
 
     Update(RowAction.Encoder encoder, PendingResult<WriteResult> result) {
       this.encoder = encoder;

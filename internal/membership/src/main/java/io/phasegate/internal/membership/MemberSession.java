@@ -38,6 +38,7 @@ public final class MemberSession {
   /** How long operations that a fence refused wait for the coordinator's view of the session. */
   private static final Duration FENCE_VERIFICATION_TIMEOUT = Duration.ofMillis(500);
 
+  private static final Duration FAILED_CALL_BACKOFF = Duration.ofMillis(500);
   private static final Duration DEREGISTRATION_TIMEOUT = Duration.ofSeconds(3);
 
   private final Executor executor = new SerialExecutor();
@@ -193,27 +194,42 @@ public final class MemberSession {
     if (callInProgress || closing) {
       return;
     }
-    callInProgress = true;
+    runOrCallAgain(this::sendCall);
+  }
+
+  private void sendCall() {
     announcer.recordCallStart();
     boolean registering = !registered;
-    (registering ? sendRegistration() : sendHeartbeat())
-        .whenComplete(
-            (response, error) ->
-                executor.execute(
-                    () -> {
-                      callInProgress = false;
-                      if (closing) {
-                        return;
-                      }
-                      if (error != null) {
-                        handleFailure(PhasegateException.from(error), registering);
-                      } else if (registering || registered) {
-                        handleResponse(response);
-                      } else {
-                        // The response to a heartbeat from before a refusal does not end it.
-                        callCoordinator();
-                      }
-                    }));
+    CompletableFuture<Directive> call = registering ? sendRegistration() : sendHeartbeat();
+    callInProgress = true;
+    call.whenComplete(
+        (response, error) ->
+            executor.execute(() -> runOrCallAgain(() -> finishCall(registering, response, error))));
+  }
+
+  private void finishCall(boolean registering, Directive response, @Nullable Throwable error) {
+    callInProgress = false;
+    if (closing) {
+      return;
+    }
+    if (error != null) {
+      handleFailure(PhasegateException.from(error), registering);
+    } else if (registering || registered) {
+      handleResponse(response);
+    } else {
+      // The response to a heartbeat from before a refusal does not end it.
+      callCoordinator();
+    }
+  }
+
+  /** Each call schedules the next one, so an exception in {@code step} would end the heartbeats. */
+  private void runOrCallAgain(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException | Error e) {
+      scheduleCall(FAILED_CALL_BACKOFF);
+      throw e;
+    }
   }
 
   private CompletableFuture<Directive> sendRegistration() {

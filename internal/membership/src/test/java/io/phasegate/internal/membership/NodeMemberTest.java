@@ -9,6 +9,7 @@ import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.protocol.ConfirmRound;
 import io.phasegate.internal.protocol.DelegatedProbe;
 import io.phasegate.internal.protocol.DeregisterRequest;
@@ -30,6 +31,7 @@ import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.Transport;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,6 +70,7 @@ class NodeMemberTest {
   private String leaderId = "coordinator-3";
   private Peer memberConnection;
   private NodeMember member;
+  private int pendingErrorCount;
 
   @BeforeEach
   void registerMember() {
@@ -75,9 +78,36 @@ class NodeMemberTest {
     SimulatedProcess process = simulation.startProcess("cache-1");
     member =
         NodeMember.start(
-            new NodeContext(cluster, replicas.get(0), process, process.createTransport()),
+            new NodeContext(
+                cluster, replicas.get(0), injectErrors(process), process.createTransport()),
             start -> fenceEpochs.add(start.fence().getEpoch()));
     simulation.runUntil(() -> !fenceEpochs.isEmpty(), TIMEOUT);
+  }
+
+  @Test
+  void sendsHeartbeatsAfterAnError() {
+    pendingErrorCount = 1;
+    simulation.runUntil(() -> pendingErrorCount == 0, TIMEOUT);
+    heartbeats.clear();
+
+    simulation.runFor(TIMEOUT);
+
+    assertThat(heartbeats).hasSizeGreaterThan(2);
+  }
+
+  /** The session draws a random number when it schedules the next heartbeat. */
+  private Environment injectErrors(Environment environment) {
+    return (Environment)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Environment.class},
+            (proxy, method, arguments) -> {
+              if (pendingErrorCount > 0 && method.getName().equals("nextRandomLong")) {
+                pendingErrorCount--;
+                throw new OutOfMemoryError("injected");
+              }
+              return method.invoke(environment, arguments);
+            });
   }
 
   @Test

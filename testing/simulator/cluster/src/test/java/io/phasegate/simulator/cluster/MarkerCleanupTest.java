@@ -61,6 +61,33 @@ class MarkerCleanupTest extends QueueFixture {
     waitUntil(() -> countMarkers().isEmpty() && listStoreErrors().isEmpty());
   }
 
+  @Test
+  void reportsFollowUpThatCannotBeRelayed() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    worker.payments.consumeAsync(
+        OPTIONS,
+        message ->
+            message.runStepAsync(
+                "main",
+                "alice",
+                transaction -> {
+                  if (handledCount++ == 0) {
+                    visitQueueNodes(node -> node.getProcess().pause());
+                  }
+                  transaction.enqueue(worker.receipts, PAYMENT);
+                  return worker.addToBalance(transaction, "alice", 1);
+                }));
+
+    waitUntil(
+        () ->
+            listStoreErrors().stream()
+                .anyMatch(error -> error.getMessage().contains("Outbox relay for format=payment")));
+
+    visitQueueNodes(node -> node.getProcess().resume());
+    waitUntil(() -> listStoreErrors().isEmpty());
+    assertThat(countPendingMessages("receipts")).isEqualTo(1);
+  }
+
   private void startConsumer() {
     worker.payments.consumeAsync(
         OPTIONS,

@@ -159,6 +159,15 @@ class QueueConsumerTest extends QueueFixture {
   }
 
   @Test
+  void refusesDeadLetterCallAfterClose() {
+    DeadLetters deadLetters = worker.payments.getDeadLetters();
+    simulation.awaitResult(worker.client.closeAsync());
+
+    assertThatThrownBy(() -> simulation.awaitResult(deadLetters.listAsync(1)))
+        .hasMessageContaining("the session is closed");
+  }
+
+  @Test
   void refusesInvalidArgumentsByName() {
     assertThat(
             simulation.awaitResult(worker.payments.enqueueAsync(PAYMENT, Duration.ofDays(4_000))))

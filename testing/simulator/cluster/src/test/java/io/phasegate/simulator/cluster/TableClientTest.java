@@ -17,8 +17,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +60,54 @@ class TableClientTest extends AccountFixture {
     writeBatch(put, RowMutation.delete(NEW_BUILD, "{user}:old").ifRevision(revision)).getOrThrow();
     assertThat(application.get("{user}:new")).contains(ACCOUNT);
     assertThat(application.get("{user}:old")).isEmpty();
+  }
+
+  @Test
+  void closeWaitsForWritesThatWaitForTheirKey() {
+    List<CompletableFuture<WriteResult>> results =
+        IntStream.range(0, 20)
+            .mapToObj(index -> application.table.putAsync("key", new AccountV2(index, "")))
+            .toList();
+
+    CompletableFuture<Void> closed = application.client.closeAsync();
+    CompletableFuture<WriteResult> later = application.table.putAsync("key", ACCOUNT);
+    simulation.awaitResult(closed);
+
+    assertRefused(simulation.awaitResult(later), ErrorCode.FAILED_PRECONDITION);
+    results.forEach(result -> simulation.awaitResult(result).getOrThrow());
+    assertThat(startApplication("other", NEW_BUILD).get("key")).contains(new AccountV2(19, ""));
+  }
+
+  @Test
+  void refusesOnlyTheUpdateThatThrowsAnError() {
+    CompletableFuture<WriteResult> first =
+        application.table.updateAsync("key", AccountFixture::incrementBalance);
+    CompletableFuture<WriteResult> failing =
+        application.table.updateAsync(
+            "key",
+            row -> {
+              throw new AssertionError("invalid request");
+            });
+
+    simulation.awaitResult(first).getOrThrow();
+    assertRefused(simulation.awaitResult(failing), ErrorCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void refusesNoUpdateOnAValueFromBeforeItsCall() {
+    Application<AccountV2> other = startApplication("other", NEW_BUILD);
+    Function<Optional<AccountV2>, AccountV2> requireRow = Optional::orElseThrow;
+    application.get("key");
+    CompletableFuture<WriteResult> first = application.table.updateAsync("key", requireRow);
+    // The response to the first update's read arrives after the other write and the next call.
+    application.process.pause();
+    simulation.runFor(Duration.ofMillis(50));
+    other.put("key", ACCOUNT).getOrThrow();
+    CompletableFuture<WriteResult> later = application.table.updateAsync("key", requireRow);
+    application.process.resume();
+
+    assertRefused(simulation.awaitResult(first), ErrorCode.INVALID_ARGUMENT);
+    simulation.awaitResult(later).getOrThrow();
   }
 
   @Test

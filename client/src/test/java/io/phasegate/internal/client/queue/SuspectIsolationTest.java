@@ -1,0 +1,56 @@
+package io.phasegate.internal.client.queue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.protocol.QueuePartition;
+import io.phasegate.simulator.Simulation;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SuspectIsolationTest {
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(3);
+  private static final QueuePartition PARTITION = QueuePartition.getDefaultInstance();
+
+  private final Simulation simulation = new Simulation(1);
+  private final SuspectIsolation isolation =
+      new SuspectIsolation(simulation.startProcess("worker"));
+  private final Permits first = addConsumer();
+  private final Permits second = addConsumer();
+
+  @Test
+  void pausesEveryConsumerOfTheSession() {
+    startHandler(first);
+    CompletableFuture<String> handling = new CompletableFuture<>();
+    isolation.tryRunAlone(first, MAX_PAUSE, () -> handling);
+
+    CompletableFuture<Integer> grant = second.acquire(PARTITION);
+
+    assertThat(grant).isNotDone();
+    handling.complete("handled");
+    assertThat(grant).isDone();
+  }
+
+  @Test
+  void runsAnotherSuspectBesideOneThatOutlastsItsPause() {
+    startHandler(first);
+    isolation.tryRunAlone(first, MAX_PAUSE, CompletableFuture::new);
+    simulation.runFor(MAX_PAUSE.multipliedBy(2));
+    startHandler(second);
+
+    assertThat(
+            isolation.tryRunAlone(
+                second, MAX_PAUSE, () -> CompletableFuture.completedFuture("handled")))
+        .hasValueSatisfying(result -> assertThat(result).isCompletedWithValue("handled"));
+  }
+
+  private Permits addConsumer() {
+    Permits permits = new Permits(4, 1);
+    isolation.addConsumer(permits);
+    return permits;
+  }
+
+  private static void startHandler(Permits permits) {
+    permits.recordHandlerStarts(permits.acquire(PARTITION).join());
+  }
+}

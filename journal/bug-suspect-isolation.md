@@ -1,0 +1,10 @@
+# A suspect message ran beside other consumers, or blocked all other suspects
+
+Found by an independent tester (a model), area "core": `poison-in-other-queue-dead-letters-healthy`, `slow-suspect-blocks-other-messages`.
+
+**Cause.** The isolation paused only the suspect's own consumer, so another queue's poison message used up a healthy one's last attempt. And it
+kept the session's flag until the handler ended, so no other suspect ran beside a slow job.
+
+**Fix.** It pauses every consumer of the session, and ends with its timeout. A handler that has outlasted one pause delays no later one.
+
+**Cost.** A suspect now pauses the session's other queues too, for up to two visibility timeouts. **Test.** `SuspectIsolationTest`.
