@@ -39,5 +39,9 @@ timeline:
   - drain: {release: v3}
   - verify: {release: v3, threads: $bulkThreads}
 
+# On two cores, class loading dominates a first connection.
+expectedMaximums:
+  revertMillis/0: 25000
+
 expectedMinimums:
   revertMillis/1: 0 # Both reverted processes were admitted.

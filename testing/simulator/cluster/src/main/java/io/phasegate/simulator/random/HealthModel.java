@@ -4,6 +4,7 @@ import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
 import io.phasegate.simulator.cluster.SimulatedCluster;
 import io.phasegate.simulator.cluster.SimulatedNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,10 +18,12 @@ import java.util.stream.Stream;
  * Decides from the injected faults whether an application is healthy: its host has no fault, no
  * message is being lost, and in every store it reaches a majority of unimpaired nodes that also
  * reach each other. A node is impaired from a fault until it is ready again. With relays, an
- * application reaches a node if it reaches an unimpaired relay, and no relay that it reaches is cut
- * from the node.
+ * application reaches a node if some unimpaired relay reaches both. It has 2 s to leave a relay
+ * that is cut from a node.
  */
 final class HealthModel {
+  private static final Duration RELAY_CHANGE_TIMEOUT = Duration.ofSeconds(2);
+
   private final Simulation simulation;
   private final FleetObserver fleet;
   private final Partitions partitions;
@@ -29,6 +32,7 @@ final class HealthModel {
   private final List<String> faultyHosts = new ArrayList<>();
   private final Set<SimulatedProcess> unimpairedNodes = new HashSet<>();
   private final Map<Participant, Long> healthySinceNanos = new HashMap<>();
+  private final Map<List<String>, Long> cutSinceNanos = new HashMap<>();
   private boolean losingMessages;
   private boolean cacheEverImpaired;
 
@@ -137,7 +141,22 @@ final class HealthModel {
             .filter(
                 relay -> !relay.getProcess().isKilled() && !partitions.isCut(host, relay.getId()))
             .toList();
-    return reachableRelays.stream().anyMatch(relay -> !faultyHosts.contains(relay.getId()))
-        && reachableRelays.stream().noneMatch(relay -> partitions.isCut(relay.getId(), nodeId));
+    return reachableRelays.stream()
+            .anyMatch(
+                relay ->
+                    !faultyHosts.contains(relay.getId())
+                        && !partitions.isCut(relay.getId(), nodeId))
+        && reachableRelays.stream().noneMatch(relay -> isRecentlyCut(relay.getId(), nodeId));
+  }
+
+  private boolean isRecentlyCut(String relayId, String nodeId) {
+    List<String> link = List.of(relayId, nodeId);
+    if (!partitions.isCut(relayId, nodeId)) {
+      cutSinceNanos.remove(link);
+      return false;
+    }
+    long nowNanos = simulation.getNowNanos();
+    return nowNanos - cutSinceNanos.computeIfAbsent(link, unused -> nowNanos)
+        < RELAY_CHANGE_TIMEOUT.toNanos();
   }
 }

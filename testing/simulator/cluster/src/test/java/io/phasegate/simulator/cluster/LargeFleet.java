@@ -35,7 +35,7 @@ final class LargeFleet {
   private static final int ZONE_COUNT = 3;
   private static final int PROCESSES_PER_MACHINE = 7;
   private static final List<Format<ItemV2>> FORMATS =
-      IntStream.range(0, 11).mapToObj(index -> defineFormat("item" + index)).toList();
+      IntStream.range(0, 21).mapToObj(index -> defineFormat("item" + index)).toList();
 
   final Simulation simulation;
   final SimulatedCluster cluster;

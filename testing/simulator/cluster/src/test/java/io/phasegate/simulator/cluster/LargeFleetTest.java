@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
  * -DmachineCount=1000} selects the full topology, and {@code -Dseed} another run.
  */
 class LargeFleetTest {
-  private static final int MACHINE_COUNT = Integer.getInteger("machineCount", 100);
+  private static final int MACHINE_COUNT = Integer.getInteger("machineCount", 200);
   private static final int FAILED_LINK_COUNT = 10;
   private static final Duration LINK_FAILURE_DURATION = Duration.ofSeconds(10);
   private static final double PAUSED_FRACTION = 0.005;
@@ -41,7 +41,7 @@ class LargeFleetTest {
   void stepTakesAtMostFiveSeconds() {
     startBackgroundFaults();
     List<Duration> durations = new ArrayList<>();
-    for (int index = 0; index < 10; index++) {
+    for (int index = 0; index < 20; index++) {
       simulation.runFor(Duration.ofMillis(700));
       durations.add(fleet.runStep());
     }
