@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.phasegate.client.Phasegate;
 import io.phasegate.core.format.SqlTable;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -25,6 +26,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /** Ships column changes with {@code apply}, while builds of several versions run their own SQL. */
 class SqlTableChangeTest {
@@ -274,6 +276,73 @@ class SqlTableChangeTest {
                   client, "UPDATE products SET price = 1 WHERE id = 1 RETURNING price"))
           .containsExactly("1.00");
     }
+  }
+
+  @Test
+  void returnsNoUnfilledColumnAfterRestoreWhileCoordinatorIsDown() throws Exception {
+    startCluster(1);
+    applyBuild(ORIGINAL);
+    cluster.nodes.runSuccessfully("record-build " + cluster.writeManifest(RENAMED));
+    cluster.nodes.runSuccessfully("start products --hold before-backfill");
+    waitForColumns("id", "title", "price", "name");
+    Path backup = cluster.server.createBackup(directory);
+    cluster.nodes.runSuccessfully("promote products --hold before-backfill");
+    applyBuild(RENAMED);
+
+    try (Phasegate client = cluster.connectSqlBuild(RENAMED)) {
+      cluster.nodes.stopNode("coordinator-1");
+      cluster.server.restoreBackup(backup);
+      CompletableFuture<List<String>> firstResult =
+          CompletableFuture.supplyAsync(
+              () -> executeUntilAccepted(client, "SELECT DISTINCT name FROM products"),
+              task -> new Thread(task).start());
+      cluster.nodes.startNode("coordinator-1");
+
+      assertThat(firstResult.join()).containsExactly("acme 0");
+    }
+  }
+
+  @Test
+  void runsDeferredTriggerAndCopyWithVersionOfBuild() throws Exception {
+    startCluster(1);
+    cluster.executeSql(
+        """
+        CREATE TABLE discounts (id int);
+        CREATE FUNCTION raise_price() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN UPDATE products SET price = price + 1 WHERE id = 1; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER raise_price AFTER INSERT ON discounts INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION raise_price();
+        CREATE CONSTRAINT TRIGGER raise_price AFTER DELETE ON products INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION raise_price()
+        """);
+    applyBuild(ORIGINAL);
+    try (Phasegate client = cluster.connectSqlBuild(ORIGINAL);
+        Connection connection = client.getDataSource().getConnection()) {
+      applyBuild(
+          ORIGINAL.addVersion(2, columns -> columns.addColumn("cents", "bigint", "price * 100")));
+      PostgresCluster.executeSql(connection, "DELETE FROM products WHERE id = 2");
+      connection.setAutoCommit(false);
+      PostgresCluster.executeSql(connection, "INSERT INTO discounts VALUES (1)");
+      connection.commit();
+      connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn(
+              connection.nativeSQL("COPY products FROM STDIN"), new StringReader("2\tlamp\t7\n"));
+      connection.commit();
+    }
+    assertThat(cluster.executeSql("SELECT cents FROM products WHERE id <= 2 ORDER BY id"))
+        .containsExactly("200", "700");
+  }
+
+  @Test
+  void removesFormatOnlyOfEmptyTable() throws Exception {
+    startCluster(1);
+    applyBuild(ORIGINAL);
+    cluster.nodes.runSuccessfully("retire shop");
+    assertThat(runRefused("remove format products")).contains("table=products has rows");
+    cluster.executeSql("DROP TABLE products");
+    cluster.nodes.runSuccessfully("remove format products");
   }
 
   private static List<String> executeUntilAccepted(Phasegate client, String sql) {

@@ -18,6 +18,13 @@ public interface SchemaStore extends FencedStore {
   CompletableFuture<Empty> cleanUpVersions(String format);
 
   /**
+   * Returns whether a SQL table has a row. {@link #countVersions} omits them: they have no version.
+   */
+  default CompletableFuture<Boolean> hasSqlRows(String format) {
+    return CompletableFuture.completedFuture(false);
+  }
+
+  /**
    * Takes the next step that makes the columns of a SQL table match the store's fence: some DDL, or
    * about a second of a backfill. The store keeps the progress. Concurrent calls are safe.
    */

@@ -13,6 +13,7 @@ import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -100,6 +101,14 @@ public interface SqlSession {
 
   /** Stops the epoch in an earlier statement's comment from letting the open transaction commit. */
   default void revokeAutocommitEpoch() throws SQLException {}
+
+  /**
+   * Returns a table for which the database lacks the filled columns that {@code state} gives the
+   * build's version. Begins no transaction, and may repeat a recent answer.
+   */
+  default Optional<String> findUnfilledTable(FleetState state) throws SQLException {
+    return Optional.empty();
+  }
 
   /** Stops the server from keeping the result type of {@code statement}. */
   void disableServerPreparation(Statement statement) throws SQLException;

@@ -24,6 +24,7 @@ import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -109,9 +110,8 @@ final class ApplicationSession implements SqlSession {
 
   @Override
   public TaggedSql tagStatements(String sql, @Nullable RequestHeader header) throws SQLException {
-    StringBuilder comment = new StringBuilder("/*phasegate ").append(columnTypesLabel);
-    versions.forEach(
-        (format, version) -> comment.append(format).append('=').append(version).append(' '));
+    StringBuilder comment =
+        new StringBuilder("/*phasegate ").append(columnTypesLabel).append(formatVersions());
     if (header != null) {
       comment
           .append('@')
@@ -121,7 +121,21 @@ final class ApplicationSession implements SqlSession {
           .append(' ');
     }
     return StatementTagger.tagStatements(
-        sql, comment.append("*/").toString(), driverConnection.getStandardConformingStrings());
+        CopyColumnList.addColumnList(sql, driverConnection, versions),
+        comment.append("*/").toString(),
+        driverConnection.getStandardConformingStrings());
+  }
+
+  private String formatVersions() {
+    StringBuilder entries = new StringBuilder();
+    versions.forEach(
+        (format, version) -> entries.append(format).append('=').append(version).append(' '));
+    return entries.toString();
+  }
+
+  @Override
+  public Optional<String> findUnfilledTable(FleetState state) throws SQLException {
+    return table.columnReadiness.findUnfilledTable(driverConnection, state, versions);
   }
 
   @Override
@@ -202,7 +216,8 @@ final class ApplicationSession implements SqlSession {
       throws SQLException {
     Sql statements =
         Sql.of(
-            "SAVEPOINT phasegate; SELECT phasegate.check_commit($2, $3, $4, $5) $1; COMMIT",
+            // The deferred triggers need the versions, and run in statements without a comment.
+            "SAVEPOINT phasegate; SELECT phasegate.check_commit($2, $3, $4, $5), set_config('phasegate.version_comment', $6, true) $1; COMMIT",
             // The check needs a transaction ID. A deferred constraint can wait for another
             // transaction, so it runs before the insertion locks the counter.
             messages.isEmpty()
@@ -218,7 +233,8 @@ final class ApplicationSession implements SqlSession {
             Sql.bindTexts(
                 state.getFormatsMap().entrySet().stream()
                     .map(format -> format.getKey() + "=" + format.getValue().getWriteVersion())
-                    .toList()));
+                    .toList()),
+            formatVersions());
     try (PreparedStatement prepared = connection.prepareStatement(statements.text())) {
       statements.bindParameters(prepared);
       prepared.execute();

@@ -281,7 +281,18 @@ record ColumnStepRunner(
     }
     change.addDeletion(pipeline);
     pipeline.commit();
+    if (change.isReady()) {
+      waitForLeases();
+    }
     return new Result(change.getVersion(), "removed an earlier attempt");
+  }
+
+  /** A process that has missed the rollback may still trust the columns for this long. */
+  private static void waitForLeases() {
+    long endNanos = System.nanoTime() + ColumnReadiness.LEASE_DURATION.toNanos();
+    while (endNanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(endNanos - System.nanoTime());
+    }
   }
 
   private static void checkUnused(String age, List<String> blockers) {

@@ -49,10 +49,12 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
 
   private final RowReads reads = new RowReads();
   private final SqlTableColumns sqlTables;
+  final ColumnReadiness columnReadiness;
 
   PostgresTable(Database database) {
     super(database, StoreKind.TABLE, new RowTableChanges());
     sqlTables = new SqlTableColumns(database);
+    columnReadiness = new ColumnReadiness(database.getEnvironment()::getMonotonicNanos);
   }
 
   /**
@@ -152,6 +154,11 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
   @Override
   public CompletableFuture<AdvanceColumnsResponse> advanceColumns(AdvanceColumnsRequest request) {
     return sqlTables.advanceColumns(request);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasSqlRows(String format) {
+    return sqlTables.hasRows(format);
   }
 
   @Override

@@ -98,6 +98,20 @@ record SqlTableColumns(Database database) {
                 .createReports(connection, declared, maxRowCount));
   }
 
+  CompletableFuture<Boolean> hasRows(String format) {
+    TableName table = TableName.ofSqlTable(format);
+    return submitCall(
+        connection -> {
+          Pipeline pipeline = new Pipeline(connection, List.of());
+          if (table.listLeaves(pipeline).isEmpty()) {
+            return false;
+          }
+          return !pipeline
+              .commitTextQuery(Sql.of("SELECT '' FROM $1 LIMIT 1", table.quoteTableName()))
+              .isEmpty();
+        });
+  }
+
   /** Completes when every SQL table has the columns of its live versions. */
   CompletableFuture<Void> awaitLiveColumns() {
     return database

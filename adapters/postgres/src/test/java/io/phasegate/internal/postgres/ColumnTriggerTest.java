@@ -207,4 +207,18 @@ class ColumnTriggerTest extends SqlTableFixture {
           .containsExactly("longer");
     }
   }
+
+  @Test
+  void keepsVersionsOfEditAfterFunctionClearsItsOwn() throws Exception {
+    executeSql("CREATE TABLE items (title text)");
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    try (Connection edit =
+        POSTGRES.database.beginTransaction(
+            "READ COMMITTED",
+            "SELECT phasegate.start_edit('items=1'); SET LOCAL phasegate.versions = ''; INSERT INTO items VALUES ('a')")) {
+      fenceOldestVersion();
+      assertThatThrownBy(() -> TestDatabase.executeSql(edit, "COMMIT"))
+          .hasMessageContaining("NOT_ADMITTED");
+    }
+  }
 }

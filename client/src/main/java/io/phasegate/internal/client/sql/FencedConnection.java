@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A connection whose statements name the build's versions, and whose commits pass the fence. */
 public final class FencedConnection extends JdbcProxy<Connection> {
   final SqlSession session;
+  final ColumnCheck columnCheck;
   private final OperationRunner runner;
   private final RowCommitter committer;
   private SqlTransaction transaction;
@@ -34,6 +35,7 @@ public final class FencedConnection extends JdbcProxy<Connection> {
     this.session = session;
     this.runner = runner;
     this.committer = committer;
+    this.columnCheck = new ColumnCheck(session, runner, this::getAdmittedAttempt);
     this.transaction = new SqlTransaction(session, runner, committer);
   }
 

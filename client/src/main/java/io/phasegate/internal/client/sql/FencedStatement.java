@@ -4,6 +4,7 @@ import io.phasegate.core.store.SqlSession;
 import io.phasegate.core.store.SqlSession.Property;
 import io.phasegate.core.store.SqlSession.TaggedSql;
 import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RequestHeader;
 import java.io.InputStream;
 import java.io.Reader;
@@ -152,6 +153,7 @@ final class FencedStatement extends JdbcProxy<Statement> {
   }
 
   private @Nullable Object executeDelegate(Method method, Object[] arguments) throws SQLException {
+    FleetState state = connection.columnCheck.waitForColumns();
     SqlTransaction transaction = connection.getTransaction();
     transaction.recordStatement(properties);
     if (properties.contains(Property.MAY_CHANGE_SCHEMA)
@@ -164,6 +166,9 @@ final class FencedStatement extends JdbcProxy<Statement> {
       transaction.recordCursor(delegate);
     }
     Object result = callDelegate(method, arguments);
+    if (result instanceof ResultSet || (result instanceof Boolean hasRows && hasRows)) {
+      connection.columnCheck.checkResult(state);
+    }
     SQLWarning warnings = delegate.getWarnings();
     if (warnings != null
         && (connection.delegate.getAutoCommit() || hasChangedRowNotice(warnings))) {

@@ -2,6 +2,7 @@ package io.phasegate.internal.coordinator;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.QueueRules;
+import io.phasegate.core.store.SchemaStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.internal.coordinator.state.Builds;
 import io.phasegate.internal.coordinator.state.CoordinatorState;
@@ -79,6 +80,18 @@ record Removals(LeaderTerm term, Stores stores, QueueMonitor queues) {
   CompletableFuture<?> prepareFormatRemoval(String format) {
     if (!FormatRemoval.checkRemovable(term.getState(), format)) {
       return CompletableFuture.allOf();
+    }
+    if (term.getState().getSteps().isSqlTable(format)
+        && stores.getAll().get(StoreKind.TABLE) instanceof SchemaStore table) {
+      return table
+          .hasSqlRows(format)
+          .thenAccept(
+              hasRows -> {
+                if (hasRows) {
+                  throw new PhasegateException(
+                      ErrorCode.FAILED_PRECONDITION, "table=" + format + " has rows");
+                }
+              });
     }
     // In the order in which a message moves from the outbox.
     return checkNoRecords(StoreKind.TABLE, format)

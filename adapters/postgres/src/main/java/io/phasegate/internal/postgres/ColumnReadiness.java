@@ -1,0 +1,121 @@
+package io.phasegate.internal.postgres;
+
+import io.phasegate.protocol.ColumnChange;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.FormatState;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.WeakHashMap;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.postgresql.core.BaseConnection;
+
+/**
+ * Asks the database whether the columns of a build's versions are filled, because a query passes no
+ * fence. They are not after a restore, or when a process has missed a rollback. Thread-safe.
+ */
+final class ColumnReadiness {
+  /**
+   * How long an answer holds while a rollback is possible. After a rollback, the coordinator waits
+   * that long before it adds columns again.
+   */
+  static final Duration LEASE_DURATION = Duration.ofMillis(500);
+
+  private record Attempt(String format, int version, long startEpoch, boolean canRollBack) {}
+
+  private record Lease(List<Attempt> attempts, long startNanos) {}
+
+  private final Map<BaseConnection, Lease> leases =
+      Collections.synchronizedMap(new WeakHashMap<>());
+  private final LongSupplier clock;
+
+  ColumnReadiness(LongSupplier monotonicNanos) {
+    clock = monotonicNanos;
+  }
+
+  /** Returns a table whose columns for {@code versions} are not those that {@code state} names. */
+  Optional<String> findUnfilledTable(
+      BaseConnection connection, FleetState state, Map<String, Integer> versions)
+      throws SQLException {
+    List<Attempt> attempts = listAttempts(state, versions);
+    if (attempts.isEmpty()) {
+      return Optional.empty();
+    }
+    long nowNanos = clock.getAsLong();
+    Lease lease = leases.get(connection);
+    if (lease != null
+        && lease.attempts().equals(attempts)
+        && (nowNanos - lease.startNanos() < LEASE_DURATION.toNanos()
+            || attempts.stream().noneMatch(Attempt::canRollBack))) {
+      return Optional.empty();
+    }
+    if (!canReadChanges(connection)) {
+      return Optional.empty();
+    }
+    try (ResultSet rows = connection.execSQLQuery(formatQuery(attempts))) {
+      if (rows.next()) {
+        return Optional.of(rows.getString(1));
+      }
+    }
+    leases.put(connection, new Lease(attempts, nowNanos));
+    return Optional.empty();
+  }
+
+  /** A query must also work after SET ROLE. Unlike a statement, this begins no transaction. */
+  static boolean canReadChanges(BaseConnection connection) throws SQLException {
+    try (ResultSet row =
+        connection.execSQLQuery(
+            """
+            SELECT oid FROM pg_class WHERE relname = 'column_changes' AND relnamespace = to_regnamespace('phasegate')
+              AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'SELECT')
+            """)) {
+      return row.next();
+    }
+  }
+
+  private static List<Attempt> listAttempts(FleetState state, Map<String, Integer> versions) {
+    List<Attempt> attempts = new ArrayList<>();
+    versions.forEach(
+        (format, version) -> {
+          FormatState table = state.getFormatsOrDefault(format, FormatState.getDefaultInstance());
+          for (ColumnChange change : table.getColumnChangesList()) {
+            if (change.getVersion() <= version && change.getAddedColumnsCount() > 0) {
+              attempts.add(
+                  new Attempt(
+                      format,
+                      change.getVersion(),
+                      change.getStartEpoch(),
+                      change.getVersion() > table.getLiveVersions(0)));
+            }
+          }
+        });
+    return attempts;
+  }
+
+  private static String formatQuery(List<Attempt> attempts) {
+    return """
+        SELECT format FROM (VALUES %s) attempts(format, version, start_epoch)
+        WHERE NOT EXISTS (SELECT FROM phasegate.column_changes stored WHERE stored.format = attempts.format
+          AND (stored.start_epoch = attempts.start_epoch AND stage NOT IN ('CHECK_ROWS', 'ADD_COLUMNS', 'BACKFILL')
+            OR stored.version > attempts.version AND stage = 'CONTRACTED'))
+        """
+        .formatted(
+            attempts.stream()
+                .map(
+                    attempt ->
+                        "("
+                            + SqlNames.quoteLiteral(attempt.format())
+                            + ", "
+                            + attempt.version()
+                            + ", "
+                            + attempt.startEpoch()
+                            + ")")
+                .collect(Collectors.joining(", ")));
+  }
+}

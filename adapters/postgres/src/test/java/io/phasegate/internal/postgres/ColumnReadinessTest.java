@@ -1,0 +1,62 @@
+package io.phasegate.internal.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.StoreKind;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.postgresql.core.BaseConnection;
+
+/** What a connection learns about its columns while its process has an outdated state. */
+class ColumnReadinessTest extends SqlTableFixture {
+  private final ColumnReadiness readiness = new ColumnReadiness(System::nanoTime);
+
+  private boolean isReady(Connection connection, FleetState state, int version)
+      throws SQLException {
+    return readiness
+        .findUnfilledTable(connection.unwrap(BaseConnection.class), state, Map.of("items", version))
+        .isEmpty();
+  }
+
+  private static FleetState loadState(Connection connection) throws SQLException {
+    return Catalog.load(new Pipeline(connection, List.of()), StoreKind.TABLE).getFence();
+  }
+
+  @Test
+  void refusesColumnsOfLaterAttempt() throws Exception {
+    executeSql("CREATE TABLE items (title text); INSERT INTO items VALUES ('a')");
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      FleetState outdated = loadState(connection);
+      assertThat(isReady(connection, outdated, 2)).isTrue();
+
+      rollBackAllChanges();
+      startChange(columns -> columns.renameColumn("title", "name"));
+      advanceUntil("converting rows"::equals);
+      assertThat(isReady(connection, outdated, 2)).isFalse();
+      assertThat(isReady(connection, loadState(connection), 2)).isFalse();
+      assertThat(isReady(connection, outdated, 1)).isTrue();
+
+      finishChange();
+      assertThat(isReady(connection, outdated, 2)).isFalse();
+      assertThat(isReady(connection, loadState(connection), 2)).isTrue();
+    }
+  }
+
+  @Test
+  void acceptsChangeThatLaterContractHasRemoved() throws Exception {
+    executeSql("CREATE TABLE items (title text)");
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    applyChange(columns -> columns.renameColumn("name", "label"));
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      FleetState outdated = loadState(connection);
+      contractOldestVersion();
+      contractOldestVersion();
+      assertThat(isReady(connection, outdated, 3)).isTrue();
+    }
+  }
+}

@@ -1,0 +1,39 @@
+# A column change failed healthy SQL
+
+Found by independent testers (models), areas columns and clients.
+
+## How it showed
+
+| Case | Error |
+|---|---|
+| `unique-value-lock-deadlock` | `40P01` for values that differ in case |
+| `deferred-trigger-missing-version` | `PG010` at the commit |
+| `set-constraints-misses-copy` | `23503` from the copy of a deferred foreign key |
+| `widening-keeps-trigger-limit` | `22001` with the old length |
+| `copy-without-column-list` | `22P04` |
+| `full-row-update-deadlock`, `baseline-deadlocks-other-code` | `40P01`; still open |
+
+## Cause
+
+In that order: the lock folded every value's case; `COMMIT` has no comment; the copy has another name; PL/pgSQL keeps compiled casts; such a `COPY` has every column; and
+with any `BEFORE UPDATE` row trigger, PostgreSQL chooses the row lock from the `SET` list instead of the changed values.
+
+## Fix
+
+- Case is folded only for an extension's type or a named collation.
+- The versions stay in a setting for the deferred triggers. Those of `start_edit` do too: a function that cleared `phasegate.versions` had disabled its check.
+- The copy of a `DEFERRABLE` foreign key is deferred until the contract.
+- A widening touches the functions that use the column, so that sessions compile them again.
+- The wrapper gives a `COPY` the column list of the build's version.
+- A declared check no longer takes the name of a copied one.
+
+The two deadlocks stay. The server takes that lock before it evaluates a trigger's `WHEN`. An `AFTER` trigger cannot set a column before `NOT NULL`, unique indexes and `RETURNING` see it. A refusal
+would exclude every referenced table with a second unique key.
+
+## Cost
+
+Two queries before a `COPY` without a column list.
+
+## Tests
+
+`ColumnCopyTest`, `ColumnTriggerTest`, `SqlTableChangeTest.runsDeferredTriggerAndCopyWithVersionOfBuild`

@@ -1,0 +1,29 @@
+# Queries read unfilled columns
+
+Found by an independent tester (a model), area columns. Case: `resumed-build-reads-unfilled-column`. The documents admitted two more triggers (K2, K3).
+
+## How it showed
+
+A new build read NULL from a `NOT NULL` column: after it had slept through a rollback, after the restore of a backup from a backfill, and in a partition that was attached later.
+
+## Cause
+
+A query passes no fence, so it relied on the process's copy of the state. `ATTACH PARTITION` fires no trigger.
+
+## Fix
+
+- The wrapper asks the database whether the attempt that its state names is backfilled, before a statement and after its result. An answer holds for 500 ms on one connection, and
+  the coordinator waits as long after a rollback. Once no rollback is possible it holds for the connection's life, because a restore ends every connection.
+- From the end of the backfill, a partitioned table has a check that passes for its partitions, and for another table only if its rows are converted. `ATTACH PARTITION` requires that check.
+
+Temporary column names during the backfill were considered. They need no query, but a paused process would still read a corrected change's values, and operators could not watch the columns fill.
+
+## Cost
+
+Two queries for each connection and 500 ms until the contract, and one pair for each new connection afterwards. A table that is created for `ATTACH PARTITION` needs `INCLUDING CONSTRAINTS`.
+
+Not covered: a role that cannot read the schema `phasegate`, and a restore behind a pooler that keeps the client's connection after the contract.
+
+## Tests
+
+`SqlTableChangeTest.returnsNoUnfilledColumnAfterRestoreWhileCoordinatorIsDown`, `ColumnReadinessTest`, `ColumnLossTest.attachesOnlyPartitionWhoseRowsHaveBothVersions`. `refusesContractUntilAttachedPartitionIsConverted` now drops the check first.
