@@ -11,7 +11,6 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.SqlSession;
 import io.phasegate.core.store.SqlSession.Property;
-import io.phasegate.core.store.SqlStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.internal.client.cache.CacheQuorum;
 import io.phasegate.internal.client.operation.OperationRunner;
@@ -20,6 +19,7 @@ import io.phasegate.internal.client.table.CacheInvalidator;
 import io.phasegate.internal.client.table.RowCommitter;
 import io.phasegate.internal.membership.AdminClient;
 import io.phasegate.internal.postgres.PostgresProvider;
+import io.phasegate.internal.postgres.PostgresTable;
 import io.phasegate.internal.store.driver.SecretReferences;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
@@ -108,7 +108,7 @@ final class SqlCommand extends OperatorCommand {
 
   private void runTransaction(Environment environment, Stores stores, String sql)
       throws SQLException {
-    SqlStore table = BaselineCommand.getPostgresTable(stores);
+    PostgresTable table = BaselineCommand.getPostgresTable(stores);
     OperationRunner runner = OperationRunner.createWithoutSession(environment);
     CacheInvalidator invalidator =
         new CacheInvalidator(
@@ -155,6 +155,7 @@ final class SqlCommand extends OperatorCommand {
       }
       if (!dryRun) {
         connection.commit();
+        CacheRenewal.awaitRenewal(environment, table, runner.getState(), options);
       }
     }
   }

@@ -46,7 +46,7 @@ class BaselineCommandsTest {
   @TempDir private Path directory;
 
   @Test
-  void acceptsWriterWithoutLibraryUntilEnforceInvalidatesItsRows() throws Exception {
+  void acceptsWriterWithoutLibraryUntilEnforce() throws Exception {
     ServerAssumptions.assumeServersInstalled();
     try (PostgresServer postgres =
             PostgresServer.start(directory, ProcessBuilder::start, List.of());
@@ -80,7 +80,7 @@ class BaselineCommandsTest {
               .expectExitCode(ExitCode.SUCCESS)
               .output();
 
-      assertThat(output).contains("invalidatedKeyCount=5000");
+      assertThat(output).contains("format=cart is enforced");
       assertThatThrownBy(() -> writer.execute("DELETE FROM carts"))
           .hasMessageContaining("STALE_EPOCH");
     }

@@ -98,6 +98,7 @@ class PostgresQueueRestoreTest {
   void deadLettersMessageOfFirstReleaseThatALostDeliveryMayHaveHandled() throws Exception {
     queue.enqueue(new Payment(1)).getOrThrow();
     queue.enqueue(new Payment(2), Duration.ofDays(1)).getOrThrow();
+    waitForAssignedSequences();
     // Release 0.1.0 leaves the sequence to the first delivery.
     queryQueue("UPDATE phasegate.messages SET sequence = NULL");
     waitForHeartbeat();
@@ -116,6 +117,27 @@ class PostgresQueueRestoreTest {
     cluster.nodes.runSuccessfully("dead-letters replay payments jobs --all");
     consumeUntil(noneIsDue, ConsumerOptions.DEFAULT, this::insertPaymentRow);
     assertThat(cluster.executeSql("TABLE phasegate.rows_payments")).hasSize(2);
+  }
+
+  @Test
+  void deliversMessageOfFirstReleaseAfterCrash() throws Exception {
+    queue.enqueue(new Payment(1)).getOrThrow();
+    waitForAssignedSequences();
+    cluster.nodes.stopNode("coordinator-1");
+    queryQueue(
+        "UPDATE phasegate.messages SET sequence = NULL; UPDATE phasegate.heartbeats SET sequences_assigned = false");
+    cluster.nodes.startNode("coordinator-1");
+    waitForAssignedSequences();
+
+    queueServer.restart();
+    consumeAllMessages(this::insertPaymentRow);
+
+    assertThat(cluster.executeSql("TABLE phasegate.rows_payments")).hasSize(1);
+  }
+
+  private void waitForAssignedSequences() throws Exception {
+    TestCluster.waitUntil(
+        () -> queryQueue("SELECT sequences_assigned FROM phasegate.heartbeats").contains("t"));
   }
 
   private void insertPaymentRow(Message<Payment> message) throws Exception {

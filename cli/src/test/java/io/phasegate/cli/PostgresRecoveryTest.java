@@ -192,7 +192,7 @@ class PostgresRecoveryTest {
   }
 
   @Test
-  void keepsGenerationThroughRestartAndCacheThroughSynchronousFailover() throws Exception {
+  void keepsGenerationThroughRestartAndDropsCacheInFailover() throws Exception {
     try (Phasegate client = connectClient()) {
       writeAndCacheRow(client, "first");
       waitForHeartbeat();
@@ -208,8 +208,9 @@ class PostgresRecoveryTest {
         TestCluster.waitUntil(
             () ->
                 cluster
-                    .executeSql("SELECT DISTINCT synchronous FROM phasegate.heartbeats")
-                    .equals(List.of("t")));
+                    .executeSql("SELECT sync_state FROM pg_stat_replication")
+                    .equals(List.of("sync")));
+        waitForHeartbeat();
         // The server takes the part of its own standby, so that the address stays the same.
         cluster.server.restartAsStandby();
         standby.kill();
@@ -224,8 +225,8 @@ class PostgresRecoveryTest {
               cluster.executeSql(
                   "SELECT recovery_id FROM phasegate.heartbeats WHERE store = 'TABLE'"))
           .containsExactly(Long.toString(client.getState().getRecoveryIdsOrThrow("TABLE")));
-      assertThat(client.getState().getCacheSuspended()).isFalse();
-      assertThat(client.getState().getCacheKeyEpoch()).isZero();
+      assertThat(client.getState().getReplacedServersList()).isNotEmpty();
+      TestCluster.waitUntil(() -> client.getState().getCacheKeyEpoch() > 0);
     }
   }
 
@@ -298,6 +299,19 @@ class PostgresRecoveryTest {
       assertThat(client.getTable(ACCOUNTS).get("a").getOrThrow()).contains(new Account("kept"));
       assertThat(writeAndCacheRow(client, "new")).isGreaterThan(revision);
       assertThat(cluster.nodes.runSuccessfully("status")).contains("accounts: writes v2");
+    }
+  }
+
+  @Test
+  void dropsEntryOfRowThatWasDeletedBeforeEnforceRepairedTriggers() throws Exception {
+    try (Phasegate client = connectClient()) {
+      writeAndCacheRow(client, "deleted");
+      cluster.executeSql("ALTER TABLE accounts DISABLE TRIGGER USER; DELETE FROM accounts");
+
+      cluster.nodes.runSuccessfully("enforce accounts");
+
+      assertThat(client.getReadThroughCache(ACCOUNTS, "row:").get("a").getOrThrow()).isEmpty();
+      writeAndCacheRow(client, "new");
     }
   }
 

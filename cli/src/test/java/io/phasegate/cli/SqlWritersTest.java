@@ -23,6 +23,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterEach;
@@ -95,6 +96,64 @@ class SqlWritersTest {
       client.close();
       cluster.close();
     }
+  }
+
+  @Test
+  void invalidatesRowsAfterEnforceWithQualifiedName() throws Exception {
+    cluster.nodes.runSuccessfully("enforce public.products");
+
+    try (Connection connection = client.getDataSource().getConnection()) {
+      executeSql(connection, "UPDATE products SET title = 'new'");
+    }
+
+    assertThat(getTitle()).contains("new");
+    assertThat(client.getState().getPrefixKeyEpochsMap()).as("renewed keys").isEmpty();
+  }
+
+  @Test
+  void dropsEntriesFromBeforeEnforceRepairedTriggers() throws Exception {
+    cluster.executeSql(
+        "ALTER TABLE products DISABLE TRIGGER USER; UPDATE products SET title = 'new'");
+
+    cluster.nodes.runSuccessfully("enforce products");
+
+    assertThat(getTitle()).contains("new");
+    waitUntil(() -> getTitle().equals(cache.getIfPresent("1").map(Card::title)));
+  }
+
+  @Test
+  void replacesPooledConnectionToAnotherDatabase() throws Exception {
+    cluster.executeSql("CREATE DATABASE other");
+    String testThreadName = Thread.currentThread().getName();
+    AtomicBoolean isMisdirected = new AtomicBoolean();
+    PGSimpleDataSource dataSource =
+        new PGSimpleDataSource() {
+          private static final long serialVersionUID = 1;
+
+          @Override
+          public Connection getConnection() throws SQLException {
+            boolean isTestThread = Thread.currentThread().getName().equals(testThreadName);
+            return DriverManager.getConnection(
+                cluster.server.getUri()
+                    + (isTestThread && isMisdirected.getAndSet(false) ? "&dbname=other" : ""));
+          }
+        };
+    try (Phasegate session =
+        cluster.createBuilder("1").sqlTable(PRODUCTS).dataSource(dataSource).connect()) {
+      isMisdirected.set(true);
+      try (Connection connection = session.getDataSource().getConnection()) {
+        assertThat(executeSql(connection, "SELECT title FROM products")).containsExactly("old");
+      }
+    }
+  }
+
+  @Test
+  void dropsEntriesOfRewrittenTable() throws Exception {
+    cluster.nodes.runSuccessfully(
+        "sql --file "
+            + cluster.writeFile("ALTER TABLE products ALTER title TYPE text USING 'new'"));
+
+    assertThat(getTitle()).contains("new");
   }
 
   @Test

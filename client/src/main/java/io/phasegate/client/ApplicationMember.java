@@ -42,6 +42,7 @@ record ApplicationMember(
     if (stores.getAll().containsKey(StoreKind.CACHE)) {
       stores.getCache().adoptReplicaMap(state.getCacheReplicaMap());
     }
+    stores.getAll().values().forEach(store -> store.adoptState(state));
     CompletableFuture<Void> drained = epochs.adoptState(state);
     try {
       stateListener.accept(state);

@@ -52,6 +52,7 @@ final class ClientSession {
     environment = resources.environment;
     identity = registration.getIdentity();
     epochs = new EpochTracker(identity.getSessionId());
+    resources.stores.getAll().values().forEach(store -> store.adoptState(epochs.getState()));
     ClientMetrics metrics = new ClientMetrics(environment, meterRegistry);
     member =
         new MemberSession(

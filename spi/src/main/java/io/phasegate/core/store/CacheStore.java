@@ -33,6 +33,11 @@ public interface CacheStore extends FencedStore {
 
   int getReplicaCount();
 
+  /** Identifies the addresses of the external servers and their order. Empty for built-in nodes. */
+  default String getServersDigest() {
+    return "";
+  }
+
   /** Returns the number of replicas that form a majority of one group. */
   default int getQuorumSize() {
     return getReplicaCount() / 2 + 1;

@@ -51,6 +51,13 @@ public interface FencedStore extends AutoCloseable {
   }
 
   /**
+   * Tells the store which cluster and generation this process has, so that the operations without a
+   * header refuse an external server of another. A node or application starts with an empty state,
+   * after which only the cluster's first fence creates a schema.
+   */
+  default void adoptState(FleetState state) {}
+
+  /**
    * Fails with the server's own error if {@code shard} cannot serve requests. The coordinator polls
    * it for {@code status}. Built-in nodes report their readiness instead.
    */

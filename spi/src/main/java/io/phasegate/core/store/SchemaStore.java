@@ -4,6 +4,7 @@ import io.phasegate.protocol.AdvanceColumnsRequest;
 import io.phasegate.protocol.AdvanceColumnsResponse;
 import io.phasegate.protocol.Empty;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** A store whose own schema changes with a format's versions. Every call is safe to repeat. */
@@ -29,4 +30,17 @@ public interface SchemaStore extends FencedStore {
    * about a second of a backfill. The store keeps the progress. Concurrent calls are safe.
    */
   CompletableFuture<AdvanceColumnsResponse> advanceColumns(AdvanceColumnsRequest request);
+
+  /**
+   * Returns, with a stamp of its current state, each of the cached {@code formats} whose rows may
+   * have changed without an invalidation since its last {@link #recordTableStamp}.
+   */
+  default CompletableFuture<Map<String, String>> findAlteredTables(List<String> formats) {
+    return CompletableFuture.completedFuture(Map.of());
+  }
+
+  /** Records that no process reads an entry of {@code format} from before {@code stamp}. */
+  default CompletableFuture<Empty> recordTableStamp(String format, String stamp) {
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
 }

@@ -56,6 +56,14 @@ public interface SqlSession {
 
   TransactionState getTransactionState();
 
+  /**
+   * Returns why the connection's database is not that of the cluster and generation of {@code
+   * header}, if it is not. Begins no transaction, and asks the server once in each generation.
+   */
+  default Optional<String> findDatabaseMismatch(RequestHeader header) throws SQLException {
+    return Optional.empty();
+  }
+
   /** Returns false only if the server confirms that the open transaction has written nothing. */
   default boolean mayHaveWritten() {
     return true;

@@ -9,12 +9,24 @@ public final class BoundKeys {
   private BoundKeys() {}
 
   /**
-   * Returns the entry's key in {@code state}. It changes after a table shard is recovered, which
-   * hides the lost rows on every replica, also on an unreachable one.
+   * Returns the entry's key in {@code state}. It changes after a table shard is recovered or a
+   * table altered, which hides the outdated rows on every replica, also on an unreachable one.
    */
   public static String createCacheKey(FleetState state, String keyPrefix, String rowKey) {
-    return state.getCacheKeyEpoch() == 0
+    long keyEpoch = getKeyEpoch(state, keyPrefix);
+    return keyEpoch == 0
         ? keyPrefix + rowKey
-        : keyPrefix + SEPARATOR + state.getCacheKeyEpoch() + SEPARATOR + rowKey;
+        : keyPrefix + SEPARATOR + keyEpoch + SEPARATOR + rowKey;
+  }
+
+  /** Returns whether every writer invalidates the keys that {@code state} gives the prefix. */
+  public static boolean areKeysReadable(FleetState state, String keyPrefix, long completedEpoch) {
+    return !state.getCacheSuspended()
+        && !state.getSuspendedPrefixesList().contains(keyPrefix)
+        && getKeyEpoch(state, keyPrefix) <= completedEpoch;
+  }
+
+  private static long getKeyEpoch(FleetState state, String keyPrefix) {
+    return Math.max(state.getCacheKeyEpoch(), state.getPrefixKeyEpochsOrDefault(keyPrefix, 0));
   }
 }

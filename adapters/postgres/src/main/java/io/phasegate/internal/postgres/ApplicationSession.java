@@ -109,6 +109,13 @@ final class ApplicationSession implements SqlSession {
   }
 
   @Override
+  public Optional<String> findDatabaseMismatch(RequestHeader header) throws SQLException {
+    return getTransactionState() == TransactionState.FAILED
+        ? Optional.empty()
+        : table.checkedConnections.findMismatch(driverConnection, header);
+  }
+
+  @Override
   public TaggedSql tagStatements(String sql, @Nullable RequestHeader header) throws SQLException {
     StringBuilder comment =
         new StringBuilder("/*phasegate ").append(columnTypesLabel).append(formatVersions());

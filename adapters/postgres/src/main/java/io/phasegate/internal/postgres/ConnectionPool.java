@@ -4,8 +4,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.pool2.BasePooledObjectFactory;
 import org.apache.commons.pool2.PooledObject;
 import org.apache.commons.pool2.PooledObjectState;
@@ -35,7 +35,12 @@ final class ConnectionPool implements ConnectionSource {
           "targetServerType", "preferPrimary");
 
   private final GenericObjectPool<Connection> pool;
-  private final Set<Connection> openConnections = ConcurrentHashMap.newKeySet();
+
+  /** The open connections, each with the {@link #firstHostIndex} of its login. */
+  private final Map<Connection, Integer> openConnections = new ConcurrentHashMap<>();
+
+  /** The driver takes the first primary of the URL's hosts, which can be a former one. */
+  private final AtomicInteger firstHostIndex = new AtomicInteger();
 
   ConnectionPool(JdbcUrl url) {
     GenericObjectPoolConfig<Connection> config = new GenericObjectPoolConfig<>();
@@ -73,9 +78,16 @@ final class ConnectionPool implements ConnectionSource {
   }
 
   @Override
+  public void reportWrongServer(Connection connection) throws SQLException {
+    int hostIndex = openConnections.getOrDefault(connection, -1);
+    firstHostIndex.compareAndSet(hostIndex, hostIndex + 1);
+    reportServerLoss(connection);
+  }
+
+  @Override
   public void close() {
     pool.close();
-    for (Connection connection : openConnections) {
+    for (Connection connection : openConnections.keySet()) {
       try {
         connection.abort(Runnable::run);
       } catch (SQLException e) {
@@ -93,8 +105,9 @@ final class ConnectionPool implements ConnectionSource {
 
     @Override
     public Connection create() throws SQLException {
-      Connection connection = url.openConnection(DEFAULT_PARAMETERS);
-      openConnections.add(connection);
+      int hostIndex = firstHostIndex.get();
+      Connection connection = url.openConnection(DEFAULT_PARAMETERS, hostIndex);
+      openConnections.put(connection, hostIndex);
       return connection;
     }
 

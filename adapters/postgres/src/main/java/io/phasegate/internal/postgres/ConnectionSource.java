@@ -14,8 +14,13 @@ interface ConnectionSource extends AutoCloseable {
 
   void returnConnection(Connection connection);
 
-  /** Reports that the server of a borrowed connection has stopped or is no longer the primary. */
+  /** Reports that the server of a borrowed connection has stopped. */
   void reportServerLoss(Connection connection) throws SQLException;
+
+  /** Reports that the server of a borrowed connection is not the cluster's primary. */
+  default void reportWrongServer(Connection connection) throws SQLException {
+    reportServerLoss(connection);
+  }
 
   @Override
   void close();

@@ -31,6 +31,9 @@ record ControlOperations(StoreKind kind, SchemaChanges schemaChanges) {
               state.getCluster().getId(),
               kind.name()));
       schemaChanges.addFenceUpdate(pipeline, catalog, state);
+      if (kind == StoreKind.TABLE) {
+        TableStamps.addInitialStamps(pipeline, catalog.getFence(), state);
+      }
       pipeline.commit();
       catalog = Catalog.load(pipeline, kind);
     }

@@ -73,6 +73,7 @@ final class Database implements AutoCloseable {
   private final Map<CallClass, WorkerPool> pools = new EnumMap<>(CallClass.class);
   private final Set<Call<?>> pendingCalls = ConcurrentHashMap.newKeySet();
   private volatile boolean prepared;
+  private volatile boolean schemaCreationForbidden;
   private volatile boolean closed;
 
   /** Opens no connection; the first call does, and checks the server. */
@@ -102,9 +103,22 @@ final class Database implements AutoCloseable {
     return environment;
   }
 
+  /** Makes later calls refuse a database without the schema, unless they permit its creation. */
+  void forbidSchemaCreation() {
+    schemaCreationForbidden = true;
+  }
+
   <R> CompletableFuture<R> submitCall(
       CallClass callClass, Repetition repetition, Work<Connection, R> work) {
-    Call<R> call = new Call<>(callClass, repetition, work);
+    return submitCall(callClass, repetition, /* mayCreateSchema= */ !schemaCreationForbidden, work);
+  }
+
+  <R> CompletableFuture<R> submitCall(
+      CallClass callClass,
+      Repetition repetition,
+      boolean mayCreateSchema,
+      Work<Connection, R> work) {
+    Call<R> call = new Call<>(callClass, repetition, mayCreateSchema, work);
     CompletableFuture<R> result = call.result;
     pendingCalls.add(call);
     result.whenComplete((value, error) -> pendingCalls.remove(call));
@@ -149,7 +163,8 @@ final class Database implements AutoCloseable {
         Sql.of(
             """
         SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-        WHERE datname = current_database() AND usename = current_user AND application_name = $1
+        WHERE datname = current_database() AND usename = current_user
+          AND (application_name = $1 OR application_name LIKE '%(phasegate)')
           AND wait_event_type = 'Client' AND xact_start IS NOT NULL
           AND state_change < now() - interval '1 second'
           AND pid IN (SELECT pid FROM pg_locks WHERE mode = 'ExclusiveLock' AND granted
@@ -168,12 +183,18 @@ final class Database implements AutoCloseable {
     private final long deadlineNanos = environment.getMonotonicNanos() + RETRY_TIMEOUT.toNanos();
     private final CallClass callClass;
     private final Repetition repetition;
+    private final boolean mayCreateSchema;
     private final Work<Connection, R> work;
     private @Nullable PhasegateException lastFailure;
     private int failureCount;
     private boolean outcomeUnknown;
 
-    Call(CallClass callClass, Repetition repetition, Work<Connection, R> work) {
+    Call(
+        CallClass callClass,
+        Repetition repetition,
+        boolean mayCreateSchema,
+        Work<Connection, R> work) {
+      this.mayCreateSchema = mayCreateSchema;
       this.callClass = callClass;
       this.repetition = repetition;
       this.work = work;
@@ -224,18 +245,20 @@ final class Database implements AutoCloseable {
                 : RESPONSE_TIMEOUT;
         connection.setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
         if (!prepared) {
-          Schema.prepareDatabase(Pipeline.createUnchecked(connection));
+          Schema.prepareDatabase(Pipeline.createUnchecked(connection), mayCreateSchema);
           prepared = true;
         }
         return work.run(connection);
       } catch (SQLException e) {
-        if (SqlErrors.isConnectionLoss(e)
-            || SqlErrors.isWrongServer(e)
-            || (SqlErrors.isOlderGeneration(e) && failureCount >= FENCE_WAIT_ATTEMPT_COUNT)) {
+        if (SqlErrors.isConnectionLoss(e)) {
           // After a restart or a failover, the other connections are broken and the server can
           // differ.
           prepared = false;
           connections.reportServerLoss(connection);
+        } else if (SqlErrors.isWrongServer(e)
+            || (SqlErrors.isOlderGeneration(e) && failureCount >= FENCE_WAIT_ATTEMPT_COUNT)) {
+          prepared = false;
+          connections.reportWrongServer(connection);
         } else if (SqlErrors.isLockTimeout(e)) {
           terminateStalledTransactions(connection);
         }

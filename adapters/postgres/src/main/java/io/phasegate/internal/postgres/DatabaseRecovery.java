@@ -10,12 +10,14 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RecoveryState;
+import io.phasegate.protocol.ReplacedServer;
 import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.ShardControlState;
 import io.phasegate.protocol.StoreKind;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -31,7 +33,7 @@ final class DatabaseRecovery {
   private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(5);
 
   private record Snapshot(
-      Heartbeat stored, ServerRun currentRun, FleetState fence, boolean followsCleanStop) {}
+      Heartbeat stored, ServerRun currentRun, FleetState fence, boolean isRestoreComplete) {}
 
   private final StoreKind kind;
   private final Environment environment;
@@ -42,6 +44,9 @@ final class DatabaseRecovery {
   /** The highest fence that the coordinator has sent. */
   private final AtomicReference<FleetState> requestedFence =
       new AtomicReference<>(FleetState.getDefaultInstance());
+
+  /** The highest epoch that an application in this process has adopted. */
+  private final AtomicLong adoptedEpoch = new AtomicLong();
 
   private volatile long clusterId;
   private volatile @Nullable Heartbeat previousHeartbeat;
@@ -64,9 +69,27 @@ final class DatabaseRecovery {
     storedEpoch.accumulateAndGet(epoch, Math::max);
   }
 
-  /** Returns the statement that aborts a transaction unless the store serves this cluster. */
+  /** Remembers what an application expects of the database. */
+  void recordAdoptedState(FleetState state) {
+    if (state.hasCluster()) {
+      clusterId = state.getCluster().getId();
+    }
+    adoptedEpoch.accumulateAndGet(state.getEpoch(), Math::max);
+  }
+
+  /** Returns whether the cluster's database is known to have had a fence, and so a schema. */
+  boolean hasHadFence() {
+    return storedEpoch.get() > 0;
+  }
+
+  /** Returns the statement that aborts a transaction unless the store serves this process. */
   Sql createServingCheck() {
-    return Sql.of("SELECT phasegate.check_serving($1, $2)", kind.name(), clusterId);
+    return createServingCheck(clusterId, Math.max(storedEpoch.get(), adoptedEpoch.get()));
+  }
+
+  Sql createServingCheck(long callerClusterId, long epoch) {
+    return Sql.of(
+        "SELECT phasegate.check_serving($1, $2, $3)", kind.name(), callerClusterId, epoch);
   }
 
   /** Runs {@code poll}, which calls {@link #commitHeartbeat}. */
@@ -79,37 +102,47 @@ final class DatabaseRecovery {
   }
 
   RecoveryState commitHeartbeat(Pipeline pipeline) throws SQLException {
+    long generation = Generations.getGeneration(requireNonNull(requestedFence.get()).getEpoch());
     Snapshot snapshot = loadCheckedSnapshot(pipeline);
     Heartbeat next =
         snapshot
             .stored()
             .createSuccessor(
                 snapshot.currentRun(),
-                snapshot.followsCleanStop(),
                 previousHeartbeat,
+                generation,
                 environment.nextRandomLong() | 1);
     addUnchangedCondition(pipeline, snapshot.stored(), snapshot.currentRun());
     pipeline.addStatement(
         Sql.of(
             """
             UPDATE phasegate.heartbeats SET heartbeat_count = $1, run_id = $2, database_id = $3,
-              timeline = $4, synchronous = $5, suspension = $6, recovery_id = $7
+              timeline = $4, statistics_reset_time = $5, suspension = $6, recovery_id = $7, $9
             WHERE store = $8
             """,
             next.count(),
             next.run().runId(),
             next.run().databaseId(),
             next.run().timeline(),
-            next.run().synchronous(),
+            next.run().statisticsResetTime(),
             next.suspension().name(),
             next.recoveryId(),
-            kind.name()));
+            kind.name(),
+            Sql.of(
+                "checked_generation = $1, replaced_heartbeat_count = $2, former_server_may_run = $3",
+                next.succession().checkedGeneration(),
+                next.succession().replacedCount(),
+                next.succession().formerServerMayRun())));
+    if (kind == StoreKind.QUEUE) {
+      pipeline.addStatement(Sql.of("SELECT phasegate.advance_queue_time()"));
+    }
     pipeline.commit();
     previousHeartbeat = next;
     return RecoveryState.newBuilder()
         .setFence(snapshot.fence())
         .setSuspended(next.suspension() != Heartbeat.Suspension.NONE)
-        .setIntact(next.suspension() == Heartbeat.Suspension.FAILOVER)
+        .setReplacedHeartbeatCount(next.succession().replacedCount())
+        .setFormerServerMayRun(next.succession().formerServerMayRun())
         .setRecoveryId(next.recoveryId())
         .build();
   }
@@ -147,8 +180,7 @@ final class DatabaseRecovery {
                     + Math.floorMod(
                         environment.nextRandomLong(), Generations.MAX_SEQUENCE_OFFSET)));
       }
-      if (kind == StoreKind.QUEUE
-          && snapshot.stored().suspension() == Heartbeat.Suspension.DATA_LOSS) {
+      if (kind == StoreKind.QUEUE) {
         Producers.exhaustUnsequencedMessages(pipeline, request.getFence());
         addUnchangedCondition(pipeline, snapshot.stored(), snapshot.currentRun());
       }
@@ -156,7 +188,8 @@ final class DatabaseRecovery {
           Sql.of(
               """
               UPDATE phasegate.heartbeats
-              SET suspension = 'NONE', delivery_count_floor = greatest(delivery_count_floor, $1)
+              SET suspension = 'NONE', delivery_count_floor = greatest(delivery_count_floor, $1),
+                replaced_heartbeat_count = 0, former_server_may_run = false
               WHERE store = $2
               """,
               Generations.getDeliveryCountFloor(sequenceFloor),
@@ -186,19 +219,27 @@ final class DatabaseRecovery {
     Sql query =
         Sql.of(
             """
-            SELECT heartbeat_count, suspension, recovery_id, run_id, database_id, timeline, synchronous,
+            SELECT heartbeat_count, suspension, recovery_id,
+              run_id, database_id, timeline, statistics_reset_time,
               phasegate.get_run_id(),
               (SELECT system_identifier FROM pg_control_system()) || '/' || phasegate.get_copy_id(),
               left(pg_walfile_name(pg_current_wal_lsn()), 8),
-              current_setting('synchronous_standby_names') <> ''
-                AND NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IS DISTINCT FROM 'sync'),
-              state, (SELECT stats_reset < pg_postmaster_start_time() FROM pg_stat_bgwriter)
+              (SELECT extract(epoch FROM coalesce(stats_reset, pg_postmaster_start_time()))::text
+                FROM pg_stat_bgwriter),
+              state, checked_generation, replaced_heartbeat_count, former_server_may_run,
+              EXISTS (SELECT FROM pg_policy WHERE polrelid = 'phasegate.schema_version'::regclass)
+                AND NOT $2
             FROM phasegate.heartbeats JOIN phasegate.control USING (store) WHERE store = $1
             """,
-            kind.name());
+            kind.name(),
+            Schema.IS_RESTORE_RUNNING);
     Snapshot snapshot = pipeline.commitQuery(query, DatabaseRecovery::readSnapshot).get(0);
     ClusterIdentities.checkStore(snapshot.fence(), clusterId);
+    checkRestoreComplete(snapshot);
     if (snapshot.stored().isOfReplacedServer(snapshot.currentRun(), previous)
+        || snapshot
+            .stored()
+            .isOfListedServer(snapshot.currentRun(), previous, listReplacedServers())
         || (snapshot.stored().isServing(snapshot.currentRun())
             && (snapshot.fence().getEpoch() < minEpoch || lacksLatestRecovery(snapshot)))) {
       throw SqlErrors.createWrongServerError(
@@ -220,6 +261,25 @@ final class DatabaseRecovery {
     return snapshot;
   }
 
+  /** A dump has the rows of the schema {@code phasegate} before those of other tables. */
+  private static void checkRestoreComplete(Snapshot snapshot) {
+    Heartbeat stored = snapshot.stored();
+    if (!snapshot.isRestoreComplete()
+        && stored.count() > 0
+        && !stored.run().databaseId().equals(snapshot.currentRun().databaseId())
+        && stored.succession().checkedGeneration() != Heartbeat.Succession.ACCEPTED_GENERATION) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE,
+          "the restore of a dump has not ended; to use the database anyway, run SELECT phasegate.accept_data_loss()");
+    }
+  }
+
+  private List<ReplacedServer> listReplacedServers() {
+    return requireNonNull(requestedFence.get()).getReplacedServersList().stream()
+        .filter(server -> server.getStore().equals(kind.name()))
+        .toList();
+  }
+
   /** Returns whether the generation that awaits this database began for another server. */
   private boolean lacksLatestRecovery(Snapshot snapshot) {
     FleetState requested = requireNonNull(requestedFence.get());
@@ -234,10 +294,11 @@ final class DatabaseRecovery {
             row.getLong(1),
             readRun(row, 4),
             Heartbeat.Suspension.valueOf(row.getString(2)),
-            row.getLong(3)),
+            row.getLong(3),
+            new Heartbeat.Succession(row.getLong(13), row.getLong(14), row.getBoolean(15))),
         readRun(row, 8),
         ResultColumns.readMessage(row, 12, ShardControlState.parser()).getFence(),
-        row.getBoolean(13));
+        row.getBoolean(16));
   }
 
   private static ServerRun readRun(ResultSet row, int firstIndex) throws SQLException {
@@ -245,6 +306,6 @@ final class DatabaseRecovery {
         row.getString(firstIndex),
         row.getString(firstIndex + 1),
         row.getString(firstIndex + 2),
-        row.getBoolean(firstIndex + 3));
+        row.getString(firstIndex + 3));
   }
 }

@@ -36,7 +36,7 @@ final class Deliveries {
             WHERE store = 'QUEUE' AND sequence < sequence_floor)) AS earlier_delivery_count,
           delivery_count = 0 AS is_first_delivery,
           unsettled_delivery_count >= CASE WHEN attempt_count < $4 - 1 THEN 2 ELSE 1 END AS suspect
-        FROM phasegate.messages WHERE $1 AND ready_at <= now() AND $2
+        FROM phasegate.messages WHERE $1 AND ready_at <= (SELECT phasegate.get_queue_time()) AND $2
         ORDER BY ready_at, insertion_index LIMIT $3 FOR UPDATE SKIP LOCKED),
       dead_letters AS (
         UPDATE phasegate.messages t SET ready_at = NULL, lease = NULL, reason = coalesce(reason, $5)
@@ -65,7 +65,7 @@ final class Deliveries {
       delivered AS (
         UPDATE phasegate.messages t SET
           sequence = coalesce(sequence, (SELECT previous_sequence FROM counter) + sequence_offset),
-          ready_at = now() + $6 * interval '1 millisecond',
+          ready_at = (SELECT phasegate.get_queue_time()) + $6 * interval '1 millisecond',
           attempt_count = attempt_count + 1,
           delivery_count = earlier_delivery_count + 1,
           lease = earlier_delivery_count + 1,
@@ -92,7 +92,7 @@ final class Deliveries {
         WaitingGroups.addRequirementQuery(pipeline, request.getPartition());
     Sql query =
         Sql.of(
-            "SELECT EXISTS (SELECT FROM phasegate.messages WHERE $1 AND $2 AND ready_at <= now())",
+            "SELECT EXISTS (SELECT FROM phasegate.messages WHERE $1 AND $2 AND ready_at <= (SELECT phasegate.get_queue_time()))",
             Partitions.matchPartition(request.getPartition()),
             WaitingGroups.NO_REQUIREMENT);
     return pipeline.commitQuery(query, row -> row.getBoolean(1)).get(0)
@@ -226,7 +226,9 @@ final class Deliveries {
 
   private static Sql createAssignments(Settlement settlement) {
     Sql delay =
-        Sql.of("ready_at = now() + $1 * interval '1 millisecond'", settlement.getDelayMillis());
+        Sql.of(
+            "ready_at = (SELECT phasegate.get_queue_time()) + $1 * interval '1 millisecond'",
+            settlement.getDelayMillis());
     return switch (settlement.getAction()) {
       case EXTEND -> delay;
       case RELEASE ->

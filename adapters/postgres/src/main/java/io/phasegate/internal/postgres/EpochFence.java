@@ -1,5 +1,6 @@
 package io.phasegate.internal.postgres;
 
+import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.StoreKind;
 import java.sql.SQLException;
 
@@ -9,12 +10,13 @@ import java.sql.SQLException;
  */
 record EpochFence(StoreKind kind) {
   /** Returns the first statement of a transaction that was checked against {@code fenceEpoch}. */
-  Sql createCheck(long epoch, long fenceEpoch) {
+  Sql createCheck(RequestHeader header, long fenceEpoch) {
     return Sql.of(
-        "SELECT phasegate.lock_epoch($1, $2, $3), set_config('phasegate.epoch', $2::text, true)",
+        "SELECT phasegate.lock_epoch($1, $2, $3, $4), set_config('phasegate.epoch', $2::text, true)",
         getSequenceId(),
-        epoch,
-        fenceEpoch);
+        header.getEpoch(),
+        fenceEpoch,
+        header.getClusterId());
   }
 
   /**

@@ -22,9 +22,7 @@ record FencedSession(Pipeline pipeline, Catalog catalog, RequestHeader header) {
   static FencedSession open(Connection connection, Catalog catalog, RequestHeader header)
       throws SQLException {
     checkHeader(catalog, header);
-    Sql check =
-        new EpochFence(catalog.kind())
-            .createCheck(header.getEpoch(), catalog.getFence().getEpoch());
+    Sql check = new EpochFence(catalog.kind()).createCheck(header, catalog.getFence().getEpoch());
     return new FencedSession(new Pipeline(connection, List.of(check)), catalog, header);
   }
 

@@ -1,5 +1,7 @@
 package io.phasegate.internal.postgres;
 
+import io.phasegate.protocol.ReplacedServer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,13 +9,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param count 0 until a coordinator has polled the database
  */
-record Heartbeat(long count, ServerRun run, Suspension suspension, long recoveryId) {
+record Heartbeat(
+    long count, ServerRun run, Suspension suspension, long recoveryId, Succession succession) {
   /** Why a store waits for a new generation. */
   enum Suspension {
     NONE,
-    /** The server has every write, but an old primary may still answer reads. */
-    FAILOVER,
+    /** Also after a promotion: nothing shows that the standby was a synchronous one. */
     DATA_LOSS
+  }
+
+  /**
+   * How the database relates to the cluster's other servers.
+   *
+   * @param checkedGeneration no server that was replaced up to this generation is this one
+   * @param replacedCount while suspended: a heartbeat count that the previous server has reached
+   * @param formerServerMayRun while suspended: the database was promoted or copied
+   */
+  record Succession(long checkedGeneration, long replacedCount, boolean formerServerMayRun) {
+    /** The {@code checkedGeneration} from {@code accept_data_loss()} until the next heartbeat. */
+    static final long ACCEPTED_GENERATION = Long.MAX_VALUE;
   }
 
   /** Returns whether the store answers requests, as {@code phasegate.check_serving} decides. */
@@ -30,47 +44,60 @@ record Heartbeat(long count, ServerRun run, Suspension suspension, long recovery
   }
 
   /**
+   * Returns whether this is one of {@code servers}, also after a restart. A backup lacks their last
+   * heartbeat, and a promotion or a logical copy is an operator's decision.
+   */
+  boolean isOfListedServer(
+      ServerRun currentRun, @Nullable Heartbeat previous, List<ReplacedServer> servers) {
+    // A successor's recovery ID changes if it crashes while the log records its generation.
+    return run.hasSameHistory(currentRun)
+        && !(suspension != Suspension.NONE && equals(previous))
+        && servers.stream()
+            .anyMatch(
+                server ->
+                    succession.checkedGeneration() < server.getGeneration()
+                        && count >= server.getHeartbeatCount()
+                        && recoveryId != server.getRecoveryId());
+  }
+
+  /**
    * Returns the row that follows this stored one.
    *
    * @param previous the last heartbeat that the caller committed; null if it cannot exclude a later
    *     one, which makes every restart count as a restore
-   * @param followsCleanStop whether {@code currentRun} began without crash recovery
+   * @param generation that of the state whose replaced servers this one was compared with
    */
   Heartbeat createSuccessor(
-      ServerRun currentRun,
-      boolean followsCleanStop,
-      @Nullable Heartbeat previous,
-      long newRecoveryId) {
-    long nextCount = Math.max(count, previous == null ? 0 : previous.count) + 1;
-    Suspension cause = findSuspensionCause(currentRun, followsCleanStop, previous);
-    if (cause == Suspension.NONE) {
-      return new Heartbeat(nextCount, currentRun, suspension, recoveryId);
+      ServerRun currentRun, @Nullable Heartbeat previous, long generation, long newRecoveryId) {
+    long maxCount = Math.max(count, previous == null ? 0 : previous.count);
+    boolean mayHaveLostWrites = mayHaveLostWrites(currentRun, previous);
+    if (!mayHaveLostWrites && suspension == Suspension.NONE) {
+      return new Heartbeat(
+          maxCount + 1, currentRun, suspension, recoveryId, new Succession(generation, 0, false));
     }
     return new Heartbeat(
-        nextCount,
+        maxCount + 1,
         currentRun,
-        suspension == Suspension.DATA_LOSS ? suspension : cause,
-        newRecoveryId);
+        Suspension.DATA_LOSS,
+        mayHaveLostWrites ? newRecoveryId : recoveryId,
+        new Succession(
+            generation,
+            succession.replacedCount() == 0 ? maxCount : succession.replacedCount(),
+            succession.formerServerMayRun() || !run.hasSameHistory(currentRun)));
   }
 
-  private Suspension findSuspensionCause(
-      ServerRun currentRun, boolean followsCleanStop, @Nullable Heartbeat previous) {
+  private boolean mayHaveLostWrites(ServerRun currentRun, @Nullable Heartbeat previous) {
     if (previous != null && count < previous.count) {
-      return Suspension.DATA_LOSS;
+      return true;
     }
     if (count == 0 || isOfRun(currentRun)) {
-      return Suspension.NONE;
+      return false;
     }
-    if (previous == null
+    // A snapshot of a running server has the same files as a crash at that time.
+    return previous == null
         || !isOfRun(previous.run)
-        || !run.databaseId().equals(currentRun.databaseId())) {
-      return Suspension.DATA_LOSS;
-    }
-    if (run.timeline().equals(currentRun.timeline())) {
-      // A snapshot of a running server has the same files as a crash at that time.
-      return followsCleanStop ? Suspension.NONE : Suspension.DATA_LOSS;
-    }
-    return run.synchronous() ? Suspension.FAILOVER : Suspension.DATA_LOSS;
+        || !run.hasSameHistory(currentRun)
+        || !run.statisticsResetTime().equals(currentRun.statisticsResetTime());
   }
 
   private boolean isOfRun(ServerRun other) {

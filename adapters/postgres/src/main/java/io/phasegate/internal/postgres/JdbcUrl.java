@@ -9,9 +9,13 @@ import io.phasegate.protocol.ErrorCode;
 import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,7 +30,13 @@ final class JdbcUrl {
           "(jdbc:postgresql:(?://%s(?:,%s)*/)?[^?&;=@/:]*)(?:\\?(.*))?".formatted(HOST, HOST));
   private static final Pattern EMBEDDED_PASSWORD = Pattern.compile("(?i)password\\s*[=:]");
 
+  private static final Pattern HOST_LIST = Pattern.compile("(?<=^jdbc:postgresql://)[^/]+");
+
+  /** The parameters that replace parts of the address, which the driver reads only from a URL. */
+  private static final Pattern ADDRESS_PARAMETER = Pattern.compile("(?i)(pg)?(host|port|dbname)");
+
   private final String address;
+  private final StringJoiner addressQuery = new StringJoiner("&", "?", "").setEmptyValue("");
   private final Map<String, String> parameters = new HashMap<>();
 
   JdbcUrl(String url) {
@@ -43,15 +53,36 @@ final class JdbcUrl {
         throw createError("has a parameter inside the value of another; separate them with &");
       }
       parameters.put(nameAndValue[0], decodeValue(value));
+      if (ADDRESS_PARAMETER.matcher(nameAndValue[0]).matches()) {
+        addressQuery.add(parameter);
+      }
+    }
+    if (!new org.postgresql.Driver().acceptsURL(address + addressQuery)) {
+      throw createError("has an invalid parameter host, port or dbname");
     }
   }
 
   /** Opens a connection. The URL's parameters take precedence over {@code defaults}. */
   Connection openConnection(Map<String, String> defaults) throws SQLException {
+    return openConnection(defaults, /* firstHostIndex= */ 0);
+  }
+
+  /** Tries the hosts from {@code firstHostIndex} on, modulo their number. */
+  Connection openConnection(Map<String, String> defaults, int firstHostIndex) throws SQLException {
+    String rotatedAddress =
+        HOST_LIST
+            .matcher(address)
+            .replaceFirst(
+                hostList -> {
+                  List<String> hosts = Arrays.asList(hostList.group().split(",", -1));
+                  Collections.rotate(hosts, -firstHostIndex);
+                  return String.join(",", hosts);
+                });
     Properties properties = new Properties();
     properties.putAll(defaults);
     properties.putAll(parameters);
-    return requireNonNull(new org.postgresql.Driver().connect(address, properties));
+    return requireNonNull(
+        new org.postgresql.Driver().connect(rotatedAddress + addressQuery, properties));
   }
 
   private static String decodeValue(String value) {

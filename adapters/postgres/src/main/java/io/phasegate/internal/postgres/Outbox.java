@@ -38,9 +38,7 @@ final class Outbox {
             .addLongs("delay_millis", OutboxMessage::getDelayMillis);
     return Sql.of(
         """
-        WITH counter AS (
-          UPDATE phasegate.outbox_counter SET last_sequence = last_sequence + $1 WHERE id = 0
-          RETURNING last_sequence - $1 AS previous_sequence),
+        WITH counter AS (SELECT phasegate.allocate_outbox_sequences($1) AS previous_sequence),
         inserted AS (
           INSERT INTO phasegate.outbox (sequence, format, queue, delay_millis, payload, $2)
           SELECT previous_sequence + u.ordinality, u.format, u.queue, u.delay_millis, u.payload, $3

@@ -72,7 +72,7 @@ final class Partitions {
     pipeline.addStatement(
         Sql.of(
             """
-        UPDATE phasegate.messages SET ready_at = now(), attempt_count = 0, reason = NULL
+        UPDATE phasegate.messages SET ready_at = (SELECT phasegate.get_queue_time()), attempt_count = 0, reason = NULL
         WHERE $1 AND sequence = ANY($2) AND sequence IS NOT NULL AND ready_at IS NULL
         """,
             matchPartition(request.getPartition()),

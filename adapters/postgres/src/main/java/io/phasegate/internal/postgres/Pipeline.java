@@ -30,7 +30,7 @@ final class Pipeline {
    * timeout exceeds the default deadlock_timeout, after which the server cancels a blocking
    * autovacuum. A role's statement_timeout would end counts, and the lock waits after which a
    * paused client is terminated. client_min_messages could hide the warning of an unreplicated
-   * commit.
+   * commit. The suffix of application_name marks a transaction that may be terminated if it stalls.
    */
   private static final Sql BEGIN =
       Sql.of(
@@ -40,6 +40,7 @@ final class Pipeline {
         set_config('enable_seqscan', 'off', true), set_config('enable_bitmapscan', 'off', true),
         set_config('enable_hashjoin', 'off', true), set_config('enable_mergejoin', 'off', true),
         set_config('statement_timeout', '0', true), set_config('client_min_messages', 'warning', true),
+        set_config('application_name', left(current_setting('application_name'), 51) || ' (phasegate)', true),
         $1
       """,
           OUTPUT_SETTINGS);

@@ -11,6 +11,7 @@ import io.phasegate.protocol.DescribeQueuesRequest;
 import io.phasegate.protocol.DescribeQueuesResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.InspectRecordResponse;
 import io.phasegate.protocol.ListDeadLettersRequest;
@@ -30,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The queue store on one PostgreSQL database. */
 final class PostgresQueue extends PostgresStore implements QueueStore {
@@ -41,10 +43,19 @@ final class PostgresQueue extends PostgresStore implements QueueStore {
           List.of("producer_id", "producer_sequence"), List.of(KeyType.BIGINT, KeyType.BIGINT));
 
   private final Environment environment;
+  private final AtomicBoolean upgradeStarted = new AtomicBoolean();
 
   PostgresQueue(Database database, Environment environment) {
     super(database, StoreKind.QUEUE, SchemaChanges.NONE);
     this.environment = environment;
+  }
+
+  @Override
+  void completeUpgrade(FleetState fence) {
+    if (upgradeStarted.compareAndSet(false, true)) {
+      callUnfenced(CallClass.COUNT, pipeline -> Producers.assignMissingSequences(pipeline, fence))
+          .whenComplete((unused, error) -> upgradeStarted.set(error == null));
+    }
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.InspectRecordRequest;
 import io.phasegate.protocol.InspectRecordResponse;
@@ -41,6 +42,7 @@ abstract class PostgresStore implements FencedStore {
   private final DatabaseRecovery recovery;
   private final HeapScanner scanner = new HeapScanner();
   private volatile @Nullable Catalog cachedCatalog;
+  private volatile CompletableFuture<?> schemaCreation = CompletableFuture.allOf();
 
   PostgresStore(Database database, StoreKind kind, SchemaChanges schemaChanges) {
     this.database = database;
@@ -59,6 +61,12 @@ abstract class PostgresStore implements FencedStore {
   @Override
   public final List<String> getNodeIds(int shard) {
     return List.of();
+  }
+
+  @Override
+  public final void adoptState(FleetState state) {
+    recovery.recordAdoptedState(state);
+    database.forbidSchemaCreation();
   }
 
   @Override
@@ -93,21 +101,73 @@ abstract class PostgresStore implements FencedStore {
   @Override
   public final CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
     recovery.recordFenceRequest(request);
-    return callUnchecked(
-        CallClass.CONTROL,
-        Repetition.IDEMPOTENT,
-        pipeline -> {
-          recovery.checkDatabase(pipeline);
-          control.raiseFence(pipeline, request.getState());
-          recovery.recordStoredEpoch(request.getState().getEpoch());
-          return Empty.getDefaultInstance();
-        });
+    database.forbidSchemaCreation();
+    boolean isFirstFence = !recovery.hasHadFence();
+    CompletableFuture<Empty> raised =
+        database.submitCall(
+            CallClass.CONTROL,
+            Repetition.IDEMPOTENT,
+            /* mayCreateSchema= */ isFirstFence,
+            connection -> {
+              Pipeline pipeline = new Pipeline(connection, List.of());
+              recovery.checkDatabase(pipeline);
+              control.raiseFence(pipeline, request.getState());
+              recovery.recordStoredEpoch(request.getState().getEpoch());
+              return Empty.getDefaultInstance();
+            });
+    if (isFirstFence) {
+      schemaCreation = raised.exceptionally(error -> Empty.getDefaultInstance());
+    }
+    return raised;
   }
 
   @Override
   public final CompletableFuture<RecoveryState> getRecoveryState(int shard) {
-    return recovery.trackPoll(
-        () -> callUnchecked(CallClass.CONTROL, Repetition.NEVER, recovery::commitHeartbeat));
+    // No copy can be recognized until the first heartbeat, so it follows the first fence at once.
+    return schemaCreation.thenCompose(unused -> commitHeartbeat());
+  }
+
+  private CompletableFuture<RecoveryState> commitHeartbeat() {
+    return recovery
+        .trackPoll(
+            () ->
+                pollDatabase(
+                    CallClass.CONTROL,
+                    recovery::commitHeartbeat,
+                    RecoveryState.getDefaultInstance()))
+        .thenApply(
+            state -> {
+              if (!state.getSuspended() && state.getFence().hasCluster()) {
+                completeUpgrade(state.getFence());
+              }
+              return state;
+            });
+  }
+
+  /** Starts what remains to do for the data of an earlier release. Called with each heartbeat. */
+  void completeUpgrade(FleetState fence) {}
+
+  /** Returns {@code initialResult} until the cluster's first fence has created the schema. */
+  private <R> CompletableFuture<R> pollDatabase(
+      CallClass callClass, Work<Pipeline, R> work, R initialResult) {
+    boolean expectsSchema = recovery.hasHadFence();
+    return callUnchecked(callClass, Repetition.NEVER, work)
+        .exceptionallyCompose(
+            error ->
+                !expectsSchema && SqlErrors.isMissingSchema(PhasegateException.from(error))
+                    ? CompletableFuture.completedFuture(initialResult)
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  /** Fails unless the database is the coordinator's. It may be suspended. */
+  final CompletableFuture<Empty> checkDatabase(CallClass callClass) {
+    return callUnchecked(
+        callClass,
+        Repetition.NEVER,
+        pipeline -> {
+          recovery.checkDatabase(pipeline);
+          return Empty.getDefaultInstance();
+        });
   }
 
   @Override
@@ -134,14 +194,14 @@ abstract class PostgresStore implements FencedStore {
 
   @Override
   public final CompletableFuture<Empty> checkHealth(int shard) {
-    return callUnchecked(
+    return pollDatabase(
         CallClass.BACKGROUND,
-        Repetition.NEVER,
         pipeline -> {
           recovery.checkDatabase(pipeline);
           ServerHealth.checkWritable(pipeline.withPreamble(recovery.createServingCheck()));
           return Empty.getDefaultInstance();
-        });
+        },
+        Empty.getDefaultInstance());
   }
 
   @Override
@@ -267,18 +327,24 @@ abstract class PostgresStore implements FencedStore {
           throw e;
         }
       } catch (PhasegateException e) {
-        if (!e.getFailure().hasFence()) {
+        // A call without a cluster ID can have cached another cluster's catalog.
+        if (!e.getFailure().hasFence() && e.getCode() != ErrorCode.CLUSTER_MISMATCH) {
           throw e;
         }
       }
     }
-    catalog = refreshCatalog(new Pipeline(connection, List.of()));
+    Sql check = recovery.createServingCheck(header.getClusterId(), header.getEpoch());
+    catalog = loadAndCacheCatalog(new Pipeline(connection, List.of(check)));
     return work.run(FencedSession.open(connection, catalog, header));
   }
 
   final Catalog refreshCatalog(Pipeline pipeline) throws SQLException {
-    Catalog catalog =
-        Catalog.load(pipeline.withPreamble(recovery.createServingCheck()), control.kind());
+    return loadAndCacheCatalog(pipeline.withPreamble(recovery.createServingCheck()));
+  }
+
+  /** {@code checkedPipeline} refuses another database, whose catalog must not be cached. */
+  private Catalog loadAndCacheCatalog(Pipeline checkedPipeline) throws SQLException {
+    Catalog catalog = Catalog.load(checkedPipeline, control.kind());
     cachedCatalog = catalog;
     return catalog;
   }

@@ -6,6 +6,7 @@ import io.phasegate.core.store.SqlSession;
 import io.phasegate.core.store.SqlStore;
 import io.phasegate.internal.postgres.Database.CallClass;
 import io.phasegate.internal.postgres.Database.Repetition;
+import io.phasegate.internal.postgres.Database.Work;
 import io.phasegate.protocol.AdvanceColumnsRequest;
 import io.phasegate.protocol.AdvanceColumnsResponse;
 import io.phasegate.protocol.AdvanceWatermarksRequest;
@@ -47,6 +48,7 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
   /** The index of a format's rows in {@link #listRecordTables}. */
   private static final int ROW_TABLE_INDEX = 2;
 
+  final CheckedConnections checkedConnections = new CheckedConnections();
   private final RowReads reads = new RowReads();
   private final SqlTableColumns sqlTables;
   final ColumnReadiness columnReadiness;
@@ -153,7 +155,20 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
 
   @Override
   public CompletableFuture<AdvanceColumnsResponse> advanceColumns(AdvanceColumnsRequest request) {
-    return sqlTables.advanceColumns(request);
+    return checkDatabase(CallClass.COLUMNS)
+        .thenCompose(unused -> sqlTables.advanceColumns(request));
+  }
+
+  @Override
+  public CompletableFuture<Map<String, String>> findAlteredTables(List<String> formats) {
+    return callUnfenced(
+        CallClass.BACKGROUND, pipeline -> TableStamps.findAlteredTables(pipeline, formats));
+  }
+
+  @Override
+  public CompletableFuture<Empty> recordTableStamp(String format, String stamp) {
+    return callUnfenced(
+        CallClass.BACKGROUND, pipeline -> TableStamps.recordStamp(pipeline, format, stamp));
   }
 
   @Override
@@ -228,8 +243,12 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
   @Override
   public CompletableFuture<AdvanceWatermarksResponse> advanceWatermarks(
       AdvanceWatermarksRequest request) {
-    return callUnfenced(
-        CallClass.BACKGROUND, pipeline -> Inbox.advanceWatermarks(pipeline, request));
+    Work<Pipeline, AdvanceWatermarksResponse> work =
+        pipeline -> Inbox.advanceWatermarks(pipeline, request);
+    return request.hasHeader()
+        ? callFenced(
+            CallClass.BACKGROUND, request.getHeader(), session -> work.run(session.pipeline()))
+        : callUnfenced(CallClass.BACKGROUND, work);
   }
 
   @Override
@@ -254,8 +273,11 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
 
   @Override
   public CompletableFuture<Empty> completePendingWork(CompletePendingWorkRequest request) {
-    return callUnfenced(
-        CallClass.FOREGROUND, pipeline -> PendingWork.completeWork(pipeline, request));
+    Work<Pipeline, Empty> work = pipeline -> PendingWork.completeWork(pipeline, request);
+    return request.hasHeader()
+        ? callFenced(
+            CallClass.FOREGROUND, request.getHeader(), session -> work.run(session.pipeline()))
+        : callUnfenced(CallClass.FOREGROUND, work);
   }
 
   @Override

@@ -82,7 +82,7 @@ final class Producers {
         INSERT INTO phasegate.messages
           (producer_id, producer_sequence, sequence, format, queue, ready_at, payload, $1)
         SELECT $8, $2 + u.ordinality - 1, (TABLE counter) + sequence_offset, $3, $4,
-          now() + $5 * interval '1 millisecond', u.payload, $6
+          (SELECT phasegate.get_queue_time()) + $5 * interval '1 millisecond', u.payload, $6
         FROM added u ORDER BY u.ordinality
         """,
             InputRows.METADATA_NAMES,
@@ -121,6 +121,33 @@ final class Producers {
    * steps under a sequence that nothing links to it.
    */
   static void exhaustUnsequencedMessages(Pipeline pipeline, FleetState fence) throws SQLException {
+    assignSequences(
+        pipeline,
+        fence,
+        Sql.of(
+            ", attempt_count = $1, reason = $2",
+            Integer.MAX_VALUE,
+            "the queue was restored without its table, and release 0.1.0 enqueued this message; replay it only if its steps have not run"));
+  }
+
+  /**
+   * Gives each message of release 0.1.0 its sequence if the inbox is outside this database, so that
+   * a later crash or restore finds none without one.
+   */
+  static Empty assignMissingSequences(Pipeline pipeline, FleetState fence) throws SQLException {
+    Sql query = Sql.of("SELECT sequences_assigned FROM phasegate.heartbeats WHERE store = 'QUEUE'");
+    if (!pipeline.commitQuery(query, row -> row.getBoolean(1)).get(0)) {
+      assignSequences(pipeline, fence, Sql.of(""));
+      pipeline.addStatement(
+          Sql.of(
+              "UPDATE phasegate.heartbeats SET sequences_assigned = true WHERE store = 'QUEUE'"));
+      pipeline.commit();
+    }
+    return Empty.getDefaultInstance();
+  }
+
+  private static void assignSequences(Pipeline pipeline, FleetState fence, Sql furtherAssignments)
+      throws SQLException {
     Sql update =
         Sql.of(
             """
@@ -129,22 +156,21 @@ final class Producers {
             SELECT producer_id, producer_sequence, format, queue FROM phasegate.messages
             WHERE sequence IS NULL AND $1
               AND NOT EXISTS (SELECT FROM phasegate.control WHERE store = 'TABLE' AND drained_fence <> '')
-            LIMIT 50000) unsequenced),
+            LIMIT 50000 FOR UPDATE SKIP LOCKED) unsequenced),
         counters AS (
           UPDATE phasegate.partitions p SET last_sequence = last_sequence + message_count
           FROM (SELECT format, queue, count(*) AS message_count FROM batch GROUP BY 1, 2) counted
           WHERE (p.format, p.queue) = (counted.format, counted.queue)
           RETURNING p.format, p.queue, last_sequence - message_count AS previous_sequence),
-        exhausted AS (
+        assigned AS (
           UPDATE phasegate.messages t
-          SET sequence = previous_sequence + sequence_offset, attempt_count = $2, reason = $3
+          SET sequence = previous_sequence + sequence_offset $2
           FROM batch JOIN counters USING (format, queue)
           WHERE (t.producer_id, t.producer_sequence) = (batch.producer_id, batch.producer_sequence))
         SELECT EXISTS (TABLE batch)
         """,
             ClusterLayouts.containsStore(fence.getCluster().getLayoutMap(), StoreKind.TABLE),
-            Integer.MAX_VALUE,
-            "the queue was restored without its table, and release 0.1.0 enqueued this message; replay it only if its steps have not run");
+            furtherAssignments);
     boolean hasMore = true;
     while (hasMore) {
       hasMore = pipeline.commitQuery(update, row -> row.getBoolean(1)).get(0);

@@ -42,11 +42,11 @@ record SchemaMigrator(List<String> scripts) {
               .toList());
 
   /** Applies the missing scripts in one transaction. Concurrent calls apply each script once. */
-  void migrateSchema(Pipeline pipeline) throws SQLException {
+  void migrateSchema(Pipeline pipeline, Sql... finalStatements) throws SQLException {
     int version = readVersion(pipeline);
     if (version < scripts.size()) {
       try {
-        applyScripts(pipeline, version);
+        applyScripts(pipeline, version, finalStatements);
       } catch (SQLException e) {
         // The transaction fails if another process held the lock before this one.
         if (readVersion(pipeline) == version) {
@@ -63,7 +63,8 @@ record SchemaMigrator(List<String> scripts) {
     }
   }
 
-  private void applyScripts(Pipeline pipeline, int version) throws SQLException {
+  private void applyScripts(Pipeline pipeline, int version, Sql[] finalStatements)
+      throws SQLException {
     pipeline.addStatement(Sql.of("SELECT pg_advisory_xact_lock(hashtext('phasegate.schema'))"));
     if (version > 0) {
       pipeline.addCondition(
@@ -75,11 +76,12 @@ record SchemaMigrator(List<String> scripts) {
     }
     pipeline.addStatement(
         Sql.of("UPDATE phasegate.schema_version SET version = $1", scripts.size()));
+    Stream.of(finalStatements).forEach(pipeline::addStatement);
     pipeline.commit();
   }
 
   /** Returns 0 if the database lacks the schema. */
-  private static int readVersion(Pipeline pipeline) throws SQLException {
+  static int readVersion(Pipeline pipeline) throws SQLException {
     Sql tableQuery =
         Sql.of(
             """

@@ -6,6 +6,11 @@ package io.phasegate.internal.postgres;
  * @param runId changes with {@code databaseId}, and with each start of a server
  * @param databaseId changes with each logical copy, such as a restored dump
  * @param timeline changes with each promotion and point-in-time recovery
- * @param synchronous whether commits wait for every standby
+ * @param statisticsResetTime changes with each crash recovery, which a backup needs too
  */
-record ServerRun(String runId, String databaseId, String timeline, boolean synchronous) {}
+record ServerRun(String runId, String databaseId, String timeline, String statisticsResetTime) {
+  /** Returns whether no promotion and no logical copy lies between the two runs. */
+  boolean hasSameHistory(ServerRun other) {
+    return databaseId.equals(other.databaseId) && timeline.equals(other.timeline);
+  }
+}

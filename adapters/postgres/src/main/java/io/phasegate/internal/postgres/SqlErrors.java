@@ -24,9 +24,12 @@ final class SqlErrors {
   private static final String UNCHECKED_SERVER = "PG007";
   private static final String OTHER_CLUSTER = "PG008";
   private static final String OLDER_GENERATION = "PG009";
+  private static final String MISSING_SCHEMA = "PG020";
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
   private static final String UNDEFINED_COLUMN = "42703";
+  private static final String UNDEFINED_FUNCTION = "42883";
+  private static final String INVALID_SCHEMA_NAME = "3F000";
   private static final String UNDEFINED_TABLE = "42P01";
 
   private SqlErrors() {}
@@ -44,9 +47,18 @@ final class SqlErrors {
     return new SQLException(reason, WRONG_SERVER);
   }
 
-  /** Returns whether the server is a standby or a former primary. */
+  static SQLException createMissingSchemaError(String reason) {
+    return new SQLException(reason, MISSING_SCHEMA);
+  }
+
+  static boolean isMissingSchema(PhasegateException failure) {
+    return failure.getCause() instanceof SQLException error
+        && getState(error).equals(MISSING_SCHEMA);
+  }
+
+  /** Returns whether the server is a standby, a former primary, empty or another cluster's. */
   static boolean isWrongServer(SQLException error) {
-    return getState(error).equals(WRONG_SERVER);
+    return List.of(WRONG_SERVER, OTHER_CLUSTER, MISSING_SCHEMA).contains(getState(error));
   }
 
   static SQLException createGenerationError(long fenceEpoch, long requestEpoch) {
@@ -83,6 +95,11 @@ final class SqlErrors {
 
   static boolean awaitsCoordinator(SQLException error) {
     return List.of(SUSPENDED, UNCHECKED_SERVER).contains(getState(error));
+  }
+
+  /** Returns whether a called function, or its schema, does not exist. */
+  static boolean isUndefinedFunction(SQLException error) {
+    return List.of(UNDEFINED_FUNCTION, INVALID_SCHEMA_NAME).contains(getState(error));
   }
 
   static boolean isLockTimeout(SQLException error) {
@@ -133,6 +150,7 @@ final class SqlErrors {
           CONDITION_FAILED,
           UNREPLICATED_COMMIT,
           WRONG_SERVER,
+          MISSING_SCHEMA,
           UNCHECKED_SERVER,
           OLDER_GENERATION ->
           ErrorCode.UNAVAILABLE;

@@ -1,7 +1,10 @@
 package io.phasegate.internal.postgres;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.spi.SqlTableRules;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatCapability;
+import io.phasegate.protocol.VersionLayout;
 import java.sql.SQLException;
 import java.util.List;
 
@@ -34,8 +37,18 @@ final class SqlTableEnforcement {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT, "table=" + name + " " + problems.get(0));
     }
+    // The triggers record rows under this name, so it must be the one that builds declare.
+    SqlTableRules.checkCapability(
+        FormatCapability.newBuilder()
+            .setFormat(name)
+            .addVersions(VersionLayout.newBuilder().setVersion(1))
+            .build());
     TableDdl.addTableLocks(pipeline, List.of(TableName.ofSqlTable(name)));
-    pipeline.addStatement(Sql.of("SELECT phasegate.enforce_sql_table($1)", name));
+    // No row is cached while the triggers are missing.
+    TableStamps.addHarmlessAlteration(
+        pipeline,
+        name,
+        () -> pipeline.addStatement(Sql.of("SELECT phasegate.enforce_sql_table($1)", name)));
     pipeline.commit();
     return true;
   }

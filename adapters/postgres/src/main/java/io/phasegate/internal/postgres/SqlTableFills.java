@@ -42,12 +42,11 @@ final class SqlTableFills {
                 Sql.of(
                     """
             SELECT pg_snapshot_xmax(snapshot)::text::bigint - (SELECT count(*) FROM pg_snapshot_xip(snapshot)),
-              (SELECT count(*) < 2 FROM pg_trigger WHERE tgrelid = $1 AND tgenabled = 'A'
-                AND tgname IN ('phasegate_fence', 'phasegate_write'))
-                OR EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = $1)
+              NOT phasegate.is_recorded($2) OR EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = $1)
             FROM pg_current_snapshot() snapshot
             """,
-                    tableId),
+                    tableId,
+                    request.getFormat()),
                 row ->
                     GetRowResponse.newBuilder()
                         .setRevision(

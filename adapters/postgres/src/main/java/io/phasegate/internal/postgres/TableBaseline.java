@@ -55,8 +55,8 @@ final class TableBaseline {
   static FleetState enforceTable(Pipeline pipeline, String format) throws SQLException {
     Catalog catalog = Catalog.load(pipeline, StoreKind.TABLE);
     if (catalog.findDefinition(format).isEmpty()
-        && SqlTableEnforcement.enforceTable(pipeline, format)) {
-      return catalog.getFence();
+        && SqlTableEnforcement.enforceTable(pipeline, format.replaceFirst("^public\\.", ""))) {
+      return Catalog.load(pipeline, StoreKind.TABLE).getFence();
     }
     TableDefinition stored =
         catalog
@@ -71,7 +71,12 @@ final class TableBaseline {
       catalog.addRevisionIncrement(pipeline);
       pipeline.addStatement(
           Sql.of("DROP TRIGGER IF EXISTS phasegate_baseline ON $1", mapping.quoteTableName()));
-      stored.addEnforcement(pipeline);
+      if (stored.enforced()) {
+        stored.addEnforcement(pipeline);
+      } else {
+        // No row was cached so far.
+        TableStamps.addHarmlessAlteration(pipeline, format, () -> stored.addEnforcement(pipeline));
+      }
       pipeline.commit();
     }
     return Catalog.load(pipeline, StoreKind.TABLE).getFence();

@@ -48,7 +48,7 @@ final class WaitingGroups {
         WITH RECURSIVE found(previous, first_ready_at) AS (
           ($1 $2) UNION ALL
           SELECT next.* FROM found, LATERAL ($1 AND sha256(requirement) > sha256(previous) $2) next)
-        SELECT previous FROM found WHERE first_ready_at <= now()
+        SELECT previous FROM found WHERE first_ready_at <= (SELECT phasegate.get_queue_time())
         """,
             messages,
             Sql.of("ORDER BY sha256(requirement), ready_at LIMIT 1")),

@@ -116,6 +116,18 @@ class ConnectionSafetyTest extends TableFixture {
   }
 
   @Test
+  void showsWarningsOfApplicationCommitThatServerSettingHides() throws Exception {
+    raiseFence(1, 1, 1);
+    try (Connection connection =
+        beginTransaction(
+            "READ COMMITTED",
+            "SET client_min_messages = error; SELECT pg_current_xact_id(); SELECT phasegate.check_commit(1, 0, '', NULL)")) {
+      assertThat(TestDatabase.executeSql(connection, "SHOW client_min_messages"))
+          .containsExactly("warning");
+    }
+  }
+
+  @Test
   void terminatesPausedClientDespiteStatementTimeout() throws Exception {
     try (QueueStore queue =
         openQueue(POSTGRES.database.server.getUri() + "&options=--statement_timeout%3D500")) {

@@ -11,11 +11,14 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.GetRowRequest;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RecoveryState;
+import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.StoreKind;
 import java.nio.file.Path;
@@ -76,24 +79,124 @@ class DatabaseRecoveryTest extends TableFixture {
   }
 
   @Test
-  void expectsNoIntactFailoverWhileOneStandbyIsAsynchronous() throws Exception {
+  void suspendsBackupThatWasStoppedCleanlyAfterItsRecovery() throws Exception {
     raiseFence(1, 1, 1);
-    PostgresServer first =
-        POSTGRES.database.server.startStandby(directory, List.of("cluster_name=near"));
-    PostgresServer second = POSTGRES.database.server.startStandby(directory, List.of());
-    try (first;
-        second) {
-      executeSql("ALTER SYSTEM SET synchronous_standby_names = 'near'");
-      executeSql("SELECT pg_reload_conf()");
-      TestDatabase.waitUntil(
-          () -> executeSql("SELECT sync_state FROM pg_stat_replication").contains("sync"));
-      assertThat(pollSynchronous()).isFalse();
+    pollStore(getStore());
+    Path backup = POSTGRES.database.server.createBackup(directory);
 
-      second.close();
-      TestDatabase.waitUntil(this::pollSynchronous);
-    } finally {
-      executeSql("ALTER SYSTEM RESET synchronous_standby_names");
-      executeSql("SELECT pg_reload_conf()");
+    POSTGRES.database.server.restoreBackup(backup);
+    POSTGRES.database.server.stopCleanly();
+    POSTGRES.database.server.restart();
+
+    assertThat(pollStore(getStore()).getSuspended()).isTrue();
+  }
+
+  @Test
+  void refusesOlderGenerationAndOtherClusterDespiteCachedCatalog() throws Exception {
+    awaitResult(getStore().raiseFence(createFenceRequest(createClusterState(NEXT_EPOCH, 7), 0)));
+    RequestHeader header = RequestHeader.newBuilder().setEpoch(NEXT_EPOCH).setClusterId(7).build();
+    Catalog catalog =
+        awaitResult(
+            getStore().callUnfenced(Database.CallClass.FOREGROUND, getStore()::refreshCatalog));
+
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      Pipeline pipeline = FencedSession.open(connection, catalog, header).pipeline();
+      pipeline.commit();
+      executeSql("UPDATE phasegate.heartbeats SET cluster_id = 8");
+      assertThatThrownBy(pipeline::commit).hasMessageContaining("belongs to clusterId=");
+      executeSql("UPDATE phasegate.heartbeats SET cluster_id = 0");
+      assertThatThrownBy(pipeline::commit).hasMessageContaining("it may be empty");
+      executeSql(
+          "UPDATE phasegate.heartbeats SET cluster_id = 7; SELECT setval('phasegate.table_fence', 1)");
+      assertThatThrownBy(pipeline::commit).hasMessageContaining("an old primary");
+    }
+  }
+
+  @Test
+  void refusesOtherClusterInCallWithoutHeaderAndCachesNothingOfIt() throws Exception {
+    awaitResult(getStore().raiseFence(createFenceRequest(createClusterState(1, 8), 0)));
+    try (PostgresTable application = openTable(POSTGRES.database.server.getUri())) {
+      application.adoptState(createClusterState(1, 7));
+      GetRowRequest.Builder request = createGet(1, "a");
+      request.getHeaderBuilder().setClusterId(7);
+
+      assertFailure(
+          application.completePendingWork(CompletePendingWorkRequest.getDefaultInstance()),
+          ErrorCode.CLUSTER_MISMATCH);
+      assertFailure(application.getRow(request.build()), ErrorCode.CLUSTER_MISMATCH);
+      assertThat(application.findCachedCatalog()).isEmpty();
+    }
+  }
+
+  @Test
+  void newLeaderPassesOverRestartedFormerPrimary() throws Exception {
+    PostgresServer primary = POSTGRES.database.server;
+    raiseFence(1, 1, 1);
+    pollStore(getStore());
+    try (PostgresServer standby = primary.startStandby(directory, List.of());
+        Connection connection = DriverManager.getConnection(standby.getUri());
+        PostgresTable promoted = openTable(standby.getUri());
+        PostgresTable newLeader =
+            openTable(
+                primary
+                    .getUri()
+                    .replaceFirst("(:\\d+)/", "$1," + standby.getUri().split("/", -1)[2] + "/"))) {
+      TestDatabase.executeSql(connection, "SELECT pg_promote()");
+      RecoveryState state = pollStore(promoted);
+      FleetState.Builder fence = createState(NEXT_EPOCH, 1, 1).toBuilder();
+      fence
+          .addReplacedServersBuilder()
+          .setStore("TABLE")
+          .setHeartbeatCount(state.getReplacedHeartbeatCount())
+          .setGeneration(1)
+          .setRecoveryId(state.getRecoveryId());
+      resumeStore(promoted, state);
+      primary.restart();
+
+      awaitResult(newLeader.raiseFence(createFenceRequest(fence.build(), NEXT_EPOCH)));
+
+      assertThat(pollStore(newLeader).getSuspended()).isFalse();
+      assertThat(executeSql("SELECT last_value FROM phasegate.table_fence")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void waitsUntilRestoreOfDumpHasEnded() throws Exception {
+    raiseFence(1, 1, 1);
+    pollStore(getStore());
+    executeSql(
+        """
+        UPDATE phasegate.heartbeats SET run_id = 'source', database_id = 'source';
+        DROP POLICY restore_complete ON phasegate.schema_version
+        """);
+
+    assertThat(describeHealth(getStore())).contains("the restore of a dump has not ended");
+
+    executeSql("CREATE POLICY restore_complete ON phasegate.schema_version");
+    assertThat(pollStore(getStore()).getSuspended()).isTrue();
+  }
+
+  @Test
+  void leavesCreationOfSchemaToFirstFence() throws Exception {
+    getStore().adoptState(FleetState.getDefaultInstance());
+
+    assertThat(pollStore(getStore()).hasFence()).isFalse();
+    assertThat(executeSql("SELECT nspname FROM pg_namespace")).doesNotContain("phasegate");
+    raiseFence(1, 1, 1);
+    assertThat(pollStore(getStore()).getFence().getEpoch()).isOne();
+  }
+
+  @Test
+  void usesDatabaseOfUrlParameter() throws Exception {
+    executeSql("CREATE DATABASE named");
+    try (PostgresTable named = openTable(POSTGRES.database.server.getUri() + "&dbname=named")) {
+      List<String> names =
+          awaitResult(
+              named.callUnfenced(
+                  Database.CallClass.FOREGROUND,
+                  pipeline -> pipeline.commitTextQuery(Sql.of("SELECT current_database()"))));
+
+      assertThat(names).containsExactly("named");
     }
   }
 
@@ -160,9 +263,9 @@ class DatabaseRecoveryTest extends TableFixture {
   void refusesEmptyDatabaseUntilOperatorAcceptsIt() throws Exception {
     getStore().raiseFence(createFenceRequest(createState(5, 1, 1), 5));
     TestDatabase.waitUntil(() -> describeHealth(getStore()).contains("accept_data_loss"));
-    assertThat(executeSql("SELECT format FROM phasegate.formats")).isEmpty();
+    assertThat(executeSql("SELECT nspname FROM pg_namespace")).doesNotContain("phasegate");
 
-    executeSql("SELECT phasegate.accept_data_loss()");
+    executeSql("CREATE SCHEMA phasegate; COMMENT ON SCHEMA phasegate IS 'accept_data_loss'");
     resumeStore(getStore(), pollStore(getStore()));
 
     assertThat(getRow(NEXT_EPOCH, "a").hasEnvelope()).isFalse();
@@ -212,11 +315,6 @@ class DatabaseRecoveryTest extends TableFixture {
     return awaitResult(
             getStore().commit(createCommit(getStore(), epoch, createPut("a", OLD_RECORD)).build()))
         .getRevision();
-  }
-
-  private boolean pollSynchronous() throws Exception {
-    pollStore(getStore());
-    return executeSql("SELECT synchronous FROM phasegate.heartbeats").contains("t");
   }
 
   private static RecoveryState pollStore(FencedStore store) throws Exception {

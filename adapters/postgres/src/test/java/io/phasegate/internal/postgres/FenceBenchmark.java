@@ -4,6 +4,7 @@ import static io.phasegate.store.conformance.StoreFixtures.createState;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RequestHeader;
 import io.phasegate.protocol.StoreKind;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -57,7 +58,8 @@ public final class FenceBenchmark {
     try (PostgresTable store = table.openStore()) {
       measureFence(
           "advisory-lock",
-          new EpochFence(StoreKind.TABLE).createCheck(WRITER_EPOCH, WRITER_EPOCH),
+          new EpochFence(StoreKind.TABLE)
+              .createCheck(RequestHeader.newBuilder().setEpoch(WRITER_EPOCH).build(), WRITER_EPOCH),
           epoch -> {
             store
                 .raiseFence(

@@ -111,6 +111,35 @@ class FenceTest extends TableFixture {
   }
 
   @Test
+  void marksItsTransactionsWhateverApplicationNameConnectionHas() throws SQLException {
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      TestDatabase.executeSql(connection, "SET application_name = shop");
+      String name =
+          new Pipeline(connection, List.of())
+              .commitTextQuery(Sql.of("SHOW application_name"))
+              .get(0);
+      assertThat(TestDatabase.executeSql(connection, "SHOW application_name"))
+          .containsExactly("shop");
+      TestDatabase.executeSql(
+          connection,
+          "BEGIN; SET application_name = '%s'; ".formatted(name) + USE_FIRST_EPOCH + INSERTION);
+
+      awaitResult(sendWrite(1, createPut("late", OLD_RECORD).setExpectedRevision(0)));
+
+      assertThat(connection.isValid(60)).isFalse();
+    }
+  }
+
+  @Test
+  void terminatesApplicationCommitThatStallsWithOutboxCounter() throws SQLException {
+    String allocation = "SELECT phasegate.allocate_outbox_sequences(1)";
+    try (Connection stalled = beginTransaction("READ COMMITTED", allocation)) {
+      assertThat(executeSql(allocation)).containsExactly("0");
+      assertThat(stalled.isValid(60)).isFalse();
+    }
+  }
+
+  @Test
   void raisesFenceWhileOldEpochLockIsNeverFree() throws Exception {
     int writerCount = 16;
     ExecutorService threads = Executors.newFixedThreadPool(writerCount);

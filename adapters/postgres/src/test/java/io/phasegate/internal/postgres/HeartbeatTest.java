@@ -2,77 +2,113 @@ package io.phasegate.internal.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.internal.postgres.Heartbeat.Succession;
 import io.phasegate.internal.postgres.Heartbeat.Suspension;
+import io.phasegate.protocol.ReplacedServer;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class HeartbeatTest {
-  private static final ServerRun FIRST_RUN = new ServerRun("first", "original", "1", true);
+  private static final ServerRun FIRST_RUN = new ServerRun("first", "original", "1", "kept");
+  private static final ServerRun RUN_AFTER_CRASH =
+      new ServerRun("second", "original", "1", "reset");
+  private static final Succession INITIAL = new Succession(0, 0, false);
+  private static final List<ReplacedServer> REPLACED_SERVERS =
+      List.of(
+          ReplacedServer.newBuilder()
+              .setHeartbeatCount(7)
+              .setGeneration(1)
+              .setRecoveryId(5)
+              .build());
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "same server,            first,  original, 1, true,  7, 7, NONE",
-    "new leader,             first,  original, 1, true,  7,  , NONE",
-    "restart,                second, original, 1, false, 7, 7, NONE",
-    "unacknowledged commit,  second, original, 1, false, 8, 7, NONE",
-    "restart and new leader, second, original, 1, true,  7,  , DATA_LOSS",
-    "file system snapshot,   second, original, 1, true,  6, 7, DATA_LOSS",
-    "point-in-time recovery, second, original, 2, true,  6, 7, DATA_LOSS",
-    "rows restored in place, first,  original, 1, true,  6, 7, DATA_LOSS",
-    "logical cutover,        second, copy,     1, true,  7, 7, DATA_LOSS",
-    "asynchronous failover,  second, original, 2, false, 7, 7, DATA_LOSS",
-    "synchronous failover,   second, original, 2, true,  7, 7, FAILOVER"
+    "same server,            first,  original, 1, kept,  7, 7, NONE",
+    "new leader,             first,  original, 1, kept,  7,  , NONE",
+    "restart,                second, original, 1, kept,  7, 7, NONE",
+    "unacknowledged commit,  second, original, 1, kept,  8, 7, NONE",
+    "crash or late snapshot, second, original, 1, reset, 7, 7, DATA_LOSS",
+    "restart and new leader, second, original, 1, kept,  7,  , DATA_LOSS",
+    "file system snapshot,   second, original, 1, kept,  6, 7, DATA_LOSS",
+    "point-in-time recovery, second, original, 2, kept,  6, 7, DATA_LOSS",
+    "rows restored in place, first,  original, 1, kept,  6, 7, DATA_LOSS",
+    "logical cutover,        second, copy,     1, kept,  7, 7, DATA_LOSS",
+    "failover,               second, original, 2, kept,  7, 7, DATA_LOSS"
   })
   void classifiesChangeOfServer(
       String description,
       String runId,
       String databaseId,
       String timeline,
-      boolean wasSynchronous,
+      String statisticsResetTime,
       long storedCount,
       Long previousCount,
       Suspension expected) {
-    ServerRun firstRun = new ServerRun("first", "original", "1", wasSynchronous);
-    Heartbeat previous =
-        previousCount == null ? null : new Heartbeat(previousCount, firstRun, Suspension.NONE, 0);
+    Heartbeat previous = previousCount == null ? null : createServing(previousCount);
 
     Heartbeat next =
-        new Heartbeat(storedCount, firstRun, Suspension.NONE, 0)
+        createServing(storedCount)
             .createSuccessor(
-                new ServerRun(runId, databaseId, timeline, false),
-                /* followsCleanStop= */ true,
-                previous,
-                5);
+                new ServerRun(runId, databaseId, timeline, statisticsResetTime), previous, 0, 5);
 
     assertThat(next.suspension()).isEqualTo(expected);
     assertThat(next.recoveryId()).isEqualTo(expected == Suspension.NONE ? 0 : 5);
     assertThat(next.count()).isGreaterThan(7);
-  }
-
-  @Test
-  void takesCrashForSnapshotFromAfterLastHeartbeat() {
-    Heartbeat stored = new Heartbeat(7, FIRST_RUN, Suspension.NONE, 0);
-    ServerRun secondRun = new ServerRun("second", "original", "1", true);
-
-    assertThat(
-            stored
-                .createSuccessor(secondRun, /* followsCleanStop= */ false, stored, 5)
-                .suspension())
-        .isEqualTo(Suspension.DATA_LOSS);
+    assertThat(next.succession().replacedCount()).isEqualTo(expected == Suspension.NONE ? 0 : 7);
+    assertThat(next.succession().formerServerMayRun())
+        .isEqualTo(timeline.equals("2") || databaseId.equals("copy"));
   }
 
   @Test
   void keepsDataLossThroughLaterFailover() {
-    Heartbeat stored = new Heartbeat(7, FIRST_RUN, Suspension.DATA_LOSS, 3);
+    Heartbeat stored = new Heartbeat(7, FIRST_RUN, Suspension.DATA_LOSS, 3, INITIAL);
 
     assertThat(
-            stored.createSuccessor(
-                new ServerRun("second", "original", "2", true),
-                /* followsCleanStop= */ false,
-                stored,
-                5))
+            stored.createSuccessor(new ServerRun("second", "original", "2", "kept"), stored, 0, 5))
         .extracting(Heartbeat::suspension, Heartbeat::recoveryId)
         .containsExactly(Suspension.DATA_LOSS, 5L);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "restarted former primary,     7, 1, 0, 0, true",
+    "one with later heartbeats,    9, 1, 0, 0, true",
+    "backup,                       6, 1, 0, 0, false",
+    "newly promoted standby,       7, 2, 0, 0, false",
+    "successor before a heartbeat, 8, 1, 5, 0, false",
+    "successor after a heartbeat,  9, 1, 6, 1, false"
+  })
+  void recognizesListedServer(
+      String description,
+      long count,
+      String timeline,
+      long recoveryId,
+      long checkedGeneration,
+      boolean expected) {
+    Heartbeat stored =
+        new Heartbeat(
+            count,
+            FIRST_RUN,
+            Suspension.NONE,
+            recoveryId,
+            new Succession(checkedGeneration, 0, false));
+
+    assertThat(
+            stored.isOfListedServer(
+                new ServerRun("second", "original", timeline, "reset"), null, REPLACED_SERVERS))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void acceptsSuccessorThatCrashedWhileItsGenerationWasLogged() {
+    Heartbeat stored = new Heartbeat(9, RUN_AFTER_CRASH, Suspension.DATA_LOSS, 6, INITIAL);
+
+    assertThat(stored.isOfListedServer(RUN_AFTER_CRASH, stored, REPLACED_SERVERS)).isFalse();
+  }
+
+  private static Heartbeat createServing(long count) {
+    return new Heartbeat(count, FIRST_RUN, Suspension.NONE, 0, INITIAL);
   }
 }

@@ -85,6 +85,23 @@ class PostgresQueueTest extends QueueConformance {
   }
 
   @Test
+  void deliversBacklogAfterServerClockIsSetBack() throws Exception {
+    enqueuePayloads("1");
+    // The rows that a clock one hour ahead has written.
+    POSTGRES.database.executeSql(
+        """
+        UPDATE phasegate.messages SET ready_at = ready_at + interval '1 hour';
+        UPDATE phasegate.heartbeats SET queue_time = now() + interval '1 hour'
+        """);
+    assertThat(getPayloads(receiveMessages(createReceive(1)))).containsExactly("1");
+
+    sendEnqueue(createEnqueue(openProducer(), 0, "2").setDelayMillis(1));
+    awaitResult(getStore().getRecoveryState(0));
+
+    TestDatabase.waitUntil(() -> getPayloads(receiveMessages(createReceive(1))).contains("2"));
+  }
+
+  @Test
   void assignsEachSequenceOnceToConcurrentConsumers() {
     enqueuePayloads(IntStream.range(0, 400).mapToObj(Integer::toString).toArray(String[]::new));
 

@@ -45,6 +45,16 @@ class TriggerTest extends TableFixture {
     awaitResult(getStore().raiseFence(RaiseFenceRequest.newBuilder().setState(state).build()));
   }
 
+  @Test
+  void admitsPlainWritesInWriteVersionAfterRelease() throws SQLException {
+    baselineAndEnforceCarts(CARTS);
+    raiseFence(2, 2, 2);
+
+    executeSql("SELECT phasegate.release_table('carts'); INSERT INTO carts VALUES ('a', '{}')");
+
+    assertThat(getRow(2, "a").getEnvelope().getVersion()).isEqualTo(2);
+  }
+
   private List<String> replayInvalidations() {
     List<String> keys = new ArrayList<>();
     List<PendingInvalidation> listed;

@@ -1,10 +1,13 @@
 package io.phasegate.internal.redis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.SocketOptions;
 import io.lettuce.core.TimeoutOptions;
+import io.lettuce.core.codec.Base16;
 import io.lettuce.core.resource.ClientResources;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
@@ -64,6 +67,10 @@ final class RedisCache implements CacheStore {
   private final int replicaCount;
   private final List<FencedReplica> replicas;
   private final List<EntryCopier> copiers;
+  private final String serversDigest;
+
+  /** That of the cluster's state, or empty. */
+  private volatile String expectedServersDigest = "";
 
   /** The cluster of the last fence that this process has sent, or 0. */
   private volatile long clusterId;
@@ -75,6 +82,8 @@ final class RedisCache implements CacheStore {
       List<ServerConnection> connections,
       int replicaCount) {
     this.replicaCount = replicaCount;
+    List<String> servers = connections.stream().map(ServerConnection::describeDatabase).toList();
+    this.serversDigest = Base16.digest((replicaCount + " " + servers).getBytes(UTF_8));
     this.client = client;
     this.batching = batching;
     this.environment = environment;
@@ -165,6 +174,16 @@ final class RedisCache implements CacheStore {
   }
 
   @Override
+  public String getServersDigest() {
+    return serversDigest;
+  }
+
+  @Override
+  public void adoptState(FleetState state) {
+    expectedServersDigest = state.getCluster().getCacheServersDigest();
+  }
+
+  @Override
   public void adoptReplicaMap(CacheReplicaMap replicaMap) {
     // The servers are fixed; a replica map names only built-in nodes.
   }
@@ -176,6 +195,13 @@ final class RedisCache implements CacheStore {
 
   @Override
   public CompletableFuture<EntryBatchResponse> runBatch(EntryBatch batch) {
+    String expectedDigest = expectedServersDigest;
+    if (!expectedDigest.isEmpty() && !expectedDigest.equals(serversDigest)) {
+      return CompletableFuture.failedFuture(
+          new PhasegateException(
+              ErrorCode.CLUSTER_MISMATCH,
+              "the secret references in cache.options name other servers, or another order, than the coordinator's"));
+    }
     return new EntryCommands(replicas.get(batch.getShard()), batch).runCommands();
   }
 

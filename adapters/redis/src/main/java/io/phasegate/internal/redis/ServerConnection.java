@@ -67,6 +67,10 @@ final class ServerConnection {
     return new Address(uri.getHost(), uri.getPort());
   }
 
+  String describeDatabase() {
+    return getAddress() + "/" + uri.getDatabase();
+  }
+
   CompletableFuture<String> getRunId() {
     return getSession().thenApply(Session::runId);
   }
@@ -168,7 +172,7 @@ final class ServerConnection {
             connection ->
                 connection
                     .async()
-                    .info()
+                    .info("all")
                     .thenApply(info -> new Session(connection, checkServer(info)))
                     .thenCompose(this::checkPermissions)
                     .exceptionallyCompose(

@@ -37,7 +37,7 @@ final class ServerRequirements {
           address,
           "has cluster_enabled=1; a failover or slot migration could restore invalidated entries");
     }
-    if (!"master".equals(info.get("role")) || !"0".equals(info.get("connected_slaves"))) {
+    if (!"master".equals(info.get("role")) || hasReplica(info)) {
       throw createRefusal(
           address,
           "takes part in replication (role="
@@ -46,12 +46,27 @@ final class ServerRequirements {
               + info.get("connected_slaves")
               + "); after a failover, two servers could answer as one cache replica");
     }
-    if (!"-1".equals(info.getOrDefault("second_repl_offset", "-1"))) {
+    if (wasPromoted(info)) {
       throw createRefusal(
           address,
-          "was promoted from a replica, so its former primary could still answer other clients; stop that primary, and restart this server without its data files");
+          "was promoted from a replica, so its former primary could still answer other clients; stop that primary, and restart this server");
     }
     return runId;
+  }
+
+  /** A backup by {@code redis-cli --rdb} is listed as a replica without a port. */
+  private static boolean hasReplica(Map<String, String> info) {
+    return info.entrySet().stream()
+        .anyMatch(
+            field -> field.getKey().matches("slave\\d+") && !field.getValue().contains(",port=0,"));
+  }
+
+  /** A primary that has loaded a snapshot from after a backup has a second offset too. */
+  private static boolean wasPromoted(Map<String, String> info) {
+    return !"-1".equals(info.getOrDefault("second_repl_offset", "-1"))
+        && (info.containsKey("cmdstat_replicaof")
+            || info.containsKey("cmdstat_slaveof")
+            || !"0".equals(info.getOrDefault("total_net_repl_input_bytes", "0")));
   }
 
   static PhasegateException createRefusal(Address address, String problem) {

@@ -43,11 +43,21 @@ local function get_sequence(order)
   return tonumber(order:sub(33, 40), 16) * 2 ^ 32 + tonumber(order:sub(41), 16)
 end
 
--- Release 0.1.0 wrote no start numbers, cluster_id or write_order.
+-- The scripts of releases up to 0.2.0 read the field epoch. As it is no number, they refuse every
+-- operation and fence, so a process that was paused during the upgrade changes nothing.
+local function store_epoch(epoch)
+  redis.call('HSET', CONTROL, 'minimum_epoch', epoch, 'epoch', 'upgraded')
+end
+
+-- The control hash of an earlier release can lack the start numbers and cluster_id.
 local function get_control(run_id)
-  local fields = redis.call('HMGET', CONTROL, 'run_id', 'incarnation', 'epoch', 'start_number',
+  local fields = redis.call('HMGET', CONTROL, 'run_id', 'incarnation', 'minimum_epoch', 'start_number',
     'highest_start_number', 'counter', 'cluster_id', 'ready_run_id')
   if fields[1] == run_id then
+    if not fields[3] then
+      fields[3] = redis.call('HGET', CONTROL, 'epoch')
+      store_epoch(fields[3])
+    end
     return {
       incarnation = fields[2], epoch = tonumber(fields[3]), start_number = fields[4] or ZERO,
       highest_start_number = fields[5] or ZERO, counter = fields[6] or 0, cluster_id = fields[7] or ZERO,
@@ -235,7 +245,9 @@ local function reserve_order(control, key, slot, order, min_sequence, writer_ver
   writer_version, priority = tonumber(writer_version), tonumber(priority)
   raise_start_number(control, order)
   local reservation = get_reservation(control, slot)
-  local sequence = math.max(reservation.sequence + 1, tonumber(min_sequence))
+  -- A write of release 0.1.0 has raised the slot's order without a reservation.
+  local sequence = math.max(
+    reservation.sequence + 1, get_sequence(get_slot_order(control, slot)) + 1, tonumber(min_sequence))
   local granted = reservation.writer_version == writer_version or reservation.priority < priority
   if granted then
     store_reservation(slot, reservation, sequence, writer_version, math.max(reservation.priority, priority),
@@ -441,7 +453,8 @@ local function raise_fence(run_id, epoch, cluster_id, fence, generation, incarna
     redis.call('HSET', CONTROL, 'run_id', run_id, 'incarnation', incarnation,
       'start_number', start_number, 'highest_start_number', start_number)
   end
-  redis.call('HSET', CONTROL, 'epoch', epoch, 'cluster_id', cluster_id, 'generation', generation, 'fence', fence)
+  store_epoch(epoch)
+  redis.call('HSET', CONTROL, 'cluster_id', cluster_id, 'generation', generation, 'fence', fence)
   return describe_fence(get_control(run_id))
 end
 
@@ -479,7 +492,10 @@ local function run_operation(name, run_id, epoch, cluster_id, ...)
   elseif name == 'announce_session' then
     return {redis.call('HSET', ANNOUNCED_SESSIONS, ...)}
   elseif name == 'drain_sessions' then
-    local identities = redis.call('HVALS', ANNOUNCED_SESSIONS)
+    local identities = {}
+    for index, session_id in ipairs(redis.call('HKEYS', ANNOUNCED_SESSIONS)) do
+      identities[index] = redis.call('HGET', ANNOUNCED_SESSIONS, session_id)
+    end
     redis.call('DEL', ANNOUNCED_SESSIONS)
     return identities
   end

@@ -342,6 +342,8 @@ class RedisCacheTest extends CacheConformance {
     assertThat(countVersions(0).getRecordCountsMap()).containsEntry(1, 1L);
     awaitResult(sendCommand(createCommand(EntryCommand.Kind.INVALIDATE)));
     assertThat(awaitResult(sendRead(2, 1)).getRevision()).isZero();
+    awaitResult(store.announceSession(0, MemberIdentity.newBuilder().setSessionId(1).build()));
+    assertThat(awaitResult(store.drainAnnouncedSessions(0))).hasSize(1);
 
     server.sendCommand("ACL SETUSER phasegate -pexpire");
     assertThatThrownBy(() -> openCache(uri)).hasMessageEndingWith("phasegate:*: pexpire");
@@ -423,6 +425,49 @@ class RedisCacheTest extends CacheConformance {
 
     assertThat(awaitResult(sendRead(2, 1)).getRevision()).isEqualTo(1);
     assertThatThrownBy(() -> openCache(promoted.getUri())).hasMessageContaining("promoted");
+  }
+
+  @Test
+  void refusesProcessWhoseServersDifferFromThoseOfCoordinator() {
+    raiseFence(2, 1, 1);
+    FleetState.Builder state = createState(2, 1, 1).toBuilder();
+    state.getClusterBuilder().setCacheServersDigest(store.getServersDigest());
+    store.adoptState(state.build());
+    awaitResult(sendRead(2, 1));
+
+    state.getClusterBuilder().setCacheServersDigest(openCache(peer.getUri()).getServersDigest());
+    store.adoptState(state.build());
+
+    assertFailure(sendRead(2, 1), ErrorCode.CLUSTER_MISMATCH);
+  }
+
+  @Test
+  void acceptsPrimaryDuringBackupAndAfterLoadingItsSnapshot() {
+    String info =
+        """
+        redis_version:7.0.15
+        run_id:a
+        role:master
+        connected_slaves:1
+        slave0:ip=127.0.0.1,port=0,state=wait_bgsave,offset=0,lag=0
+        second_repl_offset:1409
+        total_net_repl_input_bytes:0
+        """;
+
+    assertThat(ServerRequirements.checkServer(new Address("localhost", 1), info)).isEqualTo("a");
+  }
+
+  @Test
+  void keepsEntriesOfEarlierReleaseAndMakesItsEpochUnusable() throws Exception {
+    raiseFence(2, 1, 1);
+    awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));
+    server.sendCommand("HDEL phasegate:v1:control minimum_epoch");
+    server.sendCommand("HSET phasegate:v1:control epoch 2");
+
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isEqualTo(1);
+
+    assertThat(server.sendCommand("HINCRBY phasegate:v1:control epoch 0"))
+        .contains("not an integer");
   }
 
   @Test

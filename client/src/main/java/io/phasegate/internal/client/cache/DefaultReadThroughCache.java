@@ -130,7 +130,7 @@ public final class DefaultReadThroughCache<T> extends ReadThroughCache<T> {
 
   /** Until the binding's step is complete, a writer of an older epoch may skip the invalidation. */
   private boolean isBindingComplete(FleetState state) {
-    if (state.getCacheSuspended() || state.getCacheKeyEpoch() > runner.getCompletedEpoch()) {
+    if (!BoundKeys.areKeysReadable(state, keyPrefix, runner.getCompletedEpoch())) {
       return false;
     }
     for (CacheBinding binding : state.getCacheBindingsList()) {

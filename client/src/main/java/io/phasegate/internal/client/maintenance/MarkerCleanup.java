@@ -2,8 +2,10 @@ package io.phasegate.internal.client.maintenance;
 
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.TableStore;
+import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.internal.protocol.StoreError;
 import io.phasegate.protocol.AdvanceWatermarksRequest;
+import io.phasegate.protocol.AdvanceWatermarksResponse;
 import io.phasegate.protocol.InboxWatermark;
 import io.phasegate.protocol.SettledRange;
 import io.phasegate.protocol.StoreKind;
@@ -25,6 +27,7 @@ final class MarkerCleanup {
   /** The average rate, over all shards, at which ranges are sent again. */
   private static final long MAX_RESENT_RANGES_PER_MILLISECOND = 20;
 
+  private final OperationRunner runner;
   private final Environment environment;
   private final TableStore table;
   private final SettlementCollector settlements;
@@ -32,11 +35,13 @@ final class MarkerCleanup {
   private final ExclusiveJob job;
   private final Map<String, SettledSet> appliedSets = new ConcurrentHashMap<>();
   private volatile long lastResendNanos;
+  private volatile long appliedGeneration;
   private volatile boolean hasMarkers;
 
   MarkerCleanup(
-      Environment environment, TableStore table, SettlementCollector settlements, int shard) {
-    this.environment = environment;
+      OperationRunner runner, TableStore table, SettlementCollector settlements, int shard) {
+    this.runner = runner;
+    this.environment = runner.getEnvironment();
     this.table = table;
     this.settlements = settlements;
     this.shard = shard;
@@ -63,16 +68,21 @@ final class MarkerCleanup {
 
   private CompletableFuture<Void> runRound(List<String> sources) {
     forgetAppliedSetsIfDue();
+    long generation = settlements.getGeneration();
+    if (generation != appliedGeneration) {
+      appliedSets.clear();
+      appliedGeneration = generation;
+    }
     Map<String, SettledSet> sets = new HashMap<>();
     Map<String, Iterator<SettledRange>> newRanges = new LinkedHashMap<>();
     for (String source : sources) {
-      SettledSet settled = settlements.getSettledSet(source);
+      SettledSet settled = settlements.getSettledSet(source, generation);
       sets.put(source, settled);
       newRanges.put(
           source,
           settled.streamNewRanges(appliedSets.getOrDefault(source, SettledSet.EMPTY)).iterator());
     }
-    return sendRanges(newRanges).thenRun(() -> appliedSets.putAll(sets));
+    return sendRanges(generation, newRanges).thenRun(() -> appliedSets.putAll(sets));
   }
 
   /** A shard that was recovered from older state lacks ranges that it had confirmed. */
@@ -89,7 +99,8 @@ final class MarkerCleanup {
     }
   }
 
-  private CompletableFuture<Void> sendRanges(Map<String, Iterator<SettledRange>> rangesBySource) {
+  private CompletableFuture<Void> sendRanges(
+      long generation, Map<String, Iterator<SettledRange>> rangesBySource) {
     AdvanceWatermarksRequest.Builder request =
         AdvanceWatermarksRequest.newBuilder().setShard(shard);
     int rangeCount = 0;
@@ -104,14 +115,24 @@ final class MarkerCleanup {
     }
     return rangeCount == 0
         ? CompletableFuture.allOf()
-        : sendUntilComplete(request.build()).thenCompose(unused -> sendRanges(rangesBySource));
+        : sendUntilComplete(generation, request)
+            .thenCompose(unused -> sendRanges(generation, rangesBySource));
   }
 
-  private CompletableFuture<Void> sendUntilComplete(AdvanceWatermarksRequest request) {
-    return table
-        .advanceWatermarks(request)
+  /** Sends nothing once the shard's fence has shown a later generation. */
+  private CompletableFuture<Void> sendUntilComplete(
+      long generation, AdvanceWatermarksRequest.Builder request) {
+    return runner
+        .run(
+            attempt ->
+                attempt.getGeneration() == generation
+                    ? table.advanceWatermarks(request.setHeader(attempt.header()).build())
+                    : CompletableFuture.completedFuture(
+                        AdvanceWatermarksResponse.getDefaultInstance()))
         .thenCompose(
             response ->
-                response.getTruncated() ? sendUntilComplete(request) : CompletableFuture.allOf());
+                response.getTruncated()
+                    ? sendUntilComplete(generation, request)
+                    : CompletableFuture.allOf());
   }
 }

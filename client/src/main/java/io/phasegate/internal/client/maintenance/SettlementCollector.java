@@ -4,7 +4,9 @@ import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.core.store.Stores;
+import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.internal.protocol.StoreError;
+import io.phasegate.internal.spi.Generations;
 import io.phasegate.protocol.DescribeQueuesRequest;
 import io.phasegate.protocol.ListSettledRangesRequest;
 import io.phasegate.protocol.PartitionStatus;
@@ -27,16 +29,20 @@ final class SettlementCollector {
   /** The average rate at which ranges are read, which is about 2 MB/s. */
   private static final long MAX_RANGES_PER_MILLISECOND = 200;
 
+  /** A recovery can restore messages that were settled in an earlier {@code generation}. */
+  private record Reading(long generation, SettledSet settled, long endSequence) {}
+
+  private final OperationRunner runner;
   private final Environment environment;
   private final Stores stores;
   private final List<ExclusiveJob> jobsByShard;
-  private final Map<String, SettledSet> setsBySource = new ConcurrentHashMap<>();
-  private final Map<String, Long> previousEndsBySource = new ConcurrentHashMap<>();
+  private final Map<String, Reading> readingsBySource = new ConcurrentHashMap<>();
   private long lastRefreshNanos;
   private long intervalMillis;
 
-  SettlementCollector(Environment environment, Stores stores) {
-    this.environment = environment;
+  SettlementCollector(OperationRunner runner, Stores stores) {
+    this.runner = runner;
+    this.environment = runner.getEnvironment();
     this.stores = stores;
     this.lastRefreshNanos = environment.getMonotonicNanos();
     FencedStore queue = stores.getAll().get(StoreKind.QUEUE);
@@ -47,12 +53,22 @@ final class SettlementCollector {
             .toList();
   }
 
-  SettledSet getSettledSet(String source) {
-    return setsBySource.getOrDefault(source, SettledSet.EMPTY);
+  /** Returns the latest set of {@code source}, if its read began in {@code generation}. */
+  SettledSet getSettledSet(String source, long generation) {
+    Reading reading = readingsBySource.get(source);
+    return reading != null && reading.generation() == generation
+        ? reading.settled()
+        : SettledSet.EMPTY;
+  }
+
+  long getGeneration() {
+    return Generations.getGeneration(runner.getState().getEpoch());
   }
 
   long countRanges() {
-    return setsBySource.values().stream().mapToLong(SettledSet::getRangeCount).sum();
+    return readingsBySource.values().stream()
+        .mapToLong(reading -> reading.settled().getRangeCount())
+        .sum();
   }
 
   Stream<StoreError> streamErrors() {
@@ -79,6 +95,7 @@ final class SettlementCollector {
   }
 
   private CompletableFuture<Void> readShard(int shard) {
+    long generation = getGeneration();
     return stores
         .getQueue()
         .describeQueues(DescribeQueuesRequest.newBuilder().setShard(shard).build())
@@ -88,14 +105,15 @@ final class SettlementCollector {
               for (PartitionStatus status : response.getPartitionsList()) {
                 reads =
                     reads.thenCompose(
-                        unused -> readPages(status.getPartition(), 0, new ArrayList<>()));
+                        unused ->
+                            readPages(generation, status.getPartition(), 0, new ArrayList<>()));
               }
               return reads;
             });
   }
 
   private CompletableFuture<Void> readPages(
-      QueuePartition partition, long startSequence, List<SettledRange> ranges) {
+      long generation, QueuePartition partition, long startSequence, List<SettledRange> ranges) {
     return stores
         .getQueue()
         .listSettledRanges(
@@ -107,18 +125,21 @@ final class SettlementCollector {
             page -> {
               ranges.addAll(page.getRangesList());
               if (page.hasNextSequence()) {
-                return readPages(partition, page.getNextSequence(), ranges);
+                return readPages(generation, partition, page.getNextSequence(), ranges);
               }
-              storeRanges(QueueRules.formatInboxSource(partition), ranges);
+              storeRanges(generation, QueueRules.formatInboxSource(partition), ranges);
               return CompletableFuture.allOf();
             });
   }
 
-  private void storeRanges(String source, List<SettledRange> ranges) {
+  private void storeRanges(long generation, String source, List<SettledRange> ranges) {
     // Lagging by one round keeps the messages that are only in flight from splitting the ranges.
-    Long previousEnd =
-        previousEndsBySource.put(
-            source, ranges.isEmpty() ? 0 : ranges.get(ranges.size() - 1).getEnd());
-    setsBySource.put(source, SettledSet.create(ranges, previousEnd == null ? 0 : previousEnd));
+    Reading previous = readingsBySource.get(source);
+    readingsBySource.put(
+        source,
+        new Reading(
+            generation,
+            SettledSet.create(ranges, previous == null ? 0 : previous.endSequence()),
+            ranges.isEmpty() ? 0 : ranges.get(ranges.size() - 1).getEnd()));
   }
 }

@@ -33,20 +33,18 @@ public final class StoreMaintenance implements AutoCloseable {
   private final List<ShardMaintenance> shards = new ArrayList<>();
   private volatile boolean closed;
 
-  private StoreMaintenance(Environment environment, Stores stores) {
-    this.settlements = new SettlementCollector(environment, stores);
-    this.environment = environment;
+  private StoreMaintenance(OperationRunner runner, Stores stores) {
+    this.settlements = new SettlementCollector(runner, stores);
+    this.environment = runner.getEnvironment();
   }
 
   /** Starts the work, of which there is none without a table. The caller closes {@code stores}. */
   public static StoreMaintenance start(Environment environment, Stores stores) {
-    StoreMaintenance maintenance = new StoreMaintenance(environment, stores);
+    OperationRunner runner = OperationRunner.createWithoutSession(environment);
+    StoreMaintenance maintenance = new StoreMaintenance(runner, stores);
     if (stores.getAll().containsKey(StoreKind.TABLE)) {
       maintenance.scheduleShards(
-          OperationRunner.createWithoutSession(environment),
-          stores,
-          MIN_POLL_SPACING_MILLIS,
-          ShardMaintenance::pollShard);
+          runner, stores, MIN_POLL_SPACING_MILLIS, ShardMaintenance::pollShard);
     }
     return maintenance;
   }
@@ -57,7 +55,7 @@ public final class StoreMaintenance implements AutoCloseable {
    */
   public static StoreMaintenance startInvalidationReplay(
       OperationRunner runner, Stores stores, BooleanSupplier isLeaderAbsent) {
-    StoreMaintenance maintenance = new StoreMaintenance(runner.getEnvironment(), stores);
+    StoreMaintenance maintenance = new StoreMaintenance(runner, stores);
     if (stores.getAll().keySet().containsAll(List.of(StoreKind.TABLE, StoreKind.CACHE))) {
       maintenance.scheduleShards(
           runner,
@@ -108,7 +106,7 @@ public final class StoreMaintenance implements AutoCloseable {
             ? new CacheQuorum(environment, stores.getCache())
             : null;
     for (int shard = 0; shard < shardCount; shard++) {
-      MarkerCleanup cleanup = new MarkerCleanup(environment, stores.getTable(), settlements, shard);
+      MarkerCleanup cleanup = new MarkerCleanup(runner, stores.getTable(), settlements, shard);
       markerCleanups.add(cleanup);
       ShardMaintenance maintenance = new ShardMaintenance(runner, stores, cache, cleanup, shard);
       shards.add(maintenance);

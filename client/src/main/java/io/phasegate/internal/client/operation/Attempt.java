@@ -1,6 +1,7 @@
 package io.phasegate.internal.client.operation;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.spi.Generations;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
@@ -11,6 +12,10 @@ import io.phasegate.protocol.RequestHeader;
  * states would let a record of an old write version pass a newer fence.
  */
 public record Attempt(FleetState state, RequestHeader header) {
+  public long getGeneration() {
+    return Generations.getGeneration(state.getEpoch());
+  }
+
   /** Returns the versions of {@code format}, or throws UNKNOWN_FORMAT. */
   public FormatState getFormatState(String format) {
     FormatState formatState = state.getFormatsMap().get(format);

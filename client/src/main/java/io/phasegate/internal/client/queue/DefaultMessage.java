@@ -71,7 +71,8 @@ final class DefaultMessage<T> extends Message<T> {
                         "step=" + name + " can be claimed only in a joined SQL transaction"));
     InboxMarkerId markerId = delivery.startStep(name, getId());
     BlockingCalls.awaitResult(() -> delivery.recordStepShard(/* shard= */ 0));
-    CommitResponse.Outcome outcome = transaction.addMarker(markerId, delivery.getDeliveryCount());
+    CommitResponse.Outcome outcome =
+        transaction.addMarker(markerId, delivery.getDeliveryCount(), delivery::checkGeneration);
     if (outcome == CommitResponse.Outcome.SETTLED) {
       throw new MessageSettledException(getId());
     }

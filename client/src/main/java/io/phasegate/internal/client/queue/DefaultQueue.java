@@ -14,6 +14,7 @@ import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.internal.client.operation.Attempt;
 import io.phasegate.internal.format.ValueSnapshot;
+import io.phasegate.internal.spi.Generations;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.QueueName;
 import io.phasegate.protocol.QueuePartition;
@@ -71,9 +72,12 @@ final class DefaultQueue<T> extends Queue<T> {
                     new FollowUp<>(this, captureValue(value), toDelayMillis(delay));
                 OutboxRelay relay =
                     new OutboxRelay(client.getRunner(), client.getStores(), /* shard= */ 0);
+                long generation =
+                    Generations.getGeneration(client.getRunner().getState().getEpoch());
                 return transaction.addMessage(
                     message::encodeMessage,
-                    sequence -> relay.relayFollowUp(/* writerId= */ 0, sequence, message));
+                    sequence ->
+                        relay.relayFollowUp(generation, /* writerId= */ 0, sequence, message));
               } catch (PhasegateException e) {
                 return WriteResult.fromError(e);
               }

@@ -5,6 +5,7 @@ import io.phasegate.client.queue.MessageSettledException;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.core.store.TableStore;
+import io.phasegate.internal.client.operation.Attempt;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.runtime.Futures;
 import io.phasegate.internal.spi.Generations;
@@ -41,6 +42,7 @@ final class Delivery {
   private final ReceivedMessage received;
   private final QueuedMessage message;
   private final ConsumerOptions options;
+  private final long generation;
   private final Map<String, String> keysByStep = new HashMap<>();
   private final Map<String, Integer> shardsByCommittedStep = new TreeMap<>();
   private final Set<Integer> stepShards = new TreeSet<>();
@@ -57,7 +59,9 @@ final class Delivery {
       QueueClient client,
       QueuePartition partition,
       ReceivedMessage received,
-      ConsumerOptions options) {
+      ConsumerOptions options,
+      long generation) {
+    this.generation = generation;
     this.client = client;
     this.partition = partition;
     this.received = received;
@@ -81,6 +85,37 @@ final class Delivery {
 
   int getDeliveryCount() {
     return message.getDeliveryCount();
+  }
+
+  long getGeneration() {
+    return generation;
+  }
+
+  /**
+   * Refuses a commit in a later generation than that of the receive. The queue may have lost this
+   * delivery, and can then give the message another sequence.
+   */
+  void checkGeneration(Attempt attempt) {
+    if (attempt.getGeneration() != generation) {
+      throw new MessageSettledException(getMessageId());
+    }
+  }
+
+  /**
+   * Returns {@code settlement} for {@code attempt}. In a later generation the table may have lost
+   * the steps, or refused them, so the message is delivered again and uses no attempt.
+   */
+  static Settlement adaptSettlement(Settlement settlement, Attempt attempt) {
+    return settlement.getGeneration() == attempt.getGeneration()
+            || settlement.getAction() == Settlement.Action.EXTEND
+        ? settlement
+        : settlement.toBuilder()
+            .setAction(Settlement.Action.RELEASE)
+            .clearDelayMillis()
+            .clearReason()
+            .clearRequirement()
+            .clearStepShardsComplete()
+            .build();
   }
 
   boolean isSuspect() {
@@ -171,6 +206,7 @@ final class Delivery {
         .setSequence(message.getSequence())
         .setLease(received.getLease())
         .setDeliveryCount(message.getDeliveryCount())
+        .setGeneration(Math.toIntExact(generation))
         .setAction(action);
   }
 

@@ -125,6 +125,7 @@ final class HandlerStep<R> {
             shard,
             mutations,
             (attempt, request) -> {
+              delivery.checkGeneration(attempt);
               InboxMarker.Builder marker = InboxMarker.newBuilder().setId(markerId);
               if (resultFormat != null) {
                 marker.setResultFormat(resultFormat.getName());
@@ -174,6 +175,7 @@ final class HandlerStep<R> {
       relays.add(
           new OutboxRelay(runner, client.getStores(), shard)
               .relayFollowUp(
+                  delivery.getGeneration(),
                   response.getOutboxWriterId(),
                   response.getFirstOutboxSequence() + relays.size(),
                   followUp));

@@ -7,6 +7,7 @@ import io.phasegate.client.queue.MessageSettledException;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.store.QueueRules;
+import io.phasegate.internal.spi.Generations;
 import io.phasegate.protocol.ConsumerProfile;
 import io.phasegate.protocol.ConsumerRequirement;
 import io.phasegate.protocol.QueuePartition;
@@ -76,7 +77,8 @@ final class MessageReceiver<T> {
               List<ReceivedMessage> messages =
                   error == null ? response.getMessagesList() : List.of();
               permits.release(permitCount - messages.size());
-              startDeliveries(partition, messages);
+              startDeliveries(
+                  partition, messages, Generations.getGeneration(request.getHeader().getEpoch()));
             });
   }
 
@@ -93,10 +95,11 @@ final class MessageReceiver<T> {
     }
   }
 
-  private void startDeliveries(QueuePartition partition, List<ReceivedMessage> messages) {
+  private void startDeliveries(
+      QueuePartition partition, List<ReceivedMessage> messages, long fleetGeneration) {
     List<Delivery> deliveries =
         messages.stream()
-            .map(received -> new Delivery(client, partition, received, options))
+            .map(received -> new Delivery(client, partition, received, options, fleetGeneration))
             .toList();
     LeaseRenewal renewal =
         LeaseRenewal.start(client, partition, deliveries, options.visibilityTimeout());

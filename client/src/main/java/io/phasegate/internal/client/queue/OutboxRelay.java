@@ -4,6 +4,7 @@ import io.phasegate.core.store.QueueStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.internal.client.operation.Attempt;
+import io.phasegate.internal.client.operation.Operation;
 import io.phasegate.internal.client.operation.OperationRunner;
 import io.phasegate.internal.spi.ExemptMessages;
 import io.phasegate.protocol.CompletePendingWorkRequest;
@@ -18,12 +19,16 @@ import io.phasegate.protocol.OutboxMessage;
 import io.phasegate.protocol.ProducerId;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.VersionLayout;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Moves the outbox entries of one table shard to the queue. An entry's message ID derives from its
  * shard, writer and sequence, so it is enqueued once however many processes relay it. Not for
  * applications.
+ *
+ * <p>An entry is read, enqueued and removed in one generation, because a recovery can undo its
+ * commit or its enqueue. An entry that remains is relayed again.
  */
 public final class OutboxRelay {
   private static final int PAGE_ENTRY_COUNT = 256;
@@ -54,11 +59,27 @@ public final class OutboxRelay {
    * Relays an entry that this process has committed. Never fails, because the store maintenance
    * relays each entry that remains in the outbox.
    */
-  CompletableFuture<?> relayFollowUp(long writerId, long sequence, FollowUp<?> followUp) {
-    return runner
-        .run(attempt -> enqueueEntry(attempt, writerId, sequence, followUp.encodeMessage(attempt)))
-        .thenCompose(unused -> removeEntry(followUp.queue().getFormat().getName(), sequence))
+  CompletableFuture<?> relayFollowUp(
+      long generation, long writerId, long sequence, FollowUp<?> followUp) {
+    return runInGeneration(
+            generation,
+            attempt -> enqueueEntry(attempt, writerId, sequence, followUp.encodeMessage(attempt)))
+        .thenCompose(
+            unused ->
+                runInGeneration(
+                    generation,
+                    attempt ->
+                        removeEntry(attempt, followUp.queue().getFormat().getName(), sequence)))
         .exceptionally(error -> Empty.getDefaultInstance());
+  }
+
+  /** Does nothing in a later generation. */
+  private CompletableFuture<Empty> runInGeneration(long generation, Operation<Empty> operation) {
+    return runner.run(
+        attempt ->
+            attempt.getGeneration() == generation
+                ? operation.startAttempt(attempt)
+                : CompletableFuture.completedFuture(Empty.getDefaultInstance()));
   }
 
   private CompletableFuture<Empty> enqueueEntry(
@@ -79,9 +100,10 @@ public final class OutboxRelay {
   }
 
   /** Removes an entry that the queue has accepted. */
-  private CompletableFuture<Empty> removeEntry(String format, long sequence) {
+  private CompletableFuture<Empty> removeEntry(Attempt attempt, String format, long sequence) {
     return table.completePendingWork(
         CompletePendingWorkRequest.newBuilder()
+            .setHeader(attempt.header())
             .setShard(shard)
             .setOutboxFormat(format)
             .addOutboxSequences(sequence)
@@ -90,9 +112,13 @@ public final class OutboxRelay {
 
   private CompletableFuture<Void> relayPages(String format, long minSequence) {
     return runner
-        .run(attempt -> listPage(attempt, format, minSequence))
+        .run(
+            attempt ->
+                listPage(attempt, format, minSequence)
+                    .thenApply(page -> Map.entry(attempt.getGeneration(), page)))
         .thenCompose(
-            page -> {
+            listing -> {
+              ListOutboxResponse page = listing.getValue();
               if (page.getEntriesCount() == 0) {
                 return CompletableFuture.allOf();
               }
@@ -100,7 +126,7 @@ public final class OutboxRelay {
               CompletableFuture<Void> relayed =
                   CompletableFuture.allOf(
                       page.getEntriesList().stream()
-                          .map(this::relayStoredEntry)
+                          .map(entry -> relayStoredEntry(listing.getKey(), entry))
                           .toArray(CompletableFuture<?>[]::new));
               // An entry that the queue refuses must not hide the pages behind it.
               return relayed
@@ -126,15 +152,17 @@ public final class OutboxRelay {
             .build());
   }
 
-  private CompletableFuture<Empty> relayStoredEntry(OutboxEntry entry) {
+  private CompletableFuture<Empty> relayStoredEntry(long generation, OutboxEntry entry) {
     OutboxMessage message = entry.getMessage();
-    return runner.run(
+    return runInGeneration(
+        generation,
         attempt ->
             isRelayable(
                     message.getEnvelope(),
                     attempt.getFormatState(message.getFormat()).getWriteVersion())
                 ? enqueueEntry(attempt, entry.getWriterId(), entry.getSequence(), message)
-                    .thenCompose(unused -> removeEntry(message.getFormat(), entry.getSequence()))
+                    .thenCompose(
+                        unused -> removeEntry(attempt, message.getFormat(), entry.getSequence()))
                 : CompletableFuture.completedFuture(Empty.getDefaultInstance()));
   }
 

@@ -142,9 +142,13 @@ public final class QueueClient {
 
   CompletableFuture<SettleResponse> sendSettlements(
       QueuePartition partition, List<Settlement> settlements) {
-    SettleRequest.Builder request =
-        SettleRequest.newBuilder().setPartition(partition).addAllSettlements(settlements);
     return runner.run(
-        attempt -> getStore().settleMessages(request.setHeader(attempt.header()).build()));
+        attempt -> {
+          SettleRequest.Builder request =
+              SettleRequest.newBuilder().setHeader(attempt.header()).setPartition(partition);
+          settlements.forEach(
+              settlement -> request.addSettlements(Delivery.adaptSettlement(settlement, attempt)));
+          return getStore().settleMessages(request.build());
+        });
   }
 }

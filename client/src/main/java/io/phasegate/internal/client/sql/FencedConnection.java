@@ -17,6 +17,7 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,15 @@ public final class FencedConnection extends JdbcProxy<Connection> {
   /** Returns the header of the current epoch, or throws if the build is not admitted. */
   RequestHeader getAdmittedHeader() throws SQLException {
     return getAdmittedAttempt().header();
+  }
+
+  /** Throws unless the database is that of the current generation. */
+  void checkDatabase() throws SQLException {
+    Optional<SQLException> refusal =
+        DatabaseCheck.abortIfWrong(delegate, session, runner, DatabaseCheck.TIMEOUT);
+    if (refusal.isPresent()) {
+      throw refusal.get();
+    }
   }
 
   private Attempt getAdmittedAttempt() throws SQLException {

@@ -1,6 +1,7 @@
 package io.phasegate.internal.client.sql;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.SqlSession;
 import io.phasegate.core.store.SqlStore;
 import io.phasegate.core.store.TableStore;
 import io.phasegate.internal.client.operation.OperationRunner;
@@ -11,6 +12,7 @@ import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -19,6 +21,8 @@ import javax.sql.DataSource;
 
 /** Wraps each connection of an application's pool in a {@link FencedConnection}. Thread-safe. */
 public final class FencedDataSource implements DataSource {
+  private static final Duration FENCE_WAIT = Duration.ofMillis(200);
+
   private final DataSource pool;
   private final SqlStore store;
   private final OperationRunner runner;
@@ -50,21 +54,44 @@ public final class FencedDataSource implements DataSource {
 
   @Override
   public Connection getConnection() throws SQLException {
-    return wrapConnection(pool.getConnection());
+    return borrowConnection(pool::getConnection);
   }
 
   @Override
   public Connection getConnection(String username, String password) throws SQLException {
-    return wrapConnection(pool.getConnection(username, password));
+    return borrowConnection(() -> pool.getConnection(username, password));
   }
 
-  private Connection wrapConnection(Connection connection) throws SQLException {
-    try {
-      return FencedConnection.wrapConnection(
-          connection, store.openSqlSession(connection, versions), runner, committer);
-    } catch (SQLException e) {
-      connection.close();
-      throw e;
+  @FunctionalInterface
+  private interface ConnectionSupplier {
+    Connection getConnection() throws SQLException;
+  }
+
+  /** Passes over the pool's connections to a former primary. */
+  private Connection borrowConnection(ConnectionSupplier supplier) throws SQLException {
+    long startNanos = runner.getEnvironment().getMonotonicNanos();
+    while (true) {
+      Connection connection = supplier.getConnection();
+      SQLException refusal;
+      try {
+        SqlSession session = store.openSqlSession(connection, versions);
+        refusal = DatabaseCheck.abortIfWrong(connection, session, runner, FENCE_WAIT).orElse(null);
+        if (refusal == null) {
+          return FencedConnection.wrapConnection(connection, session, runner, committer);
+        }
+      } catch (SQLException e) {
+        connection.close();
+        throw e;
+      }
+      try {
+        connection.close();
+      } catch (SQLException e) {
+        refusal.addSuppressed(e);
+      }
+      if (runner.getEnvironment().getMonotonicNanos() - startNanos
+          > DatabaseCheck.TIMEOUT.toNanos()) {
+        throw refusal;
+      }
     }
   }
 

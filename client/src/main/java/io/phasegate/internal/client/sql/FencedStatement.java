@@ -111,6 +111,7 @@ final class FencedStatement extends JdbcProxy<Statement> {
 
   private @Nullable Object executeStatement(Method method, Object[] arguments) throws SQLException {
     long generation = Generations.getGeneration(connection.getAdmittedHeader().getEpoch());
+    connection.checkDatabase();
     if (!connection.delegate.getAutoCommit()) {
       Object result = executeDelegate(method, arguments);
       if (isPreparedWithEpoch) {

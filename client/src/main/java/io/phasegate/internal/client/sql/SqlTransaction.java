@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -145,14 +146,17 @@ public final class SqlTransaction implements SqlCalls {
   }
 
   /** Inserts an inbox marker, unless the outcome is DUPLICATE or SETTLED. */
-  public CommitResponse.Outcome addMarker(InboxMarkerId markerId, int deliveryCount) {
+  public CommitResponse.Outcome addMarker(
+      InboxMarkerId markerId, int deliveryCount, Consumer<Attempt> attemptCheck) {
     CommitResponse response =
         committer
             .writeInTransaction(
                 session,
                 List.of(),
-                (attempt, request) ->
-                    request.setDeliveryCount(deliveryCount).getMarkerBuilder().setId(markerId))
+                (attempt, request) -> {
+                  attemptCheck.accept(attempt);
+                  request.setDeliveryCount(deliveryCount).getMarkerBuilder().setId(markerId);
+                })
             .response();
     hasLibraryWrites = true;
     if (hasSchemaChange) {

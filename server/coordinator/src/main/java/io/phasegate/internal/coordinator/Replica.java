@@ -2,6 +2,7 @@ package io.phasegate.internal.coordinator;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.EventLoop;
+import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.internal.consensus.HeapStateMachine;
@@ -21,6 +22,7 @@ import io.phasegate.protocol.ClusterIdentity;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
+import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -170,7 +172,13 @@ final class Replica implements CommandLog {
     recoveryWaitReason = null;
     ClusterIdentity identity =
         ClusterIdentities.createIdentity(
-            context.cluster(), context.environment().nextSecureRandomLong() | 1);
+                context.cluster(), context.environment().nextSecureRandomLong() | 1)
+            .toBuilder()
+            .setCacheServersDigest(
+                stores.getAll().get(StoreKind.CACHE) instanceof CacheStore cache
+                    ? cache.getServersDigest()
+                    : "")
+            .build();
     appendCommand(
             LogCommand.newBuilder()
                 .setBeginTerm(Empty.getDefaultInstance())

@@ -57,6 +57,7 @@ final class SchemaMonitor {
     }
     SchemaMonitor monitor = new SchemaMonitor(term, store);
     term.schedule(POLL_INTERVAL, monitor::pollStore);
+    term.schedule(Duration.ZERO, new AlteredTableMonitor(term, store)::pollStore);
     return Optional.of(monitor);
   }
 

@@ -8,6 +8,7 @@ import io.phasegate.internal.coordinator.term.LeaderTerm;
 import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.NodeService;
 import io.phasegate.internal.runtime.Disk;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.store.driver.StoreConnector;
 import java.util.function.Consumer;
 
@@ -26,6 +27,7 @@ public final class CoordinatorService {
       NodeContext context, Disk disk, RaftOptions raftOptions, Consumer<LeaderTerm> termListener) {
     Stores stores =
         StoreConnector.openStores(context.cluster(), context.environment(), context.transport());
+    stores.getAll().values().forEach(store -> store.adoptState(FleetState.getDefaultInstance()));
     return CoordinatorNode.start(
         context,
         stores,

@@ -1,2 +1,242 @@
 -- Checks in each transaction that the database is the caller's, and recognizes a former primary.
-SELECT;
+
+ALTER TABLE phasegate.heartbeats
+  DROP synchronous,
+  -- A field of ServerRun.
+  ADD statistics_reset_time text NOT NULL DEFAULT '',
+  -- The next three columns are the fields of Heartbeat.Succession.
+  ADD checked_generation bigint NOT NULL DEFAULT 0,
+  ADD replaced_heartbeat_count bigint NOT NULL DEFAULT 0,
+  ADD former_server_may_run boolean NOT NULL DEFAULT false,
+  -- Producers.assignMissingSequences has ended.
+  ADD sequences_assigned boolean NOT NULL DEFAULT false;
+UPDATE phasegate.heartbeats SET suspension = 'DATA_LOSS' WHERE suspension = 'FAILOVER';
+
+-- Has no effect on access. A dump restores policies after all rows, indexes and triggers, so this
+-- one shows that a restore has ended.
+CREATE POLICY restore_complete ON phasegate.schema_version USING (true);
+
+-- Fails if the database is another cluster's, is empty, or lacks the generation of the caller's epoch.
+-- A caller without a state passes 0 for both.
+CREATE FUNCTION phasegate.check_identity(
+  store_name text, stored_cluster_id bigint, caller_cluster_id bigint, epoch bigint)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  minimum_epoch bigint := coalesce(pg_sequence_last_value(CASE store_name
+    WHEN 'TABLE' THEN 'phasegate.table_fence'::regclass ELSE 'phasegate.queue_fence'::regclass END), 0);
+BEGIN
+  IF stored_cluster_id NOT IN (0, caller_cluster_id) AND caller_cluster_id <> 0 THEN
+    RAISE 'the store belongs to clusterId=%, but the caller to clusterId=%',
+      lpad(to_hex(stored_cluster_id), 16, '0'), lpad(to_hex(caller_cluster_id), 16, '0')
+      USING ERRCODE = 'PG008';
+  -- The divisor is Generations.EPOCHS_PER_GENERATION.
+  ELSIF minimum_epoch / 1000000 < epoch / 1000000 THEN
+    RAISE 'minimumEpoch=% is of an older generation than epoch=%; the server may be an old primary',
+      minimum_epoch, epoch USING ERRCODE = 'PG009';
+  ELSIF stored_cluster_id = 0 AND caller_cluster_id <> 0 AND epoch > 0 THEN
+    RAISE 'the database has no fence of clusterId=%; it may be empty',
+      lpad(to_hex(caller_cluster_id), 16, '0') USING ERRCODE = 'PG009';
+  END IF;
+END $$;
+
+-- Returns why check_identity refuses the table, or NULL. It leaves an open transaction usable.
+CREATE FUNCTION phasegate.find_identity_mismatch(caller_cluster_id bigint, epoch bigint) RETURNS text
+LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM phasegate.check_identity(store, cluster_id, caller_cluster_id, epoch)
+  FROM phasegate.heartbeats WHERE store = 'TABLE';
+  RETURN NULL;
+EXCEPTION WHEN SQLSTATE 'PG008' OR SQLSTATE 'PG009' THEN
+  RETURN SQLERRM;
+END $$;
+
+-- Fails unless the store passes check_identity, and is known to hold all of its writes.
+DROP FUNCTION phasegate.check_serving(text, bigint);
+CREATE FUNCTION phasegate.check_serving(store_name text, caller_cluster_id bigint, epoch bigint)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  state record;
+  unused text;
+BEGIN
+  SELECT cluster_id, heartbeat_count, run_id, suspension INTO STRICT state
+  FROM phasegate.heartbeats WHERE store = store_name;
+  -- A suspended store receives its generation later, and the caller must release its epoch for that.
+  unused := phasegate.check_identity(store_name, state.cluster_id, caller_cluster_id,
+    CASE state.suspension WHEN 'NONE' THEN epoch ELSE 0 END);
+  IF state.suspension <> 'NONE' THEN
+    RAISE 'the database was restored, copied or promoted, and waits for the coordinator to resume it'
+      USING ERRCODE = 'PG006';
+  ELSIF state.heartbeat_count > 0 AND state.run_id <> phasegate.get_run_id() THEN
+    RAISE 'the server has started, and waits for the coordinator to check that it lost no write'
+      USING ERRCODE = 'PG007';
+  END IF;
+END $$;
+
+DROP FUNCTION phasegate.lock_epoch(regclass, bigint, bigint);
+CREATE FUNCTION phasegate.lock_epoch(
+  fence regclass, epoch bigint, max_fence bigint, cluster_id bigint DEFAULT 0)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  locked boolean :=
+    pg_try_advisory_xact_lock_shared(fence::oid::integer, (epoch & 2147483647)::integer);
+  unused text := phasegate.check_serving(
+    CASE fence WHEN 'phasegate.table_fence'::regclass THEN 'TABLE' ELSE 'QUEUE' END, cluster_id, epoch);
+  minimum_epoch bigint := coalesce(pg_sequence_last_value(fence), 0);
+BEGIN
+  IF NOT locked OR minimum_epoch > max_fence THEN
+    RAISE 'STALE_EPOCH: epoch=% is below minimumEpoch=%', max_fence, minimum_epoch
+      USING ERRCODE = 'PG001';
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION phasegate.check_epoch(epoch bigint, cluster_id bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  minimum_epoch bigint := coalesce(pg_sequence_last_value('phasegate.table_fence'), 0);
+  unused text;
+BEGIN
+  -- Unlike PERFORM, an assignment starts no executor.
+  unused := phasegate.check_server();
+  unused := phasegate.check_serving('TABLE', cluster_id, epoch);
+  IF minimum_epoch > epoch THEN
+    RAISE 'STALE_EPOCH: epoch=% is below minimumEpoch=%', epoch, minimum_epoch
+      USING ERRCODE = 'PG001';
+  END IF;
+END $$;
+
+-- The value of checked_generation is Heartbeat.Succession.ACCEPTED_GENERATION.
+CREATE OR REPLACE FUNCTION phasegate.accept_data_loss() RETURNS void LANGUAGE sql AS $$
+  UPDATE phasegate.heartbeats SET suspension = 'DATA_LOSS', heartbeat_count = heartbeat_count + 1,
+    recovery_id = 1 + (random() * 2 ^ 52)::bigint, checked_generation = 9223372036854775807,
+    former_server_may_run = true
+$$;
+
+-- Tables whose rows may have changed without an invalidation
+
+-- The stamp of each cached table when its entries were last known to be valid.
+CREATE TABLE phasegate.table_stamps (format text PRIMARY KEY, stamp text NOT NULL);
+
+-- Changes when the table is replaced or rewritten, and with its primary key and its triggers.
+CREATE FUNCTION phasegate.compute_table_stamp(format_name text) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  table_id regclass := coalesce(
+    (SELECT phasegate.find_table(definition) FROM phasegate.formats WHERE format = format_name),
+    phasegate.find_sql_table(format_name));
+BEGIN
+  RETURN concat_ws(' ', table_id::oid, pg_relation_filenode(table_id),
+    (SELECT conkey FROM pg_constraint WHERE conrelid = table_id AND contype = 'p'),
+    (SELECT string_agg(oid || '/' || xmin, ' ' ORDER BY oid) FROM pg_trigger
+      WHERE tgrelid = table_id AND tgname IN ('phasegate_fence', 'phasegate_write', 'phasegate_delete')));
+END $$;
+
+-- Returns whether each write of a SQL table records its rows under this format and the primary key.
+CREATE FUNCTION phasegate.is_recorded(format_name text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  table_id regclass := phasegate.find_sql_table(format_name);
+  key_expression text := phasegate.format_key_expression(jsonb_build_object(
+    'keyColumns', ARRAY(SELECT attname FROM phasegate.list_key_columns(table_id))), 'OLD');
+BEGIN
+  RETURN (SELECT count(*) = 2 FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+    WHERE tgrelid = table_id AND tgenabled = 'A' AND (tgname = 'phasegate_fence'
+      OR tgname = 'phasegate_write' AND strpos(prosrc, ':= ' || key_expression || ';') > 0
+        AND proname = 'record_' || left(encode(sha256(convert_to(format_name, 'UTF8')), 'hex'), 32)));
+END $$;
+
+-- The queue's clock
+
+ALTER TABLE phasegate.heartbeats
+  -- The queue's time at the latest heartbeat, and the sum of the server clock's steps back.
+  ADD queue_time timestamptz NOT NULL DEFAULT '-infinity',
+  ADD clock_offset interval NOT NULL DEFAULT '0';
+
+-- Unlike now(), it continues when the server's clock is set back.
+CREATE FUNCTION phasegate.get_queue_time() RETURNS timestamptz LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT greatest(now() + clock_offset, queue_time) FROM phasegate.heartbeats
+    WHERE store = 'QUEUE');
+END $$;
+
+CREATE FUNCTION phasegate.advance_queue_time() RETURNS void LANGUAGE sql AS $$
+  UPDATE phasegate.heartbeats SET queue_time = greatest(now() + clock_offset, queue_time),
+    -- In seconds, because the length of a day depends on the session's time zone.
+    clock_offset = make_interval(secs =>
+      extract(epoch FROM greatest(now() + clock_offset, queue_time) - now()))
+  WHERE store = 'QUEUE'
+$$;
+
+-- Returns the sequence before the allocated ones, and locks the counter until the commit. The commit
+-- follows in the same request, so a holder that waits for its client is stalled, and is terminated.
+CREATE FUNCTION phasegate.allocate_outbox_sequences(message_count integer) RETURNS bigint
+LANGUAGE plpgsql AS $$
+DECLARE
+  lock_timeout text := current_setting('lock_timeout');
+  deadline timestamptz := clock_timestamp() + nullif(lock_timeout::interval, '0');
+  previous_sequence bigint;
+  unused text;
+BEGIN
+  LOOP
+    BEGIN
+      unused := set_config('lock_timeout', '1500ms', true);
+      UPDATE phasegate.outbox_counter SET last_sequence = last_sequence + message_count WHERE id = 0
+      RETURNING last_sequence - message_count INTO STRICT previous_sequence;
+      unused := set_config('lock_timeout', lock_timeout, true);
+      RETURN previous_sequence;
+    EXCEPTION WHEN lock_not_available THEN
+      PERFORM pg_stat_clear_snapshot();
+      PERFORM pg_terminate_backend(pid) FROM pg_stat_activity
+      WHERE datname = current_database() AND usename = session_user AND wait_event_type = 'Client'
+        AND state_change < clock_timestamp() - interval '1 second'
+        AND pid IN (SELECT pid FROM pg_locks
+          WHERE relation = 'phasegate.outbox_counter'::regclass AND mode = 'RowExclusiveLock');
+      IF clock_timestamp() >= deadline THEN
+        RAISE;
+      END IF;
+    END;
+  END LOOP;
+END $$;
+
+-- For an operator: admits writers without the library, as before enforce. Their rows get the write
+-- version, and a revision that a conditional write of the library notices.
+CREATE FUNCTION phasegate.release_table(table_id regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  version integer := (SELECT coalesce(write_version, (definition::jsonb #>> '{mapping,baselineVersion}')::integer)
+    FROM phasegate.formats WHERE phasegate.find_table(definition) = table_id);
+  found_trigger record;
+BEGIN
+  FOR found_trigger IN SELECT tgname, tgrelid::regclass AS relation FROM pg_trigger
+    WHERE (tgrelid = table_id OR tgrelid IN (SELECT relid FROM pg_partition_tree(table_id))) AND tgparentid = 0
+      AND tgname IN ('phasegate_fence', 'phasegate_revision', 'phasegate_write', 'phasegate_delete', 'phasegate_baseline')
+  LOOP
+    EXECUTE format('DROP TRIGGER %I ON %s', found_trigger.tgname, found_trigger.relation);
+  END LOOP;
+  IF version IS NOT NULL THEN
+    EXECUTE format('ALTER TABLE %s ALTER phasegate_version SET DEFAULT %s', table_id, version);
+    EXECUTE format('CREATE TRIGGER phasegate_baseline BEFORE INSERT OR UPDATE ON %s
+      FOR EACH ROW EXECUTE FUNCTION phasegate.track_baseline_write(%s)', table_id, version);
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION phasegate.check_server() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  commit_mode text := current_setting('synchronous_commit');
+BEGIN
+  IF pg_is_in_recovery() THEN
+    RAISE 'the server is a standby, whose reads can be stale' USING ERRCODE = 'PG004';
+  ELSIF current_setting('fsync') = 'off' THEN
+    RAISE 'fsync=off can lose acknowledged writes';
+  ELSIF commit_mode = 'off'
+      OR commit_mode = 'local' AND current_setting('synchronous_standby_names') <> '' THEN
+    RAISE 'synchronous_commit=% can lose acknowledged writes', commit_mode;
+  ELSIF commit_mode = 'remote_write' THEN
+    PERFORM set_config('synchronous_commit', 'on', true);
+  END IF;
+  -- Only a warning reports a commit that no synchronous standby has confirmed.
+  IF current_setting('client_min_messages') = 'error' THEN
+    PERFORM set_config('client_min_messages', 'warning', true);
+  END IF;
+  -- NULL before PostgreSQL 17.
+  IF current_setting('transaction_timeout', true) <> '0' THEN
+    PERFORM set_config('transaction_timeout', '0', true);
+  END IF;
+END $$;

@@ -6,6 +6,7 @@ import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.internal.config.ClusterLayouts;
 import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.internal.coordinator.term.LeaderTerm;
+import io.phasegate.internal.spi.Generations;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RaiseFenceRequest;
@@ -76,16 +77,29 @@ final class FenceSender {
             term);
   }
 
-  /** Returns 0 for a store that {@code cluster reconfigure} has added since the last step. */
   private long getCompletedEpoch(FencedStore store) {
     FleetState completed = term.getState().getSteps().getCompletedState();
     return Stream.of(StoreKind.TABLE, StoreKind.QUEUE)
-            .anyMatch(
-                kind ->
-                    store.equals(stores.get(kind))
-                        && ClusterLayouts.containsStore(
-                            completed.getCluster().getLayoutMap(), kind))
-        ? completed.getEpoch()
+        .filter(kind -> store.equals(stores.get(kind)))
+        .mapToLong(kind -> getStoredEpoch(kind, completed, fence))
+        .findFirst()
+        .orElse(0);
+  }
+
+  /**
+   * Returns an epoch that the store of {@code kind} has had as its fence, or 0 if {@code cluster
+   * reconfigure} has added it since the last step.
+   */
+  static long getStoredEpoch(StoreKind kind, FleetState completed, FleetState fence) {
+    // A recovered coordinator has no completed state, but it took its formats from a stored fence.
+    boolean isRecovered =
+        completed.getEpoch() == 0
+            && Generations.getGeneration(fence.getEpoch()) > 0
+            && fence.getFormatsCount() > 0;
+    // A state of release 0.1.0 has no layout.
+    Map<String, String> layout = (isRecovered ? fence : completed).getCluster().getLayoutMap();
+    return layout.isEmpty() || ClusterLayouts.containsStore(layout, kind)
+        ? Math.max(completed.getEpoch(), isRecovered ? 1 : 0)
         : 0;
   }
 

@@ -30,15 +30,17 @@ public final class RecoveryMonitor {
   private static final class Recovery {
     final boolean hasLostRows;
     final long id;
+    final long replacedHeartbeatCount;
 
     /** 0 until a generation has begun for this recovery. */
     long generation;
 
     long revisionOffset;
 
-    Recovery(boolean hasLostRows, long id) {
+    Recovery(boolean hasLostRows, RecoveryState state) {
       this.hasLostRows = hasLostRows;
-      this.id = id;
+      this.id = state.getRecoveryId();
+      this.replacedHeartbeatCount = state.getReplacedHeartbeatCount();
     }
   }
 
@@ -99,9 +101,7 @@ public final class RecoveryMonitor {
       // The fence can show a restore that preceded this leader's first poll.
       if (state.getSuspended() || (state.hasFence() && fence.getEpoch() < completedEpoch)) {
         recoveries.put(
-            shard,
-            new Recovery(
-                shard.kind() == StoreKind.TABLE && !state.getIntact(), state.getRecoveryId()));
+            shard, new Recovery(shard.kind() == StoreKind.TABLE && !state.getIntact(), state));
       }
     } else if (recovery.generation == 0) {
       // One poll later, so that the other shards of the recovered node share the generation.
@@ -127,6 +127,13 @@ public final class RecoveryMonitor {
         (shard, recovery) -> {
           if (shard.store().getShardCount() == 1) {
             command.putRecoveryIds(shard.kind().name(), recovery.id);
+          }
+          if (recovery.generation == 0 && recovery.replacedHeartbeatCount > 0) {
+            command
+                .addReplacedServersBuilder()
+                .setStore(shard.kind().name())
+                .setHeartbeatCount(recovery.replacedHeartbeatCount)
+                .setRecoveryId(recovery.id);
           }
         });
     term.appendCommand(LogCommand.newBuilder().setNewGeneration(command))

@@ -23,7 +23,9 @@ record ClusterBinding(FleetStepProgress steps, AuditLog auditLog) {
       return;
     }
     FleetState.Builder state = steps.getCommittedState().toBuilder().setCluster(next);
-    if (ClusterLayouts.isCacheChanged(current.getLayoutMap(), next.getLayoutMap())) {
+    if (ClusterLayouts.isCacheChanged(current.getLayoutMap(), next.getLayoutMap())
+        || (!current.getCacheServersDigest().isEmpty()
+            && !current.getCacheServersDigest().equals(next.getCacheServersDigest()))) {
       // An external server outlives the change, and drops its entries when the generation rises.
       state
           .getCacheReplicaMapBuilder()

@@ -105,6 +105,7 @@ final class FleetStepTransitions {
       }
     }
     RecoveryCommands.resumeCacheIfDue(steps);
+    KeyRenewal.resumePrefixesIfDue(steps);
     changes.listChangingFormats().forEach(format -> advanceDrainedChanges(format, timeMillis));
   }
 

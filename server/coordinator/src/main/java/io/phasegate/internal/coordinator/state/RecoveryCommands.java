@@ -11,6 +11,7 @@ import io.phasegate.internal.spi.Generations;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.ReplacedServer;
 import io.phasegate.protocol.VersionLayout;
 import java.util.List;
 import java.util.TreeMap;
@@ -48,6 +49,9 @@ record RecoveryCommands(
                   .toList());
     }
     state.clearRecoveryIds().putAllRecoveryIds(command.getRecoveryIdsMap());
+    for (ReplacedServer server : command.getReplacedServersList()) {
+      ReplacedServers.addServer(state, server.toBuilder().setGeneration(generation + 1).build());
+    }
     // The offset orders the epochs that follow two restores of one backup.
     long offset =
         command.getKeepsEpochOffset()

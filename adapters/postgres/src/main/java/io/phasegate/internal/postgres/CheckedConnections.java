@@ -1,0 +1,52 @@
+package io.phasegate.internal.postgres;
+
+import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.RequestHeader;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.WeakHashMap;
+import org.postgresql.core.BaseConnection;
+
+/**
+ * Checks each connection of an application's pool once in each generation, because its queries pass
+ * no fence. Thread-safe.
+ */
+final class CheckedConnections {
+  private record Identity(long clusterId, long generation) {}
+
+  private final Map<BaseConnection, Identity> identities =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  /** Returns why the database of {@code connection} is not that of {@code header}, if it is not. */
+  Optional<String> findMismatch(BaseConnection connection, RequestHeader header)
+      throws SQLException {
+    Identity expected =
+        new Identity(header.getClusterId(), Generations.getGeneration(header.getEpoch()));
+    if (expected.clusterId() == 0 || expected.equals(identities.get(connection))) {
+      return Optional.empty();
+    }
+    // Unlike a statement, this begins no transaction.
+    try (ResultSet row =
+        connection.execSQLQuery(
+            "SELECT phasegate.find_identity_mismatch("
+                + header.getClusterId()
+                + ", "
+                + header.getEpoch()
+                + ")")) {
+      row.next();
+      Optional<String> mismatch = Optional.ofNullable(row.getString(1));
+      if (mismatch.isEmpty()) {
+        identities.put(connection, expected);
+      }
+      return mismatch;
+    } catch (SQLException e) {
+      if (!SqlErrors.isUndefinedFunction(e)) {
+        throw e;
+      }
+      return Optional.of("the database lacks the schema phasegate of this release");
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.phasegate.internal.postgres;
+
+import io.phasegate.protocol.CacheBinding;
+import io.phasegate.protocol.Empty;
+import io.phasegate.protocol.FleetState;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Finds the cached tables whose rows may have changed without an invalidation. A table's stamp
+ * changes when it is replaced or rewritten, and with its primary key and its triggers.
+ */
+final class TableStamps {
+  private static final String UPSERT_TEMPLATE =
+      "INSERT INTO phasegate.table_stamps $1 ON CONFLICT (format) DO UPDATE SET stamp = excluded.stamp";
+
+  private TableStamps() {}
+
+  /** Returns the current stamp of each of {@code formats} whose stored one differs or is absent. */
+  static Map<String, String> findAlteredTables(Pipeline pipeline, List<String> formats)
+      throws SQLException {
+    Map<String, String> stamps = new TreeMap<>();
+    pipeline
+        .commitQuery(
+            Sql.of(
+                """
+                SELECT name, current_stamp FROM unnest($1) name, phasegate.compute_table_stamp(name) current_stamp
+                WHERE NOT EXISTS (SELECT FROM phasegate.table_stamps WHERE format = name AND stamp = current_stamp)
+                """,
+                Sql.bindTexts(formats)),
+            row -> Map.entry(row.getString(1), row.getString(2)))
+        .forEach(row -> stamps.put(row.getKey(), row.getValue()));
+    return stamps;
+  }
+
+  static Empty recordStamp(Pipeline pipeline, String format, String stamp) throws SQLException {
+    pipeline.addStatement(Sql.of(UPSERT_TEMPLATE, Sql.of("VALUES ($1, $2)", format, stamp)));
+    pipeline.commit();
+    return Empty.getDefaultInstance();
+  }
+
+  /** Stores the stamps of the tables that get their first binding, and so have no entry yet. */
+  static void addInitialStamps(Pipeline pipeline, FleetState previousFence, FleetState nextFence) {
+    List<String> boundFormats = listBoundFormats(previousFence);
+    pipeline.addStatement(
+        Sql.of(
+            UPSERT_TEMPLATE,
+            Sql.of(
+                "SELECT name, phasegate.compute_table_stamp(name) FROM unnest($1) name",
+                Sql.bindTexts(
+                    listBoundFormats(nextFence).stream()
+                        .filter(format -> !boundFormats.contains(format))
+                        .toList()))));
+  }
+
+  /**
+   * Adds the statements of {@code alteration}, which must keep the table's valid entries valid. If
+   * the stamp was current before them, it is afterwards.
+   */
+  static void addHarmlessAlteration(Pipeline pipeline, String format, Runnable alteration) {
+    pipeline.addStatement(
+        Sql.of(
+            "DELETE FROM phasegate.table_stamps WHERE format = $1 AND stamp <> phasegate.compute_table_stamp($1)",
+            format));
+    alteration.run();
+    pipeline.addStatement(
+        Sql.of(
+            "UPDATE phasegate.table_stamps SET stamp = phasegate.compute_table_stamp($1) WHERE format = $1",
+            format));
+  }
+
+  private static List<String> listBoundFormats(FleetState fence) {
+    return fence.getCacheBindingsList().stream()
+        .map(CacheBinding::getTableFormat)
+        .distinct()
+        .toList();
+  }
+}

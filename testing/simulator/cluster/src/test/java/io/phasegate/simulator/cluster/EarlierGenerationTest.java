@@ -1,0 +1,63 @@
+package io.phasegate.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.client.queue.Message;
+import io.phasegate.simulator.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What a process remembers of a lost state has no effect after the recovery. */
+class EarlierGenerationTest extends RecoveryFixture {
+  private final Worker<Payment> worker = new Worker<>(DUAL_BUILD);
+
+  EarlierGenerationTest() {
+    super(/* seed= */ 1);
+  }
+
+  @Test
+  void deliversMessageAgainWhoseRunningHandlerHasLostItsStep() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    SimulatedDisk image = createImage("table");
+    CompletableFuture<Void> handlerEnd = new CompletableFuture<>();
+    worker.payments.consumeAsync(
+        OPTIONS.withMaxAttempts(1),
+        message -> applyPayment(message).thenCompose(unused -> handlerEnd));
+    waitUntil(() -> worker.getBalance("alice") > 0);
+
+    recoverFromImage("table", image);
+    handlerEnd.complete(null);
+    waitUntil(() -> countPendingMessages("payments") == 0);
+
+    assertThat(worker.getBalance("alice")).isEqualTo(100);
+  }
+
+  @Test
+  void handlesRestoredMessageThatWasSettledInTheLostState() {
+    worker.enqueuePayments(List.of(PAYMENT, PAYMENT));
+    // The marker of this step makes the restored shard ask for settled ranges.
+    worker.handleNextMessage(worker.payments, OPTIONS, this::applyPayment);
+    SimulatedDisk tableImage = createImage("table");
+    SimulatedDisk queueImage = createImage("queue");
+    worker.handleNextMessage(worker.payments, OPTIONS, this::applyPayment);
+    simulation.runFor(Duration.ofSeconds(20));
+    cluster.getNodes().stream()
+        .filter(node -> node.getId().matches("(table|queue)-.*"))
+        .forEach(node -> node.getProcess().kill());
+    simulation.runFor(Duration.ofSeconds(62));
+
+    trustImage("queue", queueImage);
+    recoverFromImage("table", tableImage);
+    worker.payments.consumeAsync(OPTIONS, this::applyPayment);
+    waitUntil(() -> countPendingMessages("payments") == 0);
+
+    assertThat(worker.getBalance("alice")).isEqualTo(200);
+  }
+
+  private CompletableFuture<Void> applyPayment(Message<Payment> message) {
+    return message.runOnceAsync(
+        "alice", transaction -> worker.addToBalance(transaction, "alice", 100));
+  }
+}
