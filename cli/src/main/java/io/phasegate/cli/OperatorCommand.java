@@ -6,10 +6,17 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.Stores;
+import io.phasegate.internal.config.ClusterDescriptions;
+import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.internal.membership.AdminClient;
+import io.phasegate.internal.membership.ClusterDiscovery;
 import io.phasegate.internal.node.http.AdminJson;
+import io.phasegate.internal.postgres.PostgresTable;
 import io.phasegate.internal.protocol.FleetStatus;
 import io.phasegate.internal.rpc.ChannelPool;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.Role;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.netty.NettyTransport;
@@ -69,13 +76,42 @@ abstract class OperatorCommand implements Callable<Integer> {
     output.flush();
   }
 
-  /** Opens the cluster's stores for the duration of {@code operation}. */
+  /**
+   * Opens the cluster's stores for the duration of {@code operation}. Throws CLUSTER_MISMATCH if
+   * the cluster file has other stores than the cluster.
+   */
   final <R> R callStores(BiFunction<Environment, Stores, R> operation) {
-    ClusterConfig cluster = options.loadCluster();
-    try (SystemEnvironment environment = new SystemEnvironment();
-        NettyTransport transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
-        Stores stores = StoreConnector.openStores(cluster, environment, transport)) {
-      return operation.apply(environment, stores);
+    ClusterConfig local = options.loadCluster();
+    try (SystemEnvironment environment = new SystemEnvironment()) {
+      ClusterConfig cluster = local.stores().isEmpty() ? discoverStores(environment, local) : local;
+      try (NettyTransport transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
+          Stores stores = StoreConnector.openStores(cluster, environment, transport)) {
+        // A built-in node compares the layouts in its handshake.
+        if (stores.getAll().get(StoreKind.TABLE) instanceof PostgresTable table) {
+          checkLayout(cluster, table.readFence().join());
+        }
+        return operation.apply(environment, stores);
+      }
+    }
+  }
+
+  private ClusterConfig discoverStores(Environment environment, ClusterConfig local) {
+    try (NettyTransport transport = NettyTransport.create(local, Role.OPERATOR, 1)) {
+      return ClusterDiscovery.start(environment, transport, local.coordinator().nodes())
+          .getResult(getCallTimeout())
+          .thenApply(description -> ClusterDescriptions.completeConfig(local, description))
+          .join();
+    }
+  }
+
+  private static void checkLayout(ClusterConfig cluster, FleetState fence) {
+    Optional<String> mismatch =
+        ClusterIdentities.findMismatch(
+            fence.getCluster(), ClusterIdentities.createIdentity(cluster, 0));
+    if (mismatch.isPresent()) {
+      throw new PhasegateException(
+          ErrorCode.CLUSTER_MISMATCH,
+          "the cluster file does not match the table's cluster: it has " + mismatch.get());
     }
   }
 

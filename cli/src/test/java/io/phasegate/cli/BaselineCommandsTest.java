@@ -9,6 +9,7 @@ import io.phasegate.core.store.FencedStore;
 import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.harness.servers.RedisServer;
+import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.internal.postgres.PostgresProvider;
 import io.phasegate.internal.postgres.TableMapping;
 import io.phasegate.internal.redis.RedisProvider;
@@ -83,6 +84,13 @@ class BaselineCommandsTest {
       assertThat(output).contains("format=cart is enforced");
       assertThatThrownBy(() -> writer.execute("DELETE FROM carts"))
           .hasMessageContaining("STALE_EPOCH");
+
+      raiseFenceWithLayout(ClusterFile.load(clusterFile));
+      Files.writeString(
+          clusterFile,
+          Files.readString(clusterFile).replace(redis.getUri(), redis.getUri() + "/1"));
+      assertThat(CommandResult.runCommand("sql", "DELETE FROM carts", "-c", clusterFile).errors())
+          .contains("cache.options.servers=");
     }
   }
 
@@ -109,6 +117,20 @@ class BaselineCommandsTest {
           .restoreFence(0, () -> CompletableFuture.completedFuture(new ReplicaStart(STATE, 1)))
           .join();
       table.raiseFence(RaiseFenceRequest.newBuilder().setState(STATE).build()).join();
+    }
+  }
+
+  private static void raiseFenceWithLayout(ClusterConfig cluster) {
+    FleetState fence =
+        STATE.toBuilder()
+            .setEpoch(2)
+            .setCluster(ClusterIdentities.createIdentity(cluster, 0))
+            .build();
+    try (SystemEnvironment environment = new SystemEnvironment();
+        FencedStore table =
+            new PostgresProvider()
+                .openStore(StoreKind.TABLE, cluster.getStore(StoreKind.TABLE), environment)) {
+      table.raiseFence(RaiseFenceRequest.newBuilder().setState(fence).build()).join();
     }
   }
 }

@@ -7,6 +7,7 @@ import io.phasegate.client.Phasegate;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
+import io.phasegate.harness.servers.FreePorts;
 import io.phasegate.internal.node.ClusterInitializer;
 import io.phasegate.internal.node.ClusterNode;
 import io.phasegate.protocol.StoreKind;
@@ -16,6 +17,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
 
 class ClusterIdentityTest {
   record Note(String text) {}
@@ -119,6 +122,126 @@ class ClusterIdentityTest {
             .hasMessageContaining("cache.nodes=[cache-1] instead of [cache-2]");
       }
     }
+  }
+
+  @Test
+  void refusesInvalidAddedStoreAndLetsValidOneBeWithdrawn() throws Exception {
+    try (TestCluster cluster = createClusterWithoutQueue()) {
+      cluster.stopNodes();
+      String url = "options: {url: 'jdbc:postgresql://127.0.0.1:1/shop'}";
+
+      assertThat(reconfigure(cluster, "queue: {type: postgresql, " + url + "}").errors())
+          .contains("no adapter for store type=postgresql");
+      assertThat(reconfigure(cluster, "queue: {type: postgres}").errors()).contains("options.url");
+      reconfigure(cluster, "queue: {type: postgres, " + url + "}").expectExitCode(ExitCode.SUCCESS);
+      reconfigure(cluster, "").expectExitCode(ExitCode.SUCCESS);
+
+      assertThat(readNote(createBuilder().cluster(cluster.startAllNodes().config)))
+          .isEqualTo("stored");
+    }
+  }
+
+  @Test
+  void bootstrapsOnlyNodesOfAddedStore() throws Exception {
+    try (TestCluster cluster = createClusterWithoutQueue()) {
+      cluster.stopNodes();
+      Path tableDirectory = directory.resolve("data/table-1");
+      Files.move(tableDirectory, directory.resolve("original"));
+
+      reconfigure(cluster, "queue: {nodes: %s}".formatted(TestCluster.formatNodes("queue", 3)))
+          .expectExitCode(ExitCode.SUCCESS);
+
+      assertThat(tableDirectory).doesNotExist();
+      assertThat(directory.resolve("data/queue-3/raft/log")).isNotEmptyDirectory();
+      Files.move(directory.resolve("original"), tableDirectory);
+      reconfigure(cluster, "queue: {nodes: %s}".formatted(TestCluster.formatNodes("queue", 3)))
+          .expectExitCode(ExitCode.SUCCESS);
+      try (TestCluster changed = new TestCluster(directory.resolve("edited.yaml"))) {
+        assertThat(readNote(createBuilder().cluster(changed.startAllNodes().config)))
+            .isEqualTo("stored");
+      }
+    }
+  }
+
+  @Test
+  void storesNoUnconfirmedLayoutBesideExistingData() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      writeNote(cluster, "stored");
+      cluster.stopNodes();
+      Path identityFile = directory.resolve("data/coordinator-1/identity.json");
+      Files.delete(identityFile);
+      try (TestCluster changed = new TestCluster(editFile(cluster, "shards: 2", "shards: 1"))) {
+        changed.startNode("coordinator-1");
+      }
+
+      assertThat(readNote(createBuilder().cluster(cluster.startAllNodes().config)))
+          .isEqualTo("stored");
+      TestCluster.waitUntil(() -> Files.exists(identityFile));
+    }
+  }
+
+  @Test
+  void discoversStoresForCommandWhoseFileHasNone() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      writeNote(cluster, "stored");
+      OperatorCommand command = new StatusCommand();
+      new CommandLine(command)
+          .registerConverter(Duration.class, Duration::parse)
+          .parseArgs("-c", editFile(cluster, "(table|queue|cache):.*", "").toString());
+
+      int shardCount =
+          command.callStores((environment, stores) -> stores.getTable().getShardCount());
+
+      assertThat(shardCount).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void refusesCacheReplacementThatDoesNotAnswerWithItsNodeId() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      CommandResult result =
+          cluster.runCommand("cache replace cache-1 127.0.0.1:" + FreePorts.allocatePort());
+
+      assertThat(result.errors()).contains("no cache node with nodeId=cache-1 answers");
+      assertThat(cluster.runSuccessfully("status --json")).doesNotContain("\"sealed\":true");
+    }
+  }
+
+  @Test
+  void keepsServingBesideCoordinatorOfAnotherCluster() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory);
+        Phasegate client = createBuilder().cluster(cluster.config).connect()) {
+      client.getTable(NOTE).put("key", new Note("stored")).getOrThrow();
+      cluster.stopNode("coordinator-1");
+      Files.move(directory.resolve("data/coordinator-1"), directory.resolve("original"));
+      Files.delete(directory.resolve("data/.initialized"));
+      ClusterInitializer.initializeNodes(
+          cluster.config, List.of(ClusterNode.getNode(cluster.config, "coordinator-1")));
+      cluster.startNode("coordinator-1");
+      cluster.runSuccessfully("status");
+
+      // The session calls the coordinator at least once a second.
+      for (int index = 0; index < 40; index++) {
+        assertThat(client.getTable(NOTE).get("key").getOrThrow()).contains(new Note("stored"));
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  private TestCluster createClusterWithoutQueue() throws Exception {
+    String settings =
+        "coordinator: {nodes: %s}%ntable: {nodes: %s}%n"
+            .formatted(
+                TestCluster.formatNodes("coordinator", 1), TestCluster.formatNodes("table", 1));
+    TestCluster cluster =
+        new TestCluster(Files.writeString(directory.resolve("cluster.yaml"), settings));
+    writeNote(cluster.startAllNodes(), "stored");
+    return cluster;
+  }
+
+  private CommandResult reconfigure(TestCluster cluster, String addedSection) throws IOException {
+    return CommandResult.runCommand(
+        "cluster", "reconfigure", "-c", editFile(cluster, "\\z", addedSection));
   }
 
   @Test

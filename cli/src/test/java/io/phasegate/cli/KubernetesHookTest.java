@@ -129,6 +129,15 @@ class KubernetesHookTest {
   }
 
   @Test
+  void reusesConnectionsAfterStatus404() throws Exception {
+    for (int index = 0; index < 15; index++) {
+      assertThat(isTerminated(hook, INSTANCE)).isFalse();
+    }
+
+    assertThat(server.clientPorts).hasSizeLessThan(15);
+  }
+
+  @Test
   void sendsNoTokenToServerOfAnotherAuthority() throws Exception {
     try (MockApiServer otherServer = new MockApiServer(directory.resolve("other"))) {
       hook.close();

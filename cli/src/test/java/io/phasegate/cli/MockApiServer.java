@@ -24,6 +24,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,6 +38,7 @@ final class MockApiServer implements AutoCloseable {
 
   final KubernetesConfig config;
   final AtomicInteger requestCount = new AtomicInteger();
+  final Set<Integer> clientPorts = ConcurrentHashMap.newKeySet();
   volatile String expectedToken = "first-token";
   private final HttpsServer server;
   private final Map<String, JsonNode> objectsByPath = new ConcurrentHashMap<>();
@@ -96,6 +98,7 @@ final class MockApiServer implements AutoCloseable {
 
   private void handleRequest(HttpExchange exchange) throws IOException {
     requestCount.incrementAndGet();
+    clientPorts.add(exchange.getRemoteAddress().getPort());
     URI uri = exchange.getRequestURI();
     JsonNode object = objectsByPath.get(uri.getPath());
     if (!("Bearer " + expectedToken)

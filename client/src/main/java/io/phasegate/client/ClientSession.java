@@ -3,6 +3,7 @@ package io.phasegate.client;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.runtime.Cancellable;
 import io.phasegate.core.runtime.Environment;
@@ -20,6 +21,7 @@ import io.phasegate.internal.rpc.LeaderClient;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.MemberIdentity;
+import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +74,11 @@ final class ClientSession {
                 stateListener,
                 admission));
     runner = new OperationRunner(environment, epochs, member::handleFence, metrics);
+    StoreConfig cache = cluster.stores().get(StoreKind.CACHE);
+    if (cache != null && !cache.type().equals(StoreConfig.BUILT_IN)) {
+      // A server that `cluster reconfigure` has removed keeps running, and gets no further fence.
+      runner.setCachePrecondition(member::awaitResumption);
+    }
     if (registration.getCacheBindingsCount() > 0) {
       admission.thenRun(
           () ->

@@ -34,7 +34,11 @@ public final class TrackingTransport extends ForwardingTransport {
     List<NodeConfig> nodes =
         cluster.stores().values().stream().flatMap(store -> store.nodes().stream()).toList();
     Links directLinks =
-        new DirectLinks(delegate, nodes, address -> Optional.ofNullable(usedChannels.get(address)));
+        new DirectLinks(
+            delegate,
+            nodes,
+            address -> Optional.ofNullable(usedChannels.get(address)),
+            nodes.stream().filter(node -> !isRouted(node.address())).toList());
     this.peerChecker =
         delegate instanceof RoutedLinks routedLinks
             ? new PeerChecker(routedLinks).withLinks(directLinks)
@@ -50,9 +54,11 @@ public final class TrackingTransport extends ForwardingTransport {
   @Override
   public RpcChannel openChannel(Address address, RpcHandlers pushHandlers) {
     RpcChannel channel = delegate.openChannel(address, pushHandlers);
-    return delegate instanceof RoutedLinks routedLinks && routedLinks.isRouted(address)
-        ? channel
-        : new TrackedChannel(address, channel);
+    return isRouted(address) ? channel : new TrackedChannel(address, channel);
+  }
+
+  private boolean isRouted(Address address) {
+    return delegate instanceof RoutedLinks routedLinks && routedLinks.isRouted(address);
   }
 
   @Override

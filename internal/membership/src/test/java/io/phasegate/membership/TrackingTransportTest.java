@@ -15,6 +15,7 @@ import io.phasegate.internal.rpc.RpcHandlers;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
@@ -87,6 +88,21 @@ class TrackingTransportTest {
     simulation.getNetwork().dropTraffic("cache-1", "web");
     assertThat(findUnreachableNodes()).containsExactly("cache-1");
     simulation.getNetwork().healPartitions();
+    assertThat(findUnreachableNodes()).isEmpty();
+  }
+
+  @Test
+  void announcesProcessThatHasCalledNoNodeAndChecksNoLinkForIt() {
+    RpcHandlers handlers = new RpcHandlers();
+    handlers.registerOneWay(SessionMethods.ANNOUNCE, (peer, identity) -> receivedCount++);
+    nodes.forEach(
+        node ->
+            simulation.startProcess(node.id()).createTransport().listen(node.address(), handlers));
+
+    transport.getPeerChecker().announceProcess(MemberIdentity.newBuilder().setSessionId(7).build());
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(receivedCount).isEqualTo(2);
     assertThat(findUnreachableNodes()).isEmpty();
   }
 

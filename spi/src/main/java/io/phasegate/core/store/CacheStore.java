@@ -1,5 +1,7 @@
 package io.phasegate.core.store;
 
+import io.phasegate.core.Internal;
+import io.phasegate.core.config.Address;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EntryBatch;
@@ -52,6 +54,12 @@ public interface CacheStore extends FencedStore {
 
   /** Sends later requests to the addresses of {@code replicaMap}, unless a newer map is in use. */
   void adoptReplicaMap(CacheReplicaMap replicaMap);
+
+  /** Fails with FAILED_PRECONDITION unless the node {@code nodeId} answers at {@code address}. */
+  @Internal
+  default CompletableFuture<?> checkReplacement(String nodeId, Address address) {
+    return CompletableFuture.allOf();
+  }
 
   /**
    * Gives a fence to a replica that has none, after a first start or a restart. The coordinator

@@ -18,6 +18,11 @@ public interface StoreProvider {
    */
   FencedStore openStore(StoreKind kind, StoreConfig config, Environment environment);
 
+  /**
+   * Throws what {@link #openStore} would for {@code kind} and {@code config}, with no connection.
+   */
+  default void checkConfig(StoreKind kind, StoreConfig config) {}
+
   /** Opens a store that borrows its connections from an application's {@code dataSource}. */
   default FencedStore openStore(
       StoreKind kind, StoreConfig config, Environment environment, DataSource dataSource) {

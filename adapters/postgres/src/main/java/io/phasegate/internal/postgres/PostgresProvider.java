@@ -32,6 +32,12 @@ public final class PostgresProvider implements StoreProvider {
     return openStore(kind, config, environment, options -> new ApplicationConnections(dataSource));
   }
 
+  @Override
+  public void checkConfig(StoreKind kind, StoreConfig config) {
+    checkKindAndShards(kind, config);
+    JdbcUrl unused = new JdbcUrl(PostgresOptions.parse(config.options()).url());
+  }
+
   /** Opens a connection to the database of {@code config}, outside any pool. */
   public static Connection openConnection(StoreConfig config) throws SQLException {
     return new JdbcUrl(PostgresOptions.parse(config.options()).url())
@@ -43,6 +49,16 @@ public final class PostgresProvider implements StoreProvider {
       StoreConfig config,
       Environment environment,
       Function<PostgresOptions, ConnectionSource> connectionFactory) {
+    checkKindAndShards(kind, config);
+    PostgresOptions options = PostgresOptions.parse(config.options());
+    Database database =
+        new Database(connectionFactory.apply(options), options.connections(), environment);
+    return kind == StoreKind.TABLE
+        ? new PostgresTable(database)
+        : new PostgresQueue(database, environment);
+  }
+
+  private static void checkKindAndShards(StoreKind kind, StoreConfig config) {
     if (kind != StoreKind.TABLE && kind != StoreKind.QUEUE) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT,
@@ -53,11 +69,5 @@ public final class PostgresProvider implements StoreProvider {
           ErrorCode.INVALID_ARGUMENT,
           "type=postgres has one shard, not shards=" + config.shardCount());
     }
-    PostgresOptions options = PostgresOptions.parse(config.options());
-    Database database =
-        new Database(connectionFactory.apply(options), options.connections(), environment);
-    return kind == StoreKind.TABLE
-        ? new PostgresTable(database)
-        : new PostgresQueue(database, environment);
   }
 }

@@ -70,6 +70,14 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
         pipeline -> TableBaseline.baselineTable(pipeline, mapping));
   }
 
+  /** Returns the fence, also while the store is suspended. Changes nothing. */
+  public CompletableFuture<FleetState> readFence() {
+    return callUnchecked(
+        CallClass.CONTROL,
+        Repetition.IDEMPOTENT,
+        pipeline -> Catalog.load(pipeline, StoreKind.TABLE).getFence());
+  }
+
   /** Makes the table of {@code format} refuse writers without an epoch, and returns the fence. */
   public CompletableFuture<FleetState> enforceTable(String format) {
     return callUnchecked(

@@ -7,6 +7,7 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.StoreProvider;
+import io.phasegate.internal.config.ServerUris;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import java.util.ArrayList;
@@ -22,6 +23,15 @@ public final class RedisProvider implements StoreProvider {
 
   @Override
   public CacheStore openStore(StoreKind kind, StoreConfig config, Environment environment) {
+    return RedisCache.open(parseGroups(kind, config), environment);
+  }
+
+  @Override
+  public void checkConfig(StoreKind kind, StoreConfig config) {
+    parseGroups(kind, config);
+  }
+
+  private static List<List<RedisURI>> parseGroups(StoreKind kind, StoreConfig config) {
     if (kind != StoreKind.CACHE) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT, "type=redis provides a cache, not kind=" + kind);
@@ -35,8 +45,7 @@ public final class RedisProvider implements StoreProvider {
           "cache.options must have exactly one setting: servers, with 1 or 3 URIs, or groups, with a list of such lists");
     }
     if (options.has("servers")) {
-      return RedisCache.open(
-          List.of(parseGroup("cache.options.servers", options.get("servers"))), environment);
+      return List.of(parseGroup("cache.options.servers", options.get("servers")));
     }
     List<List<RedisURI>> parsedGroups = new ArrayList<>();
     for (JsonNode group : groups) {
@@ -49,7 +58,7 @@ public final class RedisProvider implements StoreProvider {
                 .formatted(setting, group.size(), groups.get(0).size()));
       }
     }
-    return RedisCache.open(parsedGroups, environment);
+    return parsedGroups;
   }
 
   private static List<RedisURI> parseGroup(String setting, JsonNode servers) {
@@ -69,7 +78,7 @@ public final class RedisProvider implements StoreProvider {
             ErrorCode.INVALID_ARGUMENT,
             setting
                 + " must be the redis:// or rediss:// URI of one fixed server; a Sentinel failover could restore invalidated entries");
-    if (!text.strip().matches("rediss?://.+")) {
+    if (!text.strip().matches("rediss?://.+") || !ServerUris.isWellFormed(text)) {
       throw refusal;
     }
     try {

@@ -27,6 +27,7 @@ public final class OperationRunner {
   private final ClientMetrics metrics;
   final DeadlineTracker deadlines;
   private final ReferenceCount openOperations = new ReferenceCount();
+  private volatile @Nullable Supplier<CompletableFuture<Void>> cachePrecondition;
 
   /** The application's calls without a result. One can wait before or between its operations. */
   private final ReferenceCount openCalls = new ReferenceCount();
@@ -230,6 +231,11 @@ public final class OperationRunner {
         : future.whenCompleteAsync((value, error) -> {}, getApplicationExecutor());
   }
 
+  /** Makes each cache operation wait for the future that {@code precondition} then returns. */
+  public void setCachePrecondition(Supplier<CompletableFuture<Void>> precondition) {
+    cachePrecondition = precondition;
+  }
+
   public Executor getApplicationExecutor() {
     return environment.getApplicationExecutor();
   }
@@ -287,7 +293,22 @@ public final class OperationRunner {
 
     CompletableFuture<R> startWithDeadline(Destination destination) {
       startDeadline(destination);
-      return getFuture().isDone() ? getFuture() : start();
+      if (getFuture().isDone()) {
+        return getFuture();
+      }
+      Supplier<CompletableFuture<Void>> precondition = cachePrecondition;
+      if (precondition != null
+          && isAdmitted()
+          && (destination.type() == OperationType.CACHE_READ
+              || destination.type() == OperationType.CACHE_WRITE)) {
+        CompletableFuture<Void> ready = precondition.get();
+        if (!ready.isDone()) {
+          openOperations.retain();
+          ready.thenRun(this::submitAttempt);
+          return getFuture();
+        }
+      }
+      return start();
     }
 
     CompletableFuture<R> startInForeground(Destination destination) {

@@ -67,6 +67,21 @@ class OperationRunnerTest {
   }
 
   @Test
+  void startsCacheOperationOnlyAfterItsPrecondition() {
+    CompletableFuture<Void> precondition = new CompletableFuture<>();
+    runner.setCachePrecondition(() -> precondition);
+    Operation<String> operation = attempt -> CompletableFuture.completedFuture("outdated");
+    CompletableFuture<String> read =
+        runner.run(new Destination(OperationType.CACHE_READ, "item", 0), operation);
+    assertThat(runner.run(DESTINATION, operation)).isCompleted();
+
+    epochs.refuseOperations(Failure.newBuilder().setCode(ErrorCode.CLUSTER_MISMATCH).build());
+    precondition.complete(null);
+
+    assertThatThrownBy(() -> simulation.awaitResult(read)).hasMessageContaining("CLUSTER_MISMATCH");
+  }
+
+  @Test
   void refusesOperationsBeyondLimitUntilOneCompletes() {
     CompletableFuture<String> response = new CompletableFuture<>();
     for (int index = 0; index < OperationLimiter.SLOT_COUNT / 2; index++) {

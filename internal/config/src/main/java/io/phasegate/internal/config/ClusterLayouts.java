@@ -27,6 +27,7 @@ public final class ClusterLayouts {
   private static final int MAX_LIST_LENGTH = 100;
 
   private static final String ABSENT = "(absent)";
+  private static final String MALFORMED = "(malformed)";
 
   private ClusterLayouts() {}
 
@@ -96,23 +97,27 @@ public final class ClusterLayouts {
           section + ".nodes", formatList(store.nodes().stream().map(NodeConfig::id).toList()));
     } else if (store.options().has("servers")) {
       layout.put(
-          section + ".options.servers", formatList(listServers(store.options().get("servers"))));
+          section + ".options.servers",
+          formatList(listServers(store.type(), store.options().get("servers"))));
     } else if (store.options().has("groups")) {
       List<String> groups = new ArrayList<>();
-      store.options().get("groups").forEach(group -> groups.add(listServers(group).toString()));
+      for (JsonNode group : store.options().get("groups")) {
+        groups.add(listServers(store.type(), group).toString());
+      }
       layout.put(section + ".options.groups", formatList(groups));
     }
   }
 
-  private static List<String> listServers(JsonNode uris) {
+  /** The syntax of a third-party adapter's servers is unknown. */
+  private static List<String> listServers(String type, JsonNode uris) {
     List<String> servers = new ArrayList<>();
-    uris.forEach(uri -> servers.add(removeCredentials(uri.asText())));
+    for (JsonNode uri : uris) {
+      servers.add(
+          !type.equals("redis") || ServerUris.isWellFormed(uri.asText())
+              ? ServerUris.removeCredentials(uri.asText())
+              : MALFORMED);
+    }
     return servers;
-  }
-
-  /** Keeps the host, port and path of {@code uri}. */
-  private static String removeCredentials(String uri) {
-    return uri.strip().replaceFirst("(?s)^(.*@|[a-z]+://)", "").replaceFirst("(?s)[?#].*", "");
   }
 
   private static String formatList(List<String> items) {

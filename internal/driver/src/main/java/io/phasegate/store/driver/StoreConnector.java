@@ -70,6 +70,24 @@ public final class StoreConnector {
     return new Stores(stores, channelPool::close);
   }
 
+  /**
+   * Throws INVALID_ARGUMENT for an external store with no adapter or with invalid options, and
+   * opens no connection. Options with a secret that this process cannot read are not checked.
+   */
+  @Internal
+  public static void checkStores(ClusterConfig cluster) {
+    cluster
+        .stores()
+        .forEach(
+            (kind, config) -> {
+              if (!config.type().equals(StoreConfig.BUILT_IN)) {
+                StoreProvider provider = findProvider(config.type());
+                SecretReferences.findResolvedOptions(config)
+                    .ifPresent(resolved -> provider.checkConfig(kind, resolved));
+              }
+            });
+  }
+
   private static boolean isInTableDatabase(ClusterConfig cluster, StoreConfig config) {
     StoreConfig table = cluster.stores().get(StoreKind.TABLE);
     return table != null

@@ -4,6 +4,7 @@ import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.protocol.LinkCheck;
+import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.ProbeResult;
 import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.protocol.CacheReplicaMap;
@@ -17,13 +18,19 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 
 /** A process's own connections to built-in nodes. Thread-safe. */
 public final class DirectLinks implements Links {
   /** Bounds the traffic of a coordinator outage. Later announcements go to the next nodes. */
   private static final int NODES_PER_ANNOUNCEMENT = 2;
 
+  /** Consecutive nodes are on different hosts, so one of these outlives the loss of two. */
+  private static final int FALLBACK_NODE_COUNT = 3;
+
   private final Transport transport;
+  private final List<NodeConfig> fallbackNodes;
+  private final ChannelPool fallbackChannels;
   private final List<NodeConfig> nodes;
   private final Function<Address, Optional<RpcChannel>> channelFinder;
   private final AtomicInteger announcementCount = new AtomicInteger();
@@ -33,6 +40,17 @@ public final class DirectLinks implements Links {
       Transport transport,
       List<NodeConfig> nodes,
       Function<Address, Optional<RpcChannel>> channelFinder) {
+    this(transport, nodes, channelFinder, List.of());
+  }
+
+  /** While no channel exists, announcements go to some of {@code fallbackNodes}. */
+  public DirectLinks(
+      Transport transport,
+      List<NodeConfig> nodes,
+      Function<Address, Optional<RpcChannel>> channelFinder,
+      List<NodeConfig> fallbackNodes) {
+    this.fallbackNodes = fallbackNodes;
+    this.fallbackChannels = new ChannelPool(transport);
     this.transport = transport;
     this.nodes = nodes;
     this.channelFinder = channelFinder;
@@ -82,8 +100,10 @@ public final class DirectLinks implements Links {
 
   @Override
   public void announceProcess(MemberIdentity identity) {
-    List<RpcChannel> channels =
+    List<RpcChannel> usedChannels =
         nodes.stream().flatMap(node -> channelFinder.apply(node.address()).stream()).toList();
+    List<RpcChannel> channels =
+        usedChannels.isEmpty() ? listFallbackChannels(identity.getSessionId()) : usedChannels;
     for (int count = 0; count < Math.min(NODES_PER_ANNOUNCEMENT, channels.size()); count++) {
       channels
           .get(
@@ -91,5 +111,13 @@ public final class DirectLinks implements Links {
                   identity.getSessionId() + announcementCount.getAndIncrement(), channels.size()))
           .send(SessionMethods.ANNOUNCE, identity);
     }
+  }
+
+  private List<RpcChannel> listFallbackChannels(long sessionId) {
+    return IntStream.range(0, Math.min(FALLBACK_NODE_COUNT, fallbackNodes.size()))
+        .mapToObj(
+            offset -> fallbackNodes.get(Math.floorMod(sessionId + offset, fallbackNodes.size())))
+        .map(node -> fallbackChannels.getChannel(node.address()))
+        .toList();
   }
 }

@@ -6,6 +6,7 @@ import io.phasegate.core.config.CoordinatorConfig;
 import io.phasegate.core.runtime.Cancellable;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.FencedStore;
+import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.internal.protocol.DeregisterRequest;
 import io.phasegate.internal.protocol.Directive;
 import io.phasegate.internal.protocol.Heartbeat;
@@ -15,6 +16,7 @@ import io.phasegate.internal.rpc.Listener;
 import io.phasegate.internal.rpc.RpcHandlers;
 import io.phasegate.protocol.AdmitProcessRequest;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.UnregisteredProcess;
@@ -46,16 +48,23 @@ public final class MemberSession {
   private final Duration sessionTimeout;
   private final MemberListener listener;
   private final Listener probePort;
+  private final @Nullable Listener verificationPort;
   private final RegisterRequest registration;
   private final CoordinatorLink link;
   private final BarrierParticipant barrier;
   private final Announcer announcer;
+  private final PauseDetector pauses;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
   private volatile boolean admittedByShard;
   private volatile boolean coordinatorUnavailable;
   private boolean registered;
   private boolean refused;
+
+  /** The cluster of the first state that had one, or 0. Another's coordinator cannot refuse it. */
+  private long clusterId;
+
+  private boolean otherClusterReported;
   private boolean callInProgress;
   private boolean closing;
   private Cancellable nextCall = () -> {};
@@ -80,16 +89,24 @@ public final class MemberSession {
     this.probePort =
         transport.listenForProbes(
             new Address(identity.getHost(), identity.getProbePort()), identity.getSessionId());
+    this.verificationPort =
+        identity.getProbePort() == 0
+            ? null
+            : transport.listenForProbes(
+                new Address(identity.getHost(), 0), identity.getSessionId());
     this.registration =
         registration.toBuilder()
             .setIdentity(
                 identity.toBuilder()
                     .setProbePort(probePort.getAddress().port())
+                    .setVerificationPort(
+                        verificationPort == null ? 0 : verificationPort.getAddress().port())
                     .setClosedPort(probePort.getClosedPort())
                     .setNetworkId(probePort.getNetworkId()))
             .build();
     this.announcer =
         new Announcer(environment, peerChecker, this.registration.getIdentity(), sessionTimeout);
+    this.pauses = new PauseDetector(environment, () -> executor.execute(this::callCoordinator));
     RpcHandlers pushHandlers = new RpcHandlers();
     this.link = new CoordinatorLink(environment, transport, coordinator, pushHandlers);
     this.barrier =
@@ -114,10 +131,19 @@ public final class MemberSession {
       return;
     }
     scheduleTask(Announcer.INTERVAL, this::announceRepeatedly);
+    pauses.recordTick();
     // An application that was never admitted cannot use the stores.
     if (registration.getKind() == MemberKind.NODE || barrier.getKnownEpoch() > 0) {
       announcer.announceIfDisconnected();
     }
+  }
+
+  /**
+   * Returns a future that is incomplete after a pause of the process, until the listener has the
+   * coordinator's answer to a later call, or that answer is overdue.
+   */
+  public CompletableFuture<Void> awaitResumption() {
+    return pauses.getResumption();
   }
 
   public MemberIdentity getIdentity() {
@@ -200,26 +226,35 @@ public final class MemberSession {
   private void sendCall() {
     announcer.recordCallStart();
     boolean registering = !registered;
+    CompletableFuture<Void> resumption = pauses.getResumption();
     CompletableFuture<Directive> call = registering ? sendRegistration() : sendHeartbeat();
     callInProgress = true;
     call.whenComplete(
         (response, error) ->
-            executor.execute(() -> runOrCallAgain(() -> finishCall(registering, response, error))));
+            executor.execute(
+                () -> runOrCallAgain(() -> finishCall(registering, resumption, response, error))));
   }
 
-  private void finishCall(boolean registering, Directive response, @Nullable Throwable error) {
+  private void finishCall(
+      boolean registering,
+      CompletableFuture<Void> resumption,
+      Directive response,
+      @Nullable Throwable error) {
     callInProgress = false;
     if (closing) {
       return;
     }
     if (error != null) {
       handleFailure(PhasegateException.from(error), registering);
+    } else if (isFromOtherCluster(response)) {
+      handleFailure(createOtherClusterFailure(response), registering);
     } else if (registering || registered) {
       handleResponse(response);
     } else {
       // The response to a heartbeat from before a refusal does not end it.
       callCoordinator();
     }
+    continueResumption(resumption, error == null);
   }
 
   /** Each call schedules the next one, so an exception in {@code step} would end the heartbeats. */
@@ -229,6 +264,16 @@ public final class MemberSession {
     } catch (RuntimeException | Error e) {
       scheduleCall(FAILED_CALL_BACKOFF);
       throw e;
+    }
+  }
+
+  /** {@code resumption} was the current one at the start of the call that has just ended. */
+  private void continueResumption(CompletableFuture<Void> resumption, boolean isAnswered) {
+    if (refused || (isAnswered && registered)) {
+      resumption.complete(null);
+    }
+    if (isAnswered && registered && !pauses.getResumption().isDone()) {
+      callCoordinator();
     }
   }
 
@@ -268,7 +313,12 @@ public final class MemberSession {
   }
 
   private void handleFailure(PhasegateException failure, boolean registering) {
-    if (failure.isRetryable() || failure.getCode() == ErrorCode.INTERNAL) {
+    boolean isOtherCluster = failure.getFailure().getOtherCluster() && clusterId != 0;
+    if (isOtherCluster && !otherClusterReported) {
+      otherClusterReported = true;
+      LOGGER.warn("treating the coordinator as unavailable: {}", failure.getMessage());
+    }
+    if (failure.isRetryable() || failure.getCode() == ErrorCode.INTERNAL || isOtherCluster) {
       link.recordFailure(failure);
       announcer.recordFailure();
       coordinatorUnavailable = link.isLeaderUnavailable();
@@ -290,7 +340,30 @@ public final class MemberSession {
     coordinatorUnavailable = false;
   }
 
+  /** A new coordinator accepts every handshake until it has learned its own cluster ID. */
+  private boolean isFromOtherCluster(Directive directive) {
+    return ClusterIdentities.areDifferent(
+        clusterId, directive.getCommittedState().getCluster().getId());
+  }
+
+  private PhasegateException createOtherClusterFailure(Directive directive) {
+    return new PhasegateException(
+        Failure.newBuilder()
+            .setCode(ErrorCode.CLUSTER_MISMATCH)
+            .setOtherCluster(true)
+            .setMessage(
+                "it has clusterId=%s instead of %s"
+                    .formatted(
+                        ClusterIdentities.formatId(
+                            directive.getCommittedState().getCluster().getId()),
+                        ClusterIdentities.formatId(clusterId)))
+            .build());
+  }
+
   private void applyDirective(Directive directive) {
+    if (isFromOtherCluster(directive)) {
+      return;
+    }
     barrier.recordDirectedEpoch(directive.getCommittedState().getEpoch());
     receiveState(directive.getCommittedState());
     barrier.confirmRound(directive.getRound(), directive.getLinkCheck());
@@ -305,6 +378,9 @@ public final class MemberSession {
     if (incompatibility.isPresent()) {
       refuseMember(new PhasegateException(ErrorCode.NOT_ADMITTED, incompatibility.get()));
     } else {
+      if (clusterId == 0) {
+        clusterId = committed.getCluster().getId();
+      }
       barrier.adoptState(committed);
       resolvePendingFence();
     }
@@ -370,6 +446,9 @@ public final class MemberSession {
                 scheduleTask(link.drawBackoff(), () -> sendDeregistration(deadlineNanos));
               } else {
                 probePort.close();
+                if (verificationPort != null) {
+                  verificationPort.close();
+                }
                 link.close();
                 closed.complete(null);
               }

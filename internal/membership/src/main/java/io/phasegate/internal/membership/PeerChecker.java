@@ -58,7 +58,7 @@ public final class PeerChecker {
     }
   }
 
-  void announceProcess(MemberIdentity identity) {
+  public void announceProcess(MemberIdentity identity) {
     links.announceProcess(identity);
     if (parent != null) {
       parent.announceProcess(identity);

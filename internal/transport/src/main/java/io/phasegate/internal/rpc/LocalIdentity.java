@@ -5,6 +5,7 @@ import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.protocol.ClusterIdentity;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.Failure;
 import java.util.Optional;
 
 /**
@@ -32,7 +33,13 @@ public record LocalIdentity(ClusterIdentity cluster, boolean confirmed) {
         .map(
             mismatch ->
                 new PhasegateException(
-                    confirmed ? ErrorCode.CLUSTER_MISMATCH : ErrorCode.UNAVAILABLE,
-                    "the caller does not match the called node's cluster: it has " + mismatch));
+                    Failure.newBuilder()
+                        .setCode(confirmed ? ErrorCode.CLUSTER_MISMATCH : ErrorCode.UNAVAILABLE)
+                        .setOtherCluster(
+                            ClusterIdentities.areDifferent(cluster.getId(), peerIdentity.getId()))
+                        .setMessage(
+                            "the caller does not match the called node's cluster: it has "
+                                + mismatch)
+                        .build()));
   }
 }

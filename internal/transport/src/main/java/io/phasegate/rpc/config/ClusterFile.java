@@ -11,6 +11,7 @@ import io.phasegate.core.config.KubernetesConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.RelayConfig;
 import io.phasegate.core.config.StoreConfig;
+import io.phasegate.internal.config.SecretSyntax;
 import io.phasegate.internal.rpc.config.YamlFiles;
 import io.phasegate.protocol.StoreKind;
 import java.io.IOException;
@@ -107,6 +108,8 @@ public final class ClusterFile {
       if (cache != null) {
         stores.put(StoreKind.CACHE, cache.toConfig(StoreKind.CACHE));
       }
+      stores.replaceAll(
+          (kind, store) -> SecretSyntax.resolvePaths(store, file.resolveSibling(".").normalize()));
       return new ClusterConfig(
           requireNonNullElse(name, "phasegate"),
           resolvePath(file, "dataDirectory", requireNonNullElse(dataDirectory, "data")),

@@ -1,10 +1,14 @@
 package io.phasegate.internal.coordinator;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.store.CacheStore;
+import io.phasegate.core.store.Stores;
 import io.phasegate.internal.coordinator.backfill.BackfillEndpoint;
 import io.phasegate.internal.coordinator.liveness.ConfiguredNodes;
 import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.internal.coordinator.state.CoordinatorState;
+import io.phasegate.internal.coordinator.state.FleetStepProgress;
 import io.phasegate.internal.coordinator.state.RequestChecks;
 import io.phasegate.internal.membership.AdminMethods;
 import io.phasegate.internal.membership.ExternalServer;
@@ -16,12 +20,15 @@ import io.phasegate.internal.protocol.DeregisterRequest;
 import io.phasegate.internal.protocol.Directive;
 import io.phasegate.internal.protocol.MemberKind;
 import io.phasegate.internal.protocol.RegisterRequest;
+import io.phasegate.internal.protocol.ReplaceCacheReplica;
 import io.phasegate.internal.rpc.Peer;
 import io.phasegate.internal.rpc.RpcHandlers;
+import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.QueueName;
+import io.phasegate.protocol.StoreKind;
 import io.phasegate.rpc.Role;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,10 +37,13 @@ import java.util.function.Function;
 /** Serves the session and operator methods by passing each request to the replica's loop. */
 final class CoordinatorEndpoint {
   private final Replica replica;
+  private final Stores stores;
   private final ConfiguredNodes roster;
   private final List<ExternalServer> servers;
 
-  CoordinatorEndpoint(Replica replica, ConfiguredNodes roster, List<ExternalServer> servers) {
+  CoordinatorEndpoint(
+      Replica replica, ConfiguredNodes roster, List<ExternalServer> servers, Stores stores) {
+    this.stores = stores;
     this.servers = servers;
     this.replica = replica;
     this.roster = roster;
@@ -162,11 +172,27 @@ final class CoordinatorEndpoint {
                 roster.checkAddressUnused(
                     command.getReplaceCacheReplica(),
                     state.getSteps().getCommittedState().getCacheReplicaMap());
-                return logCommand;
+                return checkReplacement(command.getReplaceCacheReplica(), state.getSteps());
               })
-          .thenCompose(replica::appendCommand);
+          .thenCompose(checked -> checked)
+          .thenCompose(unused -> replica.appendCommand(logCommand));
     }
     return replica.appendCommand(logCommand);
+  }
+
+  /** A map with a majority of wrong addresses could never be sealed, and so never be corrected. */
+  private CompletableFuture<?> checkReplacement(
+      ReplaceCacheReplica replacement, FleetStepProgress steps) {
+    CacheReplicaMap replicaMap = steps.getCommittedState().getCacheReplicaMap();
+    boolean isRepetition =
+        steps.getIncompleteOperations().stream()
+                .anyMatch(operation -> operation.getReplacement().equals(replacement))
+            || replacement
+                .getAddress()
+                .equals(replicaMap.getReplacedAddressesMap().get(replacement.getNodeId()));
+    return !isRepetition && stores.getStore(StoreKind.CACHE) instanceof CacheStore cache
+        ? cache.checkReplacement(replacement.getNodeId(), Address.parse(replacement.getAddress()))
+        : CompletableFuture.allOf();
   }
 
   private CompletableFuture<AdminResult> removeQueue(

@@ -8,10 +8,12 @@ import io.phasegate.internal.consensus.RaftOptions;
 import io.phasegate.internal.consensus.SystemDisk;
 import io.phasegate.internal.coordinator.hook.OrchestratorHook;
 import io.phasegate.internal.coordinator.liveness.ConfiguredNodes;
+import io.phasegate.internal.coordinator.state.FleetStepProgress;
 import io.phasegate.internal.coordinator.term.LeaderTerm;
 import io.phasegate.internal.membership.ClusterDiscovery;
 import io.phasegate.internal.membership.ExternalServer;
 import io.phasegate.internal.membership.NodeMember;
+import io.phasegate.internal.protocol.ClusterDescription;
 import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.NodeService;
 import io.phasegate.internal.runtime.Disk;
@@ -56,7 +58,8 @@ public final class CoordinatorNode implements NodeService {
     new CoordinatorEndpoint(
             replica,
             new ConfiguredNodes(context.cluster()),
-            ExternalServer.listServers(context.cluster(), stores))
+            ExternalServer.listServers(context.cluster(), stores),
+            stores)
         .registerMethods(context.handlers());
     context
         .handlers()
@@ -64,18 +67,18 @@ public final class CoordinatorNode implements NodeService {
             ClusterDiscovery.DESCRIBE_CLUSTER,
             (peer, request) ->
                 replica.queryLeader(
-                    leader ->
-                        ClusterDescriptions.describeCluster(
-                            context.cluster(),
-                            leader
-                                .getTerm()
-                                .getState()
-                                .getSteps()
-                                .getCommittedState()
-                                .getCluster())));
+                    leader -> describeCluster(context, leader.getTerm().getState().getSteps())));
     member = NodeMember.start(context);
     host.start();
     member.setReadiness(this::findUnreadyReason);
+  }
+
+  private static ClusterDescription describeCluster(NodeContext context, FleetStepProgress steps) {
+    return ClusterDescriptions.describeCluster(
+            context.cluster(), steps.getCommittedState().getCluster())
+        .toBuilder()
+        .setLayoutProvisional(steps.isLayoutProvisional())
+        .build();
   }
 
   /** Starts a replica on the system's disk. Closing it closes {@code stores}. */

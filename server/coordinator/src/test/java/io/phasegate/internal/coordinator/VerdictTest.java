@@ -21,6 +21,7 @@ import io.phasegate.protocol.FormatState;
 import io.phasegate.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,11 @@ class VerdictTest extends FleetFixture {
       simulation.getNetwork().rejectTraffic(coordinatorHost, host);
       simulation.getNetwork().rejectTraffic(host, coordinatorHost);
     }
+  }
+
+  /** A store would otherwise hear the announcements of {@code host}, which block by themselves. */
+  private void disconnectFromStore(String host) {
+    simulation.getNetwork().partitionHosts(List.of(host), List.of(STORE_NODE.id()));
   }
 
   private void assertStartBlocked(String expectedHost, String expectedReason) {
@@ -133,6 +139,7 @@ class VerdictTest extends FleetFixture {
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
   void rejectingFirewallBlocksAdvance(int hostCount) {
+    IntStream.range(0, hostCount).forEach(index -> disconnectFromStore("web-" + index));
     IntStream.range(0, hostCount).forEach(index -> rejectCoordinatorTraffic("web-" + index));
     assertStartBlocked("web-0", "UNREACHABLE");
     simulation.getNetwork().healPartitions();
@@ -141,6 +148,7 @@ class VerdictTest extends FleetFixture {
 
   @Test
   void linkThatFailsWhileProposalWaitsBlocksAdvance() {
+    disconnectFromStore("web-0");
     applications.get(1).connectToStore();
     simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
     assertStartBlocked("web-0", "UNREACHABLE");
@@ -154,6 +162,7 @@ class VerdictTest extends FleetFixture {
 
   @Test
   void linkThatFailsWhileExpandAwaitsAdoptionBlocksSwitch() {
+    disconnectFromStore("web-0");
     applications.get(1).connectToStore();
     dropPushesAfterFirstRound(applications.get(0).process);
     executeCommand(createStart(FORMAT, 2));
@@ -194,6 +203,7 @@ class VerdictTest extends FleetFixture {
 
   @Test
   void partitionAfterCommitBlocksFenceButNotRollback() {
+    disconnectFromStore("web-1");
     applications.get(0).hasHungOperation = true;
     executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
     simulation.runFor(Duration.ofSeconds(1));
@@ -207,6 +217,7 @@ class VerdictTest extends FleetFixture {
 
   @Test
   void partitionWhileSwitchIsProposedBlocksFenceOfExpandButNotRollback() {
+    disconnectFromStore("web-1");
     dropPushesAfterFirstRound(applications.get(1).process);
     executeCommand(createStart(FORMAT, 2));
     simulation.runFor(Duration.ofSeconds(1));
@@ -221,6 +232,7 @@ class VerdictTest extends FleetFixture {
 
   @Test
   void hookExcludesVanishedMachine() {
+    disconnectFromStore("web-0");
     simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
     assertStartBlocked("web-0", "UNREACHABLE");
     terminatedHosts.add("web-0");
@@ -453,6 +465,7 @@ class VerdictTest extends FleetFixture {
 
   @Test
   void proxyThatAcceptsProbesDoesNotTurnPartitionIntoPause() {
+    disconnectFromStore("web-0");
     COORDINATOR_HOSTS.forEach(simulation.getNetwork()::addProxy);
     applications.get(1).process.pause();
     simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
@@ -461,5 +474,49 @@ class VerdictTest extends FleetFixture {
     assertThat(getStatus().getSessionCount()).isEqualTo(applications.size() - 1);
     simulation.getNetwork().healPartitions();
     waitForPhase(Phase.STABLE);
+  }
+
+  @Test
+  void proxyOfProbePortAloneDoesNotTurnPartitionIntoPause() {
+    disconnectFromStore("proxied");
+    SimulatedApplication application = launchApplication("proxied", NEW_BUILD, 9000);
+    simulation.runUntil(() -> application.admitted, SESSION_TIMEOUT);
+    simulation.getNetwork().addPortProxy(new Address("proxied", 9000));
+    simulation.getNetwork().partitionHosts(List.of("proxied"), COORDINATOR_HOSTS);
+
+    assertStartBlocked("proxied", "UNREACHABLE");
+    simulation.getNetwork().healPartitions();
+    application.process.pause();
+    waitForPhase(Phase.STABLE);
+  }
+
+  @Test
+  void evictedProcessThatHasCalledNoStoreBlocks() {
+    simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
+    executeCommand(createHostEviction("web-0"));
+    simulation.runFor(SESSION_TIMEOUT.multipliedBy(2));
+
+    assertStartBlocked("web-0", "PARTITIONED");
+  }
+
+  @Test
+  void resumptionWaitsForAnswerOfCoordinatorUntilTimeout() {
+    SimulatedApplication application = applications.get(0);
+    assertThat(application.session.awaitResumption()).isDone();
+    application.process.pause();
+    simulation.runFor(Duration.ofSeconds(3));
+    application.process.resume();
+    CompletableFuture<Void> answered = application.session.awaitResumption();
+    assertThat(answered).isNotDone();
+    simulation.runUntil(answered::isDone, Duration.ofMillis(100));
+
+    application.process.pause();
+    simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
+    simulation.runFor(Duration.ofSeconds(3));
+    application.process.resume();
+    CompletableFuture<Void> unanswered = application.session.awaitResumption();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(unanswered).isNotDone();
+    simulation.runUntil(unanswered::isDone, Duration.ofSeconds(3));
   }
 }

@@ -2,20 +2,26 @@ package io.phasegate.internal.node;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.internal.consensus.RaftHost;
 import io.phasegate.internal.consensus.SystemDisk;
 import io.phasegate.internal.rpc.tls.CertificateAuthority;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.store.driver.StoreConnector;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Prepares the files of a new or reconfigured cluster. */
 public final class ClusterInitializer {
+  /** Lists the IDs of the nodes that the cluster has had. Releases 0.1 and 0.2 left it empty. */
   private static final String MARKER_FILE_NAME = ".initialized";
 
   private ClusterInitializer() {}
@@ -50,13 +56,13 @@ public final class ClusterInitializer {
         RaftHost.bootstrapNode(new SystemDisk(), cluster.dataDirectory().resolve(node.getId()));
       }
     }
-    Files.createFile(markerFile);
+    writeMarker(cluster, List.of());
     return true;
   }
 
   /**
    * Lets the stopped {@code nodes} start with the layout of {@code cluster}, which may have another
-   * cache or a further store.
+   * cache or a further store. Bootstraps the nodes of a further store.
    *
    * @return false if their directories already had that layout
    */
@@ -69,10 +75,51 @@ public final class ClusterInitializer {
             "nodeId=" + node.getId() + " is running; stop it with `phasegate cluster down`");
       }
     }
-    boolean changed = false;
-    for (ClusterNode node : nodes) {
-      changed |= new IdentityFile(cluster, node).replaceLayout();
+    StoreConnector.checkStores(cluster);
+    List<IdentityFile> files = nodes.stream().map(node -> new IdentityFile(cluster, node)).toList();
+    boolean changed =
+        bootstrapAddedNodes(
+            cluster,
+            nodes,
+            files.stream().flatMap(file -> file.readReplaceableLayout().stream()).toList());
+    for (IdentityFile file : files) {
+      changed |= file.replaceLayout();
     }
     return changed;
+  }
+
+  /**
+   * Bootstraps the nodes that are in neither the marker file nor {@code storedLayouts}. A host with
+   * no such record may replace a lost one, whose nodes must recover from their peers.
+   */
+  private static boolean bootstrapAddedNodes(
+      ClusterConfig cluster, List<ClusterNode> nodes, List<Map<String, String>> storedLayouts)
+      throws IOException {
+    Path markerFile = cluster.dataDirectory().resolve(MARKER_FILE_NAME);
+    List<String> knownNodeIds =
+        Files.exists(markerFile) ? Files.readAllLines(markerFile) : List.of();
+    if (knownNodeIds.isEmpty() && storedLayouts.isEmpty()) {
+      return false;
+    }
+    boolean bootstrapped = false;
+    for (ClusterNode node : nodes) {
+      if (node.kind().isDurable()
+          && !knownNodeIds.contains(node.getId())
+          && storedLayouts.stream().noneMatch(node.kind()::isInLayout)) {
+        RaftHost.bootstrapNode(new SystemDisk(), cluster.dataDirectory().resolve(node.getId()));
+        bootstrapped = true;
+      }
+    }
+    writeMarker(cluster, knownNodeIds);
+    return bootstrapped;
+  }
+
+  private static void writeMarker(ClusterConfig cluster, List<String> earlierNodeIds) {
+    Set<String> nodeIds = new TreeSet<>(earlierNodeIds);
+    ClusterNode.listNodes(cluster).forEach(node -> nodeIds.add(node.getId()));
+    new SystemDisk()
+        .replaceFile(
+            cluster.dataDirectory().resolve(MARKER_FILE_NAME),
+            ByteString.copyFromUtf8(String.join("\n", nodeIds) + "\n"));
   }
 }

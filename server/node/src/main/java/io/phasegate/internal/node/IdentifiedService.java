@@ -10,6 +10,7 @@ import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.NodeService;
 import io.phasegate.protocol.ClusterIdentity;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.store.driver.StoreConnector;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,9 @@ final class IdentifiedService implements NodeService {
 
   private IdentifiedService(NodeContext context, ClusterNode node) {
     this.context = context;
+    if (node.kind() == NodeKind.COORDINATOR) {
+      StoreConnector.checkStores(context.cluster());
+    }
     file = node.kind().isDurable() ? new IdentityFile(context.cluster(), node) : null;
     initialIdentity =
         ClusterIdentities.createIdentity(
@@ -81,7 +85,7 @@ final class IdentifiedService implements NodeService {
                   context.cluster().coordinator().nodes())
               .getResult();
       discovery
-          .thenAcceptAsync(description -> confirmIdentity(description.getIdentity()), worker)
+          .thenAcceptAsync(this::confirmIdentity, worker)
           .whenComplete(
               (unused, error) -> {
                 if (error != null) {
@@ -91,13 +95,18 @@ final class IdentifiedService implements NodeService {
     }
   }
 
-  private synchronized void confirmIdentity(ClusterIdentity identity) {
+  private synchronized void confirmIdentity(ClusterDescription description) {
+    ClusterIdentity identity = description.getIdentity();
     Optional<String> mismatch = ClusterIdentities.findMismatch(identity, initialIdentity);
     if (mismatch.isPresent()) {
       throw new PhasegateException(ErrorCode.CLUSTER_MISMATCH, "it has " + mismatch.get());
     }
-    if (file != null && initialIdentity.getId() == 0 && !closed) {
-      file.writeClusterId(identity.getId());
+    if (file != null && !closed) {
+      if (description.getLayoutProvisional()) {
+        context.environment().schedule(RETRY_DELAY, this::queryLeader);
+      } else {
+        file.confirmIdentity(identity.getId());
+      }
     }
     context.transport().setIdentity(new LocalIdentity(identity, true));
     failureReason = null;

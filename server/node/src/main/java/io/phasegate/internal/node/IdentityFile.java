@@ -17,7 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** The file in a node's data directory that names the directory's node, cluster and layout. */
+/**
+ * The file in a node's data directory that names the directory's node, cluster and layout. A
+ * reconfigured layout stays in a second file, and can be corrected, until the coordinator has it.
+ */
 final class IdentityFile {
   private static final int FORMAT_VERSION = 1;
   private static final ObjectMapper MAPPER =
@@ -30,6 +33,7 @@ final class IdentityFile {
   private final ClusterNode node;
   private final Path directory;
   private final Path file;
+  private final Path nextFile;
   private final Map<String, String> layout;
 
   IdentityFile(ClusterConfig cluster, ClusterNode node) {
@@ -37,23 +41,28 @@ final class IdentityFile {
     this.node = node;
     directory = cluster.dataDirectory().resolve(node.getId());
     file = directory.resolve("identity.json");
+    nextFile = directory.resolve("identity.next.json");
     layout = ClusterLayouts.describeLayout(cluster);
   }
 
   /**
    * Throws CLUSTER_MISMATCH unless the directory was written by this node under this layout, and
-   * creates the file if it is absent.
+   * creates the file in a new directory. The layout of existing data is known only from {@link
+   * #confirmIdentity}.
    *
    * @return the stored cluster ID, or 0 if the node has not learned it
    */
   long claimDirectory() {
     if (!disk.exists(file)) {
       checkStoredShards();
-      writeClusterId(0);
+      // Release 0.1.0 created this directory at a node's first start.
+      if (!disk.exists(directory.resolve("raft/transfers"))) {
+        writeContents(file, createContents(0));
+      }
       return 0;
     }
     Contents contents = readPermittedContents();
-    Optional<String> difference = ClusterLayouts.findDifference(contents.layout(), layout);
+    Optional<String> difference = ClusterLayouts.findDifference(readNextLayout(contents), layout);
     if (difference.isPresent()) {
       throw createRefusal(
           "the cluster file has %s; to change the cache or add a store, stop all nodes and run `phasegate cluster reconfigure` on each host"
@@ -62,34 +71,63 @@ final class IdentityFile {
     return HexFormat.fromHexDigitsToLong(contents.clusterId());
   }
 
+  /** Returns the confirmed layout, or throws if the cluster file's layout would hide its data. */
+  Optional<Map<String, String>> readReplaceableLayout() {
+    return disk.exists(file) ? Optional.of(readPermittedContents().layout()) : Optional.empty();
+  }
+
   /** Stores the cluster file's layout, unless it would hide data. Returns whether it differed. */
   boolean replaceLayout() {
     if (!disk.exists(file)) {
       return false;
     }
     Contents contents = readPermittedContents();
-    writeClusterId(HexFormat.fromHexDigitsToLong(contents.clusterId()));
-    return !contents.layout().equals(layout);
+    boolean changed = !readNextLayout(contents).equals(layout);
+    writeContents(nextFile, createContents(HexFormat.fromHexDigitsToLong(contents.clusterId())));
+    return changed;
   }
 
-  void writeClusterId(long clusterId) {
-    Contents contents =
-        new Contents(FORMAT_VERSION, node.getId(), ClusterIdentities.formatId(clusterId), layout);
+  /** Records that the coordinator of {@code clusterId} has the cluster file's layout. */
+  void confirmIdentity(long clusterId) {
+    Contents contents = createContents(clusterId);
+    if (!disk.exists(file) || !readContents(file).equals(contents)) {
+      writeContents(file, contents);
+    }
+    if (disk.exists(nextFile)) {
+      disk.deleteRecursively(nextFile);
+    }
+  }
+
+  private Map<String, String> readNextLayout(Contents confirmed) {
+    return (disk.exists(nextFile) ? readContents(nextFile) : confirmed).layout();
+  }
+
+  private Contents createContents(long clusterId) {
+    return new Contents(
+        FORMAT_VERSION, node.getId(), ClusterIdentities.formatId(clusterId), layout);
+  }
+
+  private void writeContents(Path target, Contents contents) {
     disk.replaceFile(
-        file, ByteString.copyFromUtf8(MAPPER.valueToTree(contents).toPrettyString() + "\n"));
+        target, ByteString.copyFromUtf8(MAPPER.valueToTree(contents).toPrettyString() + "\n"));
   }
 
-  private Contents readPermittedContents() {
+  private Contents readContents(Path source) {
     Contents contents;
     try {
-      contents = MAPPER.readValue(disk.readFile(file).toByteArray(), Contents.class);
+      contents = MAPPER.readValue(disk.readFile(source).toByteArray(), Contents.class);
     } catch (IOException e) {
-      throw createRefusal("file=" + file + " is malformed");
+      throw createRefusal("file=" + source + " is malformed");
     }
     if (contents.formatVersion() != FORMAT_VERSION) {
       throw createRefusal(
-          "file=%s has unknown formatVersion=%d".formatted(file, contents.formatVersion()));
+          "file=%s has unknown formatVersion=%d".formatted(source, contents.formatVersion()));
     }
+    return contents;
+  }
+
+  private Contents readPermittedContents() {
+    Contents contents = readContents(file);
     if (!contents.nodeId().equals(node.getId())) {
       throw createRefusal("it belongs to nodeId=" + contents.nodeId());
     }

@@ -3,6 +3,7 @@ package io.phasegate.internal.node;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.store.driver.StoreConnector;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
@@ -67,6 +68,7 @@ public final class LocalNodes {
   public Map<String, Long> startNodes(
       List<String> jvmOptions, String mainClass, List<String> arguments, Duration timeout)
       throws IOException, InterruptedException {
+    StoreConnector.checkStores(cluster);
     List<String> options = new ArrayList<>(jvmOptions);
     options.add(0, "-XX:MaxRAMPercentage=" + TOTAL_HEAP_PERCENT / nodes.size());
     Files.createDirectories(cluster.dataDirectory());

@@ -3,6 +3,7 @@ package io.phasegate.internal.node;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
+import io.phasegate.internal.config.ClusterLayouts;
 import io.phasegate.internal.consensus.SystemDisk;
 import io.phasegate.internal.relay.RelayNode;
 import io.phasegate.internal.rpc.NodeContext;
@@ -13,6 +14,7 @@ import io.phasegate.internal.store.table.TableNode;
 import io.phasegate.protocol.StoreKind;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The service that a node runs. */
@@ -36,6 +38,11 @@ public enum NodeKind {
     }
     StoreConfig store = cluster.stores().get(storeKind);
     return store == null ? List.of() : store.nodes();
+  }
+
+  /** Returns whether a cluster with {@code layout} has the section of this kind. */
+  boolean isInLayout(Map<String, String> layout) {
+    return storeKind == null || ClusterLayouts.containsStore(layout, storeKind);
   }
 
   /** Returns whether a node of this kind holds Raft replicas. */

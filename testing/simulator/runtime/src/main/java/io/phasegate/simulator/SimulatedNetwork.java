@@ -23,6 +23,7 @@ public final class SimulatedNetwork {
   private final Map<Address, SimulatedListener> listeners = new HashMap<>();
   private final List<Consumer<DeliveredCall>> callObservers = new ArrayList<>();
   private final Set<String> proxiedHosts = new HashSet<>();
+  private final Set<Address> proxiedAddresses = new HashSet<>();
   private int nextEphemeralPort = 32768;
   private double lossRate;
   private double duplicateRate;
@@ -58,8 +59,13 @@ public final class SimulatedNetwork {
     proxiedHosts.add(host);
   }
 
-  boolean hasProxy(String host) {
-    return proxiedHosts.contains(host);
+  /** Adds a proxy that accepts the probes to {@code target} alone, if it cannot forward them. */
+  public void addPortProxy(Address target) {
+    proxiedAddresses.add(target);
+  }
+
+  boolean hasProxy(String host, Address target) {
+    return proxiedHosts.contains(host) || proxiedAddresses.contains(target);
   }
 
   /** Undoes {@link #dropTraffic} and {@link #rejectTraffic} for one direction of one link. */

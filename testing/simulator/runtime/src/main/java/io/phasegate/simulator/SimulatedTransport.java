@@ -75,7 +75,7 @@ final class SimulatedTransport implements Transport {
     }
     if (!network.isReachable(process.getHost(), address.host())
         || !network.isReachable(address.host(), process.getHost())) {
-      return network.hasProxy(process.getHost())
+      return network.hasProxy(process.getHost(), address)
           ? new ProbeResult.Silent()
           : new ProbeResult.Unreachable();
     }

@@ -2,6 +2,7 @@ package io.phasegate.internal.store.driver;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UInt64Value;
+import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
@@ -17,6 +18,7 @@ import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryBatchResponse;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.RaiseFenceRequest;
 import java.time.Duration;
 import java.util.List;
@@ -52,6 +54,28 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
     if (replicaMap.getGeneration() > routes.generation()) {
       replaceRoutes(createRoutes(replicaMap));
     }
+  }
+
+  @Override
+  public CompletableFuture<?> checkReplacement(String nodeId, Address address) {
+    return channelPool
+        .getChannel(address)
+        .call(CacheMethods.GET_NODE_ID, Empty.getDefaultInstance(), BACKGROUND_TIMEOUT)
+        .handle(
+            (answer, error) -> {
+              if (error != null || !answer.getValue().equals(nodeId)) {
+                throw new PhasegateException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "no cache node with nodeId=%s answers at address=%s (%s); start the replacement first"
+                        .formatted(
+                            nodeId,
+                            address,
+                            error == null
+                                ? "it has nodeId=" + answer.getValue()
+                                : PhasegateException.from(error).getMessage()));
+              }
+              return answer;
+            });
   }
 
   private synchronized void replaceRoutes(Routes newRoutes) {

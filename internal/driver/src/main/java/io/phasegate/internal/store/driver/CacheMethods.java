@@ -1,5 +1,6 @@
 package io.phasegate.internal.store.driver;
 
+import com.google.protobuf.StringValue;
 import com.google.protobuf.UInt64Value;
 import io.phasegate.internal.rpc.Priority;
 import io.phasegate.internal.rpc.RpcMethod;
@@ -84,6 +85,15 @@ public final class CacheMethods {
           CopiedEntries.parser(),
           Priority.BACKGROUND,
           Set.of(Role.NODE));
+
+  public static final RpcMethod<Empty, StringValue> GET_NODE_ID =
+      new RpcMethod<>(
+          579,
+          "cache.getNodeId",
+          Empty.parser(),
+          StringValue.parser(),
+          Priority.CONTROL,
+          Set.of(Role.COORDINATOR));
 
   private CacheMethods() {}
 }

@@ -2,11 +2,9 @@ package io.phasegate.internal.store.driver;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.StoreConfig;
+import io.phasegate.internal.config.SecretSyntax;
 import io.phasegate.protocol.ErrorCode;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -14,36 +12,27 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Resolves <code>${env:NAME}</code> and <code>${file:PATH}</code> in the options of a store. */
 public final class SecretReferences {
-  private static final Pattern REFERENCE = Pattern.compile("\\$\\{(env|file):([^}]+)}");
-
   private SecretReferences() {}
 
   public static StoreConfig resolveOptions(StoreConfig config) {
-    return new StoreConfig(
-        config.type(),
-        config.shardCount(),
-        config.replicaCount(),
-        config.nodes(),
-        resolveNode(config.options().deepCopy()));
+    return SecretSyntax.mapOptions(config, SecretReferences::resolveText);
   }
 
-  private static JsonNode resolveNode(JsonNode node) {
-    if (node instanceof ArrayNode array) {
-      for (int index = 0; index < array.size(); index++) {
-        array.set(index, resolveNode(array.get(index)));
-      }
+  /** Returns empty if a secret is unreadable, as it may be in a process that opens no store. */
+  public static Optional<StoreConfig> findResolvedOptions(StoreConfig config) {
+    try {
+      return Optional.of(resolveOptions(config));
+    } catch (PhasegateException e) {
+      return Optional.empty();
     }
-    node.properties().forEach(field -> field.setValue(resolveNode(field.getValue())));
-    return node.isTextual() ? TextNode.valueOf(resolveText(node.textValue())) : node;
   }
 
   /** A reference that is only a part of {@code text} is inside a URL, so its value is escaped. */
   private static String resolveText(String text) {
-    return REFERENCE
+    return SecretSyntax.REFERENCE
         .matcher(text)
         .replaceAll(
             reference -> {

@@ -2,6 +2,7 @@ package io.phasegate.internal.store.cache;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.StringValue;
 import com.google.protobuf.UInt64Value;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.micrometer.core.instrument.Gauge;
@@ -112,12 +113,13 @@ public final class CacheNode implements NodeService {
     if (options.size() > 1 || !size.isInt() || size.intValue() < 1) {
       throw new PhasegateException(
           ErrorCode.INVALID_ARGUMENT,
-          "cache.options=" + options + " may only set " + SIZE_OPTION + ", to a positive integer");
+          "cache.options may only set " + SIZE_OPTION + ", to a positive integer");
     }
     return size.longValue() << 20;
   }
 
   private void registerRecoveryMethods(CopySource copySource) {
+    registerMethod(CacheMethods.GET_NODE_ID, request -> StringValue.of(context.node().id()));
     registerMethod(CacheMethods.LIST_KEYS, copySource::listKeys);
     registerMethod(CacheMethods.FETCH_ENTRIES, copySource::fetchEntries);
     registerMethod(

@@ -40,9 +40,11 @@ abstract class BlockingHook implements OrchestratorHook {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return new String(fetchAnswer(parameters), StandardCharsets.UTF_8)
-                .strip()
-                .equals(TERMINATED_ANSWER);
+            byte[] answer = fetchAnswer(parameters);
+            if (answer.length > MAX_ANSWER_BYTES) {
+              throw new IOException("the hook's answer exceeds maxBytes=" + MAX_ANSWER_BYTES);
+            }
+            return new String(answer, StandardCharsets.UTF_8).strip().equals(TERMINATED_ANSWER);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -50,6 +52,6 @@ abstract class BlockingHook implements OrchestratorHook {
         executor);
   }
 
-  /** Returns at most {@link #MAX_ANSWER_BYTES} of the answer. */
+  /** Returns the whole answer, or one byte more than {@link #MAX_ANSWER_BYTES} of it. */
   abstract byte[] fetchAnswer(Map<String, String> parameters) throws IOException;
 }

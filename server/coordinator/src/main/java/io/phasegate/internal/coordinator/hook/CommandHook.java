@@ -35,7 +35,7 @@ final class CommandHook extends BlockingHook {
       if (process.exitValue() != 0) {
         throw new IOException(describeCommand() + " ended with exitCode=" + process.exitValue());
       }
-      return process.getInputStream().readNBytes(MAX_ANSWER_BYTES);
+      return process.getInputStream().readNBytes(MAX_ANSWER_BYTES + 1);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException(describeCommand() + " was interrupted", e);

@@ -10,6 +10,7 @@ import io.phasegate.protocol.ErrorCode;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,7 +84,17 @@ final class KubernetesClient {
     connection.setReadTimeout((int) readTimeout.toMillis());
     connection.setRequestProperty("Accept", "application/json");
     connection.setRequestProperty("Authorization", "Bearer " + readToken());
-    return connection.getInputStream();
+    try {
+      return connection.getInputStream();
+    } catch (IOException e) {
+      // The connection stays open, and cannot be reused, until the error's body is closed.
+      try (InputStream errorBody = connection.getErrorStream()) {
+        if (errorBody != null) {
+          errorBody.transferTo(OutputStream.nullOutputStream());
+        }
+      }
+      throw e;
+    }
   }
 
   /** The kubelet rotates the token, so each request reads it. */

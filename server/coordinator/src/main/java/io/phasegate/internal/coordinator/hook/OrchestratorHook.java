@@ -31,7 +31,7 @@ public interface OrchestratorHook {
     }
     return url == null
         ? new CommandHook(config.hookCommand(), executor)
-        : new UrlHook(url, executor);
+        : new UrlHook(url, executor, environment::getMonotonicNanos);
   }
 
   /** Completes with true only if the member can never run again. A failure excludes nobody. */

@@ -2,7 +2,9 @@ package io.phasegate.internal.coordinator.hook;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.protocol.ErrorCode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -10,14 +12,17 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /** Sends a GET request with the identity as URL-encoded query parameters. */
 final class UrlHook extends BlockingHook {
   private final URI uri;
+  private final LongSupplier nanoClock;
 
-  UrlHook(String url, Executor executor) {
+  UrlHook(String url, Executor executor, LongSupplier nanoClock) {
     super(executor);
+    this.nanoClock = nanoClock;
     try {
       uri = new URI(url);
     } catch (URISyntaxException e) {
@@ -41,6 +46,7 @@ final class UrlHook extends BlockingHook {
                         + "="
                         + URLEncoder.encode(entry.getValue(), StandardCharsets.UTF_8))
             .collect(Collectors.joining("&", uri.getRawQuery() == null ? "?" : "&", ""));
+    long deadlineNanos = nanoClock.getAsLong() + TIMEOUT.toNanos();
     HttpURLConnection connection =
         (HttpURLConnection) URI.create(uri + query).toURL().openConnection();
     try {
@@ -54,9 +60,31 @@ final class UrlHook extends BlockingHook {
                 + " answered with status="
                 + connection.getResponseCode());
       }
-      return connection.getInputStream().readNBytes(MAX_ANSWER_BYTES);
+      return readBody(connection, deadlineNanos);
     } finally {
       connection.disconnect();
     }
+  }
+
+  /** The connection limits each read only, and reports no error for a body that ends early. */
+  private byte[] readBody(HttpURLConnection connection, long deadlineNanos) throws IOException {
+    InputStream input = connection.getInputStream();
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    while (body.size() <= MAX_ANSWER_BYTES) {
+      int nextByte = input.read();
+      if (nanoClock.getAsLong() - deadlineNanos > 0) {
+        throw new IOException("the hook at host=" + uri.getHost() + " exceeded timeout=" + TIMEOUT);
+      }
+      if (nextByte < 0) {
+        if (body.size() < connection.getContentLengthLong()) {
+          throw new IOException(
+              "the answer of the hook at host=%s ended after byteCount=%d of contentLength=%d"
+                  .formatted(uri.getHost(), body.size(), connection.getContentLengthLong()));
+        }
+        break;
+      }
+      body.write(nextByte);
+    }
+    return body.toByteArray();
   }
 }

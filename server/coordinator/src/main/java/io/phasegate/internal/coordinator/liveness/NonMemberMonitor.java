@@ -69,7 +69,8 @@ public final class NonMemberMonitor {
     return !identity.getHost().isBlank()
         && identity.getProbePort() > 0
         && identity.getProbePort() <= 65535
-        && Integer.toUnsignedLong(identity.getClosedPort()) <= 65535;
+        && Integer.toUnsignedLong(identity.getClosedPort()) <= 65535
+        && Integer.toUnsignedLong(identity.getVerificationPort()) <= 65535;
   }
 
   private void recordHeardSession(long sessionId) {

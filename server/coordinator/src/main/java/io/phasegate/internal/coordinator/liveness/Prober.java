@@ -60,25 +60,41 @@ public final class Prober {
         .probe(new Address(target.getHost(), target.getProbePort()), probeTimeout)
         .thenCompose(
             result ->
-                result instanceof ProbeResult.Silent && target.getClosedPort() != 0
+                result instanceof ProbeResult.Silent
                     ? verifySilence(target, probeTimeout)
                     : CompletableFuture.completedFuture(result))
         .thenApplyAsync(Function.identity(), term);
   }
 
   /**
-   * A transparent proxy accepts a connection before it has reached the member's kernel. It then
-   * also accepts one to the member's closed port, and its acceptance shows no pause.
+   * A proxy accepts a connection before it has reached the member's kernel, so its acceptance shows
+   * no pause. A proxy for every port also accepts one to the member's closed port, and a proxy for
+   * the configured probe port alone accepts none to its verification port.
    */
   private CompletableFuture<ProbeResult> verifySilence(
       MemberIdentity target, Duration probeTimeout) {
-    return transport
-        .probe(new Address(target.getHost(), target.getClosedPort()), probeTimeout)
-        .thenApply(
-            result ->
-                result instanceof ProbeResult.Silent
-                    ? new ProbeResult.Unreachable()
-                    : new ProbeResult.Silent());
+    CompletableFuture<ProbeResult> closedPortResult =
+        probeOptionalPort(target, target.getClosedPort(), probeTimeout, new ProbeResult.Refused());
+    return probeOptionalPort(
+            target, target.getVerificationPort(), probeTimeout, new ProbeResult.Silent())
+        .thenCombine(
+            closedPortResult,
+            (verification, closed) -> {
+              if (verification.equals(new ProbeResult.Answered(target.getSessionId()))) {
+                return verification;
+              }
+              return verification instanceof ProbeResult.Silent
+                      && !(closed instanceof ProbeResult.Silent)
+                  ? verification
+                  : new ProbeResult.Unreachable();
+            });
+  }
+
+  private CompletableFuture<ProbeResult> probeOptionalPort(
+      MemberIdentity target, int port, Duration probeTimeout, ProbeResult resultWithoutPort) {
+    return port == 0
+        ? CompletableFuture.completedFuture(resultWithoutPort)
+        : transport.probe(new Address(target.getHost(), port), probeTimeout);
   }
 
   /** Completes on the loop, as unreachable if {@code probeDelegate} does not report in time. */

@@ -8,7 +8,7 @@ import io.phasegate.protocol.FleetState;
 import java.util.List;
 
 /** Keeps the cluster's ID and layout in the fleet state, which carries them to every store. */
-record ClusterBinding(FleetStepProgress steps, AuditLog auditLog) {
+record ClusterBinding(LogEncoding encoding, FleetStepProgress steps, AuditLog auditLog) {
   /**
    * Commits the ID of {@code proposed} if the cluster has none, and its layout if that hides no
    * durable data. A node starts with another layout only after {@code cluster reconfigure}.
@@ -17,9 +17,11 @@ record ClusterBinding(FleetStepProgress steps, AuditLog auditLog) {
     ClusterIdentity current = steps.getCommittedState().getCluster();
     ClusterIdentity next =
         current.getId() == 0 ? proposed : proposed.toBuilder().setId(current.getId()).build();
+    boolean isCorrectable = !encoding.isLegacy() && steps.isLayoutProvisional();
     if (next.equals(current)
-        || ClusterLayouts.findForbiddenChange(current.getLayoutMap(), next.getLayoutMap())
-            .isPresent()) {
+        || (!isCorrectable
+            && ClusterLayouts.findForbiddenChange(current.getLayoutMap(), next.getLayoutMap())
+                .isPresent())) {
       return;
     }
     FleetState.Builder state = steps.getCommittedState().toBuilder().setCluster(next);
@@ -30,6 +32,10 @@ record ClusterBinding(FleetStepProgress steps, AuditLog auditLog) {
       state
           .getCacheReplicaMapBuilder()
           .setGeneration(state.getCacheReplicaMap().getGeneration() + 1);
+      if (!encoding.isLegacy()) {
+        state.getCacheReplicaMapBuilder().clearReplacedAddresses().clearSealed();
+        steps.abandonReplacement();
+      }
     }
     steps.commitState(
         state, List.of(Operation.newBuilder().setKind(Operation.Kind.REGISTER).build()));

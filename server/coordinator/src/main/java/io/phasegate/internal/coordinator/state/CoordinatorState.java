@@ -174,7 +174,8 @@ public final class CoordinatorState {
         startCountInTerm = 0;
         contractDelays.beginTerm(command);
         if (command.hasCluster()) {
-          new ClusterBinding(steps, auditLog).bindCluster(command.getCluster(), timeMillis);
+          new ClusterBinding(encoding, steps, auditLog)
+              .bindCluster(command.getCluster(), timeMillis);
         }
         admission.commitInitialState();
       }

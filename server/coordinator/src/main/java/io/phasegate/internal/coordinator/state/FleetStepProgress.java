@@ -76,6 +76,14 @@ public final class FleetStepProgress {
     return completedState;
   }
 
+  /**
+   * Returns whether the stores hold data of release 0.1.0, which recorded no layout, and have not
+   * all accepted a fence with one.
+   */
+  public boolean isLayoutProvisional() {
+    return completedState.getEpoch() > 0 && completedState.getCluster().getLayoutCount() == 0;
+  }
+
   /** Returns a number that rises with each proposal and each cancellation. */
   public long getProposalId() {
     return proposalId;
@@ -222,6 +230,11 @@ public final class FleetStepProgress {
   /** Drops the incomplete operations of a change that is rolled back, so they show no phase. */
   void abandonOperations(Change change) {
     incompleteOperations.removeIf(operation -> operation.getChangeId() == change.getId());
+  }
+
+  /** Drops an incomplete replacement of a cache replica, so that it publishes no address. */
+  void abandonReplacement() {
+    incompleteOperations.removeIf(Operation::hasReplacement);
   }
 
   StepsSnapshot toSnapshot() {

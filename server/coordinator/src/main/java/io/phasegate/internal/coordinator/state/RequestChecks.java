@@ -41,6 +41,8 @@ public final class RequestChecks {
         identity.getProbePort() > 0 && identity.getProbePort() <= 65535,
         "probePort=" + identity.getProbePort() + " must be from 1 to 65535");
     Limits.checkSize("closedPort", Integer.toUnsignedLong(identity.getClosedPort()), 65535);
+    Limits.checkSize(
+        "verificationPort", Integer.toUnsignedLong(identity.getVerificationPort()), 65535);
     Limits.checkSize("instanceLength", identity.getInstance().length(), MAX_NAME_LENGTH);
     checkArgument(
         request.getKind() == MemberKind.APPLICATION || request.getKind() == MemberKind.NODE,

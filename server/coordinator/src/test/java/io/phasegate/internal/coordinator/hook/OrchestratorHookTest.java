@@ -3,6 +3,7 @@ package io.phasegate.internal.coordinator.hook;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.phasegate.protocol.MemberIdentity;
 import java.io.IOException;
@@ -10,7 +11,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class OrchestratorHookTest {
@@ -65,9 +69,60 @@ class OrchestratorHookTest {
       OrchestratorHook hook =
           new UrlHook(
               "http://localhost:" + server.getAddress().getPort() + "/instances?zone=a",
-              Runnable::run);
+              Runnable::run,
+              System::nanoTime);
       assertThat(isTerminated(hook, INSTANCE)).isTrue();
       assertThat(isTerminated(hook, "web-2")).isFalse();
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void refusesOversizedAnswer() {
+    OrchestratorHook hook =
+        new CommandHook(List.of("printf", "terminated%300s", "=false"), Runnable::run);
+
+    assertThatThrownBy(() -> isTerminated(hook, INSTANCE)).hasMessageContaining("maxBytes=256");
+  }
+
+  @Test
+  void refusesIncompleteAnswer() throws IOException {
+    assertUrlHookFails(
+        System::nanoTime,
+        "contentLength=16",
+        exchange -> {
+          exchange.sendResponseHeaders(200, "terminated=false".length());
+          exchange.getResponseBody().write("terminated".getBytes(StandardCharsets.UTF_8));
+          exchange.getResponseBody().flush();
+          throw new IOException("the server closes the connection");
+        });
+  }
+
+  @Test
+  void limitsDurationOfWholeAnswer() throws IOException {
+    AtomicLong nowNanos = new AtomicLong();
+    assertUrlHookFails(
+        () -> nowNanos.addAndGet(Duration.ofSeconds(2).toNanos()),
+        "exceeded timeout=",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write("terminated".getBytes(StandardCharsets.UTF_8));
+          exchange.close();
+        });
+  }
+
+  private static void assertUrlHookFails(
+      LongSupplier nanoClock, String expectedMessage, HttpHandler handler) throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", handler);
+    server.start();
+    try {
+      OrchestratorHook hook =
+          new UrlHook(
+              "http://localhost:" + server.getAddress().getPort(), Runnable::run, nanoClock);
+      assertThatThrownBy(() -> isTerminated(hook, INSTANCE)).hasMessageContaining(expectedMessage);
     } finally {
       server.stop(0);
     }
