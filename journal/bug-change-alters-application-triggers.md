@@ -12,7 +12,7 @@ Three kinds of dependence on the statement's columns or version were not refused
 
 ## Fix
 
-The planner refuses `tsvector_update_trigger` on a dropped column, an unversioned `INSERT` of a function or a rule if a column is computed, and `UPDATE OF` a generated column. A trigger gets the guard if any partition has it enabled, and each partition keeps its state.
+The planner refuses `tsvector_update_trigger` on a dropped column, an unversioned `INSERT` of a function or a rule if a column is computed (also into a partition or a view, after a second tester, a model, found `function-inserts-into-partition`), and `UPDATE OF` a generated column. A trigger gets the guard if any partition has it enabled, and each partition keeps its state.
 
 ## Cost
 

@@ -25,3 +25,7 @@ Two catalog queries under the contract's exclusive lock. More changes hold their
 ## Tests
 
 `ColumnCopyTest`, and `ColumnTriggerTest.refusesObjectThatRenameWouldBreak`
+
+## Second attempt
+
+A second tester (a model) found the same loss in a rollback (`rollback-drops-moved-constraint`). A constraint that was created on a column that `down` reads now holds it.

@@ -25,3 +25,9 @@ One more exclusive lock for each change, so an open transaction delays the end o
 ## Tests
 
 `ColumnTriggerTest`: `staysInBackfillWhileTransactionCanRunItsFunction`, `keepsWritersOwnColumnWhenTriggerChangesItsInput`, `convertsChangeThatSessionDoesNotPrint`. `PlanUpgradeTest`.
+
+## Second attempt
+
+A second tester (a model) found that the first guard was wrong in both directions. It skipped `down` of a redundant column for a function that had been rewritten
+(`rewritten-function-skips-dropped-column`), and missed an input of an earlier version (`trigger-overwrites-later-version-column`). Now a dropped column without an accepted loss is
+always converted, the guard covers every input, and a function's statement still replaces a value that was the conversion's result.

@@ -28,3 +28,8 @@ Some unique copies need a predicate in `ON CONFLICT`, or a second index. Copies 
 ## Tests
 
 `ColumnCopyTest.keepsRuleButNotLimitsOfOldType`, `keepsSplitColumnUniqueIfOnePartIsNull`, and `PlanUpgradeTest`. `ColumnObjectsTest` expected the old precision in a copied check, and now expects the new definition.
+
+## Second attempt
+
+The first fix cast a `numeric` successor of an integer to `bigint`, which rounded for good (`copied-check-rounds-fraction`, found by a second tester, a model). The copy now uses the fraction.
+An expression that divides or prints the value has no copy.

@@ -16,7 +16,7 @@ Only functions that name both the table and the column were found.
 
 ## Cost
 
-The search is textual. It can refuse a harmless function, which a comment then exempts, and it cannot see SQL that is assembled at run time.
+The search is textual. It can refuse a harmless function, which a comment then exempts, and it sees only part of the SQL that is assembled at run time. A second tester (a model) found `SELECT * FROM %I` in a trigger (`generic-audit-trigger-not-refused`), which now counts as the table.
 
 ## Tests
 

@@ -27,3 +27,7 @@ Not covered: a role that cannot read the schema `phasegate`, and a restore behin
 ## Tests
 
 `SqlTableChangeTest.returnsNoUnfilledColumnAfterRestoreWhileCoordinatorIsDown`, `ColumnReadinessTest`, `ColumnLossTest.attachesOnlyPartitionWhoseRowsHaveBothVersions`. `refusesContractUntilAttachedPartitionIsConverted` now drops the check first.
+
+## Second attempt
+
+A default passed the first check, which tested only for NULL (`attached-partition-reads-default`, found by a second tester, a model). It now also requires that one version follows from the other.

@@ -66,6 +66,9 @@ record ColumnDdl(TableName table, ColumnPlan plan, Layout layout) {
                   formatAlteration(table, "ADD", column.name()),
                   column.definition().type(),
                   column.definition().collateClause()));
+      if (column.definition().defaultValue().isEmpty()) {
+        statements.add(formatAlteration(table, "ALTER", column.name()) + " DROP DEFAULT");
+      }
       statements.addAll(listPropertyStatements(table, column));
     }
     if (!plan.added().isEmpty() || !plan.dropped().isEmpty()) {
@@ -101,18 +104,31 @@ record ColumnDdl(TableName table, ColumnPlan plan, Layout layout) {
     if (!hasAttachCheck()) {
       return List.of();
     }
+    List<String> conditions = new ArrayList<>();
+    for (ColumnPlan.Column column :
+        Stream.concat(plan.added().stream(), plan.dropped().stream()).toList()) {
+      conditions.add(
+          "(%s IS DISTINCT FROM NULL OR (%s) IS NOT DISTINCT FROM NULL)"
+              .formatted(SqlNames.quoteName(column.name()), column.value().toSql()));
+    }
+    // A default fills a column too, so one of the two versions must follow from the other.
+    for (ColumnPlan.Column column : plan.dropped()) {
+      if (plan.keepsValue(column)) {
+        conditions.add(
+            "NOT (%s AND (%s))"
+                .formatted(
+                    column.formatDiffersFrom(column.castValue()),
+                    plan.listInputs(column).stream()
+                        .map(input -> input.formatDiffersFrom(input.castValue()))
+                        .reduce((first, second) -> first + " OR " + second)
+                        .orElse("true")));
+      }
+    }
     return List.of(
-        formatAlteration(table, "ADD CONSTRAINT", ATTACH_CHECK_PREFIX + plan.version())
-            + Stream.concat(plan.added().stream(), plan.dropped().stream())
-                .map(
-                    column ->
-                        "(%s IS DISTINCT FROM NULL OR (%s) IS NOT DISTINCT FROM NULL)"
-                            .formatted(SqlNames.quoteName(column.name()), column.value().toSql()))
-                .collect(
-                    Collectors.joining(
-                        " AND ",
-                        " CHECK (pg_partition_root(tableoid::regclass) IS NOT NULL OR ",
-                        ") NOT VALID")));
+        "%s CHECK (pg_partition_root(tableoid::regclass) IS NOT NULL OR %s) NOT VALID"
+            .formatted(
+                formatAlteration(table, "ADD CONSTRAINT", ATTACH_CHECK_PREFIX + plan.version()),
+                String.join(" AND ", conditions)));
   }
 
   private boolean hasAttachCheck() {
@@ -209,14 +225,7 @@ record ColumnDdl(TableName table, ColumnPlan plan, Layout layout) {
   /** Drops the old columns, and gives the copies that {@code exists} selects the original names. */
   List<String> listContractStatements(Predicate<TableObject> exists) {
     List<String> statements = new ArrayList<>(listColumnDrops(plan.dropped()));
-    streamExisting(plan.objects())
-        .filter(TableObject::isDeferredOnRequest)
-        .filter(exists)
-        .map(
-            key ->
-                formatAlteration(key.table(), "ALTER CONSTRAINT", key.name())
-                    + " DEFERRABLE INITIALLY IMMEDIATE")
-        .forEach(statements::add);
+    statements.addAll(listForeignKeyAlterations(exists, "IMMEDIATE"));
     streamExisting(plan.objects())
         .filter(object -> object.kind() != TableObject.Kind.NOT_NULL)
         .filter(exists)
@@ -229,6 +238,19 @@ record ColumnDdl(TableName table, ColumnPlan plan, Layout layout) {
                     + SqlNames.quoteName(object.finalName()))
         .forEach(statements::add);
     return statements;
+  }
+
+  /** Sets when the copies of DEFERRABLE foreign keys are checked. */
+  List<String> listForeignKeyAlterations(Predicate<TableObject> exists, String mode) {
+    return streamExisting(plan.objects())
+        .filter(TableObject::isDeferredOnRequest)
+        .filter(exists)
+        .map(
+            key ->
+                formatAlteration(key.table(), "ALTER CONSTRAINT", key.name())
+                    + " DEFERRABLE INITIALLY "
+                    + mode)
+        .toList();
   }
 
   /** Drops the new columns, and the copies that do not go with them. */

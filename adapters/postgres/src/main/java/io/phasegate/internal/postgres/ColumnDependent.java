@@ -80,7 +80,11 @@ record ColumnDependent(String column, Kind kind, long objectId, String descripti
   }
 
   static String createWordPattern(String identifier) {
-    return "(?<!\\w)" + identifier.replaceAll("[\\p{Punct}&&[^_]]", "\\\\$0") + "(?!\\w)";
+    return "(?<!\\w)" + escapeName(identifier) + "(?!\\w)";
+  }
+
+  static String escapeName(String identifier) {
+    return identifier.replaceAll("[\\p{Punct}&&[^_]]", "\\\\$0");
   }
 
   String describeDependency() {

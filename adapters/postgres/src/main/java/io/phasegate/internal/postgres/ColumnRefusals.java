@@ -6,6 +6,7 @@ import io.phasegate.protocol.ErrorCode;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Finds, in the catalog, what keeps a column change from starting or from dropping columns. */
 final class ColumnRefusals {
@@ -75,9 +76,18 @@ final class ColumnRefusals {
   /** Returns the properties and the constraints of {@code columns} that cannot be copied. */
   static List<String> listDropRefusals(Pipeline pipeline, TableName table, List<String> columns)
       throws SQLException {
-    List<String> refusals = new ArrayList<>();
+    List<String> refusals = listUncopiedConstraints(pipeline, table, columns);
     for (String column : columns) {
       refusals.addAll(pipeline.commitTextQuery(createDroppedColumnQuery(table, column)));
+    }
+    return refusals;
+  }
+
+  static List<String> listUncopiedConstraints(
+      Pipeline pipeline, TableName table, List<String> columns) throws SQLException {
+    List<String> refusals = new ArrayList<>();
+    for (String column : columns) {
+      refusals.addAll(pipeline.commitTextQuery(createConstraintQuery(table, column)));
     }
     return refusals;
   }
@@ -87,13 +97,14 @@ final class ColumnRefusals {
    */
   static List<String> listUnversionedInserts(Pipeline pipeline, TableName table, ColumnPlan plan)
       throws SQLException {
+    String target = loadTargetPattern(pipeline, table);
     List<String> refusals = new ArrayList<>();
     for (ColumnPlan.Column column : plan.dropped()) {
       String word = ColumnDependent.createWordPattern(column.name());
       refusals.addAll(
           pipeline.commitTextQuery(
               createInsertQuery(
-                  table,
+                  target,
                   "column=" + column.name() + " is inserted by ",
                   "(\\([^)]*"
                       + word
@@ -104,7 +115,7 @@ final class ColumnRefusals {
         refusals.addAll(
             pipeline.commitTextQuery(
                 createInsertQuery(
-                    table,
+                    target,
                     "column=" + column.name() + " would not be computed for the rows of ",
                     "")));
       }
@@ -112,13 +123,35 @@ final class ColumnRefusals {
     return refusals;
   }
 
-  /** {@code columnList} is the pattern of what follows the target of the INSERT. */
-  private static Sql createInsertQuery(TableName table, String prefix, String columnList) {
-    String target =
-        "(\"?%s\"?\\.)?\"?%s\"?\\s*"
-            .formatted(
-                ColumnDependent.createWordPattern(table.schema()),
-                ColumnDependent.createWordPattern(table.table()));
+  /** Matches the name of the table, of a partition, and of a view through which rows reach them. */
+  private static String loadTargetPattern(Pipeline pipeline, TableName table) throws SQLException {
+    return pipeline
+        .commitQuery(
+            Sql.of(
+                """
+                WITH RECURSIVE targets(id) AS (
+                  SELECT oid FROM pg_class WHERE oid IN $1
+                  UNION SELECT ev_class FROM targets
+                    JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = id
+                    JOIN pg_rewrite r ON classid = 'pg_rewrite'::regclass AND r.oid = objid AND ev_type = '1'
+                    WHERE pg_relation_is_updatable(ev_class, false) & 8 <> 0)
+                SELECT nspname, relname
+                FROM targets JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace
+                """,
+                table.selectTree()),
+            row -> TableName.read(row, 1))
+        .stream()
+        .map(
+            name ->
+                "(?:\"?%s\"?\\.)?\"?%s"
+                    .formatted(
+                        ColumnDependent.escapeName(name.schema()),
+                        ColumnDependent.escapeName(name.table())))
+        .collect(Collectors.joining("|", "(?:", ")(?!\\w)\"?\\s*"));
+  }
+
+  /** {@code columnList} is the pattern of what follows the {@code target} of the INSERT. */
+  private static Sql createInsertQuery(String target, String prefix, String columnList) {
     return Sql.of(
         """
         SELECT $1 || 'function=' || oid::regprocedure
@@ -191,7 +224,7 @@ final class ColumnRefusals {
   }
 
   /** Lists the kinds of constraint that are copied, and refuses every other. */
-  private static Sql createDroppedColumnQuery(TableName table, String column) {
+  private static Sql createConstraintQuery(TableName table, String column) {
     return Sql.of(
         """
         WITH columns AS (SELECT * FROM pg_attribute WHERE attname = $2 AND attrelid IN $1),
@@ -213,7 +246,18 @@ final class ColumnRefusals {
               AND NOT (conrelid IN $1 AND to_jsonb(k) ->> 'conperiod' IS DISTINCT FROM 'true'
                 AND (contype IN ('c', 'n') OR contype = 'u' AND NOT condeferrable OR contype = 'f'
                   AND conindid NOT IN (TABLE indexes) AND to_jsonb(k) ->> 'confdelsetcols' IS NULL))
-          UNION SELECT 'is in the column list of trigger=' || tgname
+        ) problems(problem) ORDER BY 1
+        """,
+        table.selectTree(),
+        column);
+  }
+
+  private static Sql createDroppedColumnQuery(TableName table, String column) {
+    return Sql.of(
+        """
+        WITH columns AS (SELECT * FROM pg_attribute WHERE attname = $2 AND attrelid IN $1)
+        SELECT DISTINCT 'column=' || $2 || ' ' || problem FROM (
+          SELECT 'is in the column list of trigger=' || tgname
               || ', which the writes of a new build would not fire; use a WHEN condition'
             FROM columns JOIN pg_trigger ON tgrelid = attrelid AND attnum = ANY(tgattr)
           UNION SELECT 'is an argument of trigger=' || tgname

@@ -8,6 +8,7 @@ import io.phasegate.protocol.ErrorCode;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -85,8 +86,13 @@ record ColumnStepRunner(
     if (upgraded.isEmpty()) {
       return undoChange(change);
     }
-    List<String> additions =
-        ColumnDdl.load(pipeline, getTable(), change.plan()).listAttachCheckAdditions();
+    ColumnDdl ddl = ColumnDdl.load(pipeline, getTable(), change.plan());
+    Set<List<String>> existingNames = loadObjectNames();
+    List<String> additions = new ArrayList<>(ddl.listAttachCheckAdditions());
+    additions.addAll(
+        ddl.listForeignKeyAlterations(
+            key -> existingNames.contains(List.of(key.table().toString(), key.name())),
+            "DEFERRED"));
     if (change.isBackfilled() && !additions.isEmpty()) {
       addExclusiveLocks(change.plan());
       addStatements(additions);
@@ -263,9 +269,7 @@ record ColumnStepRunner(
   private Result undoChange(StoredColumnChange change) throws SQLException {
     ColumnPlan plan = change.plan();
     if (change.isReady()) {
-      checkUnused(
-          "new",
-          ColumnRefusals.listUsers(pipeline, getTable(), ColumnPlan.listNames(plan.added())));
+      checkUnused("new", new ContractBlockers(pipeline, getTable(), plan).listRollbackBlockers());
     }
     if (change.hasColumns()) {
       ColumnDdl ddl = ColumnDdl.load(pipeline, getTable(), plan);

@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
  *
  * @param value the column's value, in a type that behaves like the column's
  * @param operand the number column that replaces it in a comparison, where any number type will do
+ * @param gainsFraction whether {@code value} can have a fraction, and the column could not
  * @param hasValueForNull whether an input can be NULL while the column is not
  * @param isNullForValues whether the column can be NULL while no input is
  */
@@ -20,15 +21,20 @@ record ColumnSubstitute(
     ColumnPlan.Column column,
     RowExpression value,
     Optional<RowExpression> operand,
+    boolean gainsFraction,
     boolean hasValueForNull,
     boolean isNullForValues) {
   /** Ascending by range. */
   private static final List<String> EXACT_TYPES =
       List.of("smallint", "integer", "bigint", "numeric");
 
+  private static final Set<String> INTEGER_TYPES = Set.of("smallint", "integer", "bigint");
+  private static final Set<String> FRACTIONAL_TYPES = Set.of("numeric", "real", "double precision");
   private static final Set<String> STRING_TYPES = Set.of("text", "character varying", "bpchar");
   private static final Pattern OUTER_CAST =
       Pattern.compile("(?s)\\((.*)\\)::[\\w ]+(\\([\\d,]+\\))?");
+  private static final Pattern INNERMOST_GROUP =
+      Pattern.compile("\\(([^()]*)\\)(::text|::character|::bpchar)?");
   private static final Pattern NUMERIC_SCALE = Pattern.compile("numeric\\(\\d+,(-?\\d+)\\)");
   private static final int MAX_NUMERIC_PRECISION = 1000;
 
@@ -45,6 +51,8 @@ record ColumnSubstitute(
             && ColumnPlan.findColumn(plan.added(), down.listColumns().get(0))
                 .filter(added -> added.definition().type().equals(column.definition().type()))
                 .isPresent();
+    boolean gainsFraction =
+        isColumn && INTEGER_TYPES.contains(oldType.name()) && FRACTIONAL_TYPES.contains(downType);
     RowExpression value =
         isRenamed
             ? down
@@ -52,7 +60,7 @@ record ColumnSubstitute(
                 "(CAST(%s AS %s)%s)"
                     .formatted(
                         down.text(),
-                        selectType(oldType, downType, isColumn),
+                        gainsFraction ? downType : selectType(oldType, downType, isColumn),
                         column.definition().collateClause()));
     boolean isNumberColumn =
         isColumn
@@ -73,6 +81,7 @@ record ColumnSubstitute(
         column,
         value,
         isNumberColumn ? Optional.of(down) : Optional.empty(),
+        gainsFraction,
         hasValueForNull,
         !column.definition().notNull()
             && (!keepsNull || Sql.maskQuotedText(down.text()).contains("NULLIF(")));
@@ -106,6 +115,32 @@ record ColumnSubstitute(
     }
     boolean rounds = name.startsWith("time") || name.startsWith("interval");
     return rounds && !isColumn ? oldType.nameWithModifier() : name;
+  }
+
+  /**
+   * Returns false if {@code expression} divides or prints an integer that now has a fraction. Its
+   * result would change for the old values, unless the copy rounded the new ones.
+   */
+  boolean preservesResult(RowExpression expression) {
+    if (!gainsFraction) {
+      return true;
+    }
+    String marker = RowExpression.ofColumn(column.name()).text();
+    String text = Sql.maskQuotedText(expression.text());
+    // Reduces the innermost parentheses, which the server prints around each operator.
+    for (Matcher group = INNERMOST_GROUP.matcher(text);
+        group.find();
+        group = INNERMOST_GROUP.matcher(text)) {
+      boolean hasColumn = group.group(1).contains(marker);
+      if (hasColumn && (group.group(2) != null || group.group(1).matches("(?s).* (/|\\|\\|) .*"))) {
+        return false;
+      }
+      text =
+          text.substring(0, group.start())
+              + (hasColumn ? marker : "")
+              + text.substring(group.end());
+    }
+    return true;
   }
 
   /** Replaces the column in {@code expression}, which the server has printed. */

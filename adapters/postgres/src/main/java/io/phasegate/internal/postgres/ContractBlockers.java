@@ -6,8 +6,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Finds what dropping the old columns of {@code plan} would break, or remove without a copy. */
+/** Finds what dropping the columns of one version would break, or remove without a copy. */
 record ContractBlockers(Pipeline pipeline, TableName table, ColumnPlan plan) {
 
   /** For the oldest change of the table, once its copies exist. */
@@ -61,6 +62,36 @@ record ContractBlockers(Pipeline pipeline, TableName table, ColumnPlan plan) {
                     blockers.add(
                         "%s depends on column=%s and has no copy"
                             .formatted(object.describeObject(), column)));
+      }
+    }
+    return blockers;
+  }
+
+  /** A constraint on an added column goes with it, unless the old version keeps its values. */
+  List<String> listRollbackBlockers() throws SQLException {
+    List<String> blockers =
+        new ArrayList<>(
+            ColumnRefusals.listUsers(pipeline, table, ColumnPlan.listNames(plan.added())));
+    List<String> inputs =
+        plan.dropped().stream()
+            .flatMap(column -> ColumnPlan.listNames(plan.listInputs(column)).stream())
+            .distinct()
+            .toList();
+    blockers.addAll(ColumnRefusals.listUncopiedConstraints(pipeline, table, inputs));
+    List<String> copyNames =
+        Stream.concat(plan.objects().stream(), plan.rebuild().obsolete().stream())
+            .map(TableObject::name)
+            .toList();
+    for (TableObjectQuery.Row row : TableObjectQuery.loadRows(pipeline, table)) {
+      TableObject object = row.object();
+      if (object.kind() != TableObject.Kind.INDEX
+          && !Collections.disjoint(row.columns(), inputs)
+          && !copyNames.contains(object.name())
+          && plan.objects().stream()
+              .noneMatch(copy -> copy.getNameOn(object.table()).equals(object.name()))) {
+        blockers.add(
+            object.describeObject()
+                + " was created on the new columns; create it on the old ones, and drop it");
       }
     }
     return blockers;

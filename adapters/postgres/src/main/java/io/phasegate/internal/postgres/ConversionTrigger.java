@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -156,13 +157,13 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
               + formatUpdateConversion(
                   "direction[" + index + "] = 'down'",
                   group.dropped(),
-                  group.added(),
+                  column -> column.acceptsLoss() && !isInput(column, group.added()),
                   ">= " + group.version()));
       updateStatements.addLast(
           formatUpdateConversion(
               "coalesce(direction[" + index + "], 'up') = 'up'",
               group.added(),
-              group.dropped(),
+              column -> !isInput(column, group.dropped()),
               "< " + group.version()));
     }
     // Until the backfill ends, every write converts its row, which it may move to a finished page.
@@ -305,36 +306,50 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
   }
 
   /**
-   * Converts only the columns whose inputs changed, and so keeps what the writer cannot see. A
-   * column that none of {@code sources} is computed from has a value of its own. If the writer's
-   * version has that column, a trigger has changed the input, and the writer's value stays.
+   * Converts only the columns whose inputs changed, and so keeps what the writer cannot see.
    *
-   * @param sourceVersions the comparison that the versions with {@code sources} satisfy
+   * @param hasOwnValue whether the other version cannot restore a column
+   * @param otherVersions the comparison that the versions without {@code columns} satisfy
    */
   private String formatUpdateConversion(
       String condition,
       List<ColumnPlan.Column> columns,
-      List<ColumnPlan.Column> sources,
-      String sourceVersions) {
+      Predicate<ColumnPlan.Column> hasOwnValue,
+      String otherVersions) {
     StringBuilder code = new StringBuilder("IF " + condition + " THEN\n");
     for (ColumnPlan.Column column : columns) {
       String assignment = formatAssignment(column);
-      if (column.value().usesAny(ColumnPlan.listNames(sources))
-          && sources.stream().noneMatch(source -> source.value().usesAny(List.of(column.name())))) {
-        // Before the application's triggers, the changed columns show an absent version.
-        assignment =
-            "IF (CASE WHEN TG_ARGV[0] = 'first' THEN phasegate.find_writer_version(%s) ELSE %s END %s) IS NOT FALSE THEN %s END IF;"
-                .formatted(
-                    SqlNames.quoteLiteral(changes.get(0).format()),
-                    formatWriterVersion(),
-                    sourceVersions,
-                    assignment);
-      }
       code.append(
           "IF %s THEN %s END IF;\n"
-              .formatted(formatAnyChanged(column.value().listColumns()), assignment));
+              .formatted(
+                  formatAnyChanged(column.value().listColumns()),
+                  hasOwnValue.test(column)
+                      ? "IF %s THEN %s END IF;"
+                          .formatted(formatMayReplace(column, otherVersions), assignment)
+                      : assignment));
     }
     return code.append("END IF;").toString();
+  }
+
+  /**
+   * If the writer's version has {@code column}, code for another version has changed the input. A
+   * BEFORE trigger then never replaces the writer's value. A function's statement replaces only a
+   * value that was the result of the conversion.
+   */
+  private String formatMayReplace(ColumnPlan.Column column, String otherVersions) {
+    return """
+        (CASE WHEN TG_ARGV[0] = 'last' THEN %1$s %2$s
+          WHEN (phasegate.find_writer_version(%3$s) %2$s) IS NOT FALSE THEN true
+          ELSE NOT (%4$s) END)"""
+        .formatted(
+            formatWriterVersion(),
+            otherVersions,
+            SqlNames.quoteLiteral(changes.get(0).format()),
+            column.formatDiffersFrom(column.castValue(), "OLD."));
+  }
+
+  private static boolean isInput(ColumnPlan.Column column, List<ColumnPlan.Column> others) {
+    return others.stream().anyMatch(other -> other.value().usesAny(List.of(column.name())));
   }
 
   private static String formatAssignment(ColumnPlan.Column column) {

@@ -25,7 +25,11 @@ record ObjectCopier(
   /** Returns whether the new version has the value of each dropped column of {@code object}. */
   boolean canCopy(TableObject object) {
     return streamSubstitutes(object.listColumns())
-        .allMatch(found -> plan.keepsValue(found.column()));
+        .allMatch(
+            found ->
+                plan.keepsValue(found.column())
+                    && found.preservesResult(object.definition())
+                    && found.preservesResult(object.predicate()));
   }
 
   /** Returns whether {@code object} concerns only values that the contract discards. */

@@ -32,8 +32,14 @@ record PlanUpgrade(Pipeline pipeline, TableName table) {
       upgraded = correctCopies(scratch, plan, earlierPlans);
     }
     boolean needsRebuild = upgraded.rebuild().isNeeded();
+    // The keys of the partitions would not match the deferred one of their root.
+    boolean hasImmediateKeys =
+        change.stage().compareTo(StoredColumnChange.Stage.BUILD_INDEXES) > 0
+            && plan.objects().stream().anyMatch(TableObject::isDeferredOnRequest);
     if (!change.isReady()
-        && (needsRebuild || !ColumnRefusals.listRefusals(pipeline, table, plan).isEmpty())) {
+        && (needsRebuild
+            || hasImmediateKeys
+            || !ColumnRefusals.listRefusals(pipeline, table, plan).isEmpty())) {
       return Optional.empty();
     }
     return Optional.of(

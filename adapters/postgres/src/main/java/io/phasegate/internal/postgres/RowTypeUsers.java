@@ -31,6 +31,8 @@ final class RowTypeUsers {
   private static final Pattern POSITIONAL_TARGET =
       compile("\\b(?:insert|union|except|intersect)\\b|\\*\\s+into\\s+(?:strict\\s+)?\\w+\\s*,");
   private static final Pattern FROM = compile("\\bfrom\\b");
+  private static final Pattern DYNAMIC_SOURCE =
+      compile("\\bfrom\\s*(?:only\\s*)?(?:\\w+\\.)?\"?['%$]");
   private static final Pattern RETURN_QUERY = compile("\\breturn\\s+query\\b");
   private static final Pattern RETURN_ROW = compile("\\breturn\\s+(?:next\\s+)?(?:row\\s*)?\\(.*,");
   private static final Pattern ROW_RESULT =
@@ -71,7 +73,9 @@ final class RowTypeUsers {
           UNEXPANDED_STAR.matcher(text).replaceAll(" ").replaceAll("[;\\s]+$", "").split(";", -1);
       for (int index = 0; index < statements.length; index++) {
         String statement = statements[index];
-        boolean namesTable = contains(statement, readsTable);
+        boolean namesTable =
+            contains(statement, readsTable)
+                || (receivesRows && contains(statement, DYNAMIC_SOURCE));
         boolean isResult =
             language.equals("sql")
                 ? index == statements.length - 1

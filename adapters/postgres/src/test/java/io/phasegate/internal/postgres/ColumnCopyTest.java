@@ -31,6 +31,7 @@ class ColumnCopyTest extends SqlTableFixture {
       int CHECK (old >= 0)) | bigint | old | new | (2147483648) | -1
       int CHECK (abs(old) / 2 <> 1)) | bigint | old | new::int | (2147483648) | 3
       int CHECK (old > 0)) | numeric | old | new | (0.4), (1e30) | 0
+      int CHECK (old - 1 >= 0)) | numeric(9,3) | old | new | (1.5) | 0.5
       numeric(4,2) CHECK (old > 0)) | bigint | old * 100 | new / 100.0 | (123456789) | 0
       numeric(4,2)); CREATE UNIQUE INDEX ON items (abs(old)) | numeric(9,4) | old | new | (1.001), (1.002) | -1.001
       text UNIQUE) | text NOT NULL | coalesce(old, '') | nullif(new, '') | (''), (''), ('a') | 'a'
@@ -93,7 +94,7 @@ class ColumnCopyTest extends SqlTableFixture {
         """
         CREATE FUNCTION is_even(int) RETURNS boolean LANGUAGE sql IMMUTABLE RETURN $1 % 2 = 0;
         CREATE TABLE items (title text, zone text, login text UNIQUE, email text, views int CHECK (is_even(views)),
-          UNIQUE (title, zone))
+          stock int CHECK ((stock + 1) / 2 <> 1), UNIQUE (title, zone))
         """);
     applyChange(
         columns ->
@@ -101,9 +102,12 @@ class ColumnCopyTest extends SqlTableFixture {
                 .dropColumnAcceptingLoss("zone", "NULL")
                 .dropColumnAcceptingLoss("login", "email")
                 .addColumn("view_count", "bigint", "views")
-                .dropColumn("views", "view_count"));
+                .dropColumn("views", "view_count")
+                .addColumn("weight", "numeric", "stock")
+                .dropColumn("stock", "weight"));
     assertThatThrownBy(this::contractOldestVersion)
-        .hasMessageContainingAll("items_title_zone_key", "items_login_key", "items_views_check");
+        .hasMessageContainingAll(
+            "items_title_zone_key", "items_login_key", "items_views_check", "items_stock_check");
   }
 
   @ParameterizedTest
@@ -129,7 +133,20 @@ class ColumnCopyTest extends SqlTableFixture {
     applyChange(ColumnCopyTest::renameTitle);
     executeSql(migration);
     assertThatThrownBy(this::contractOldestVersion).hasMessageContaining(expectedMessage);
-    rollBackAllChanges();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UNIQUE (name)", "CHECK (name <> '')", "PRIMARY KEY (name)"})
+  void holdsRollbackWhileConstraintIsOnlyOnNewColumn(String constraint) throws Exception {
+    executeSql("CREATE TABLE items (title text CHECK (title <> '-'))");
+    List<String> original = describeTable();
+    applyChange(columns -> renameTitle(columns).addColumn("note", "text", "NULL"));
+    executeSql("ALTER TABLE items ADD UNIQUE (note), ADD CONSTRAINT moved " + constraint);
+    assertThatThrownBy(this::rollBackAllChanges).hasMessageContaining("constraint=moved");
+
+    executeSql("ALTER TABLE items DROP CONSTRAINT moved");
+    advanceUntilIdle();
+    assertThat(describeTable()).isEqualTo(original);
   }
 
   @Test

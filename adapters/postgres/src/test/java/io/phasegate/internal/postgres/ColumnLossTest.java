@@ -93,7 +93,8 @@ class ColumnLossTest extends SqlTableFixture {
                 executeSql(
                     "INSERT INTO bare VALUES (2, 7); ALTER TABLE items ATTACH PARTITION bare DEFAULT"))
         .hasMessageContaining("phasegate_converted_v2");
-    for (String row : List.of("2, 7, NULL, 'a'", "2, NULL, 7, 'a'", "2, 7, 7, NULL")) {
+    for (String row :
+        List.of("2, 7, NULL, 'a'", "2, NULL, 7, 'a'", "2, 7, 7, NULL", "2, 7, 0, 'a'")) {
       assertThatThrownBy(() -> executeSql("INSERT INTO late VALUES (" + row + ")"))
           .hasMessageContaining("phasegate_converted_v2");
     }

@@ -90,6 +90,7 @@ class ColumnTriggerTest extends SqlTableFixture {
       AFTER DELETE ON items FOR EACH ROW | INSERT INTO history VALUES (OLD.*) | order of the table's columns
       AFTER INSERT ON items FOR EACH ROW | EXECUTE 'INSERT INTO history SELECT ($1).*' USING NEW | order of the table's columns
       AFTER INSERT ON items REFERENCING NEW TABLE AS added | INSERT INTO history SELECT * FROM added | order of the table's columns
+      AFTER INSERT ON items | EXECUTE format('INSERT INTO history SELECT * FROM %I', TG_TABLE_NAME) | order of the table's columns
       AFTER INSERT ON log | INSERT INTO history SELECT i.* FROM items i | order of the table's columns
       AFTER INSERT ON log | INSERT INTO items (id, title) VALUES (1, 'a') | column=size would not be computed
       AFTER UPDATE OF twice ON items FOR EACH ROW | NULL | would fire for every UPDATE
@@ -220,5 +221,54 @@ class ColumnTriggerTest extends SqlTableFixture {
       assertThatThrownBy(() -> TestDatabase.executeSql(edit, "COMMIT"))
           .hasMessageContaining("NOT_ADMITTED");
     }
+  }
+
+  @Test
+  void keepsWritersOwnColumnWhenTriggerChangesInputOfEarlierVersion() throws Exception {
+    executeSql(
+        "CREATE TABLE items (title text);"
+            + formatTrigger(
+                "BEFORE INSERT OR UPDATE ON items FOR EACH ROW", "NEW.title := trim(NEW.title)"));
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    applyChange(columns -> columns.addColumn("slug", "text", "lower(name)"));
+
+    assertThat(executeAs(3, "INSERT INTO items (name, slug) VALUES ('A ', 'own') RETURNING items"))
+        .containsExactly("(A,A,own)");
+    assertThat(executeAs(3, "UPDATE items SET name = 'B ' RETURNING items"))
+        .containsExactly("(B,B,own)");
+    assertThat(executeAs(2, "UPDATE items SET name = 'C ' RETURNING items"))
+        .containsExactly("(C,C,c)");
+  }
+
+  /** A function's statement has the version of its caller, whichever columns it names. */
+  @Test
+  void convertsDerivedColumnsForStatementOfOtherVersion() throws Exception {
+    executeSql("CREATE TABLE items (price int, total int); INSERT INTO items VALUES (1, 2)");
+    applyChange(
+        columns ->
+            columns
+                .renameColumn("price", "unit")
+                .dropColumn("total", "unit * 2")
+                .addColumn("cents", "int", "price * 100"));
+
+    assertThat(executeAs(2, "UPDATE items SET price = 3, total = 6 RETURNING cents"))
+        .containsExactly("300");
+    assertThat(executeAs(1, "UPDATE items SET unit = 5 RETURNING total")).containsExactly("10");
+    assertThat(executeAs(2, "UPDATE items SET price = 4, total = 8 RETURNING cents"))
+        .containsExactly("300");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rest", "public.titles"})
+  void refusesFunctionThatInsertsThroughPartitionOrView(String target) throws Exception {
+    executeSql(
+        """
+        CREATE TABLE items (title text) PARTITION BY LIST (title);
+        CREATE TABLE rest PARTITION OF items DEFAULT;
+        CREATE VIEW titles AS TABLE items;
+        CREATE FUNCTION add_item() RETURNS void LANGUAGE sql AS 'INSERT INTO %s (title) SELECT 1'
+        """
+            .formatted(target));
+    assertRefused(ColumnTriggerTest::addSize, "function=add_item()");
   }
 }

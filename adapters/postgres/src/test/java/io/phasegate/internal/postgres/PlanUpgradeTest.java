@@ -83,4 +83,18 @@ class PlanUpgradeTest extends SqlTableFixture {
     finishChange();
     assertThat(executeSql(rowVersionQuery)).hasSize(1).isEqualTo(rowVersion);
   }
+
+  @Test
+  void defersCopyOfForeignKey() throws Exception {
+    executeSql(
+        "CREATE TABLE urls (url text PRIMARY KEY); CREATE TABLE items (url text CONSTRAINT known REFERENCES urls DEFERRABLE)");
+    applyChange(PlanUpgradeTest::convertToText);
+    downgradeChange();
+    executeSql(
+        "ALTER TABLE items ALTER CONSTRAINT known_phasegate_v2 DEFERRABLE INITIALLY IMMEDIATE");
+
+    advanceUntilIdle();
+    assertThat(executeSql("SELECT conname FROM pg_constraint WHERE contype = 'f' AND condeferred"))
+        .containsExactly("known_phasegate_v2");
+  }
 }
