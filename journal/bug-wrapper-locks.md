@@ -15,3 +15,6 @@
 - **Test.** `SqlTransactionTest.commitsMessageWhileOtherCommitWaitsForDeferredConstraint`,
   `refusesJoinedWritesBeforeLockTableIsFull`, `blocksNoOtherKeyDuringLongJoinedImport`,
   `failsCommitWhoseSnapshotPrecedesResumption`.
+- **Failed attempt.** `SET CONSTRAINTS ALL IMMEDIATE` before the insertion also made the constraints immediate inside deferred
+  triggers (`enqueue-makes-constraints-immediate`). The messages now go to an unlogged table, from which a deferred trigger moves
+  them, at the cost of one more insertion and deletion each. `keepsConstraintsDeferredInCommitWithMessages` tests it.

@@ -783,6 +783,27 @@ class SqlTransactionTest {
   }
 
   @Test
+  void keepsConstraintsDeferredInCommitWithMessages() throws Exception {
+    cluster.executeSql(
+        """
+        CREATE TABLE signups (id bigint);
+        CREATE FUNCTION add_seller() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+          INSERT INTO items VALUES (NEW.id, ''first'', NEW.id); INSERT INTO sellers VALUES (NEW.id); RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER add_seller AFTER INSERT ON signups INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION add_seller()
+        """);
+    Queue<Item> queue = client.getQueue(JOBS, "signups");
+    List<String> titles = List.of("first", "second".repeat(20_000), "third");
+    joinTransaction();
+    executeSql(connection, "INSERT INTO signups VALUES (7)");
+    titles.forEach(title -> queue.enqueue(new Item(title)).getOrThrow());
+    connection.commit();
+
+    assertThat(getCachedTitle("7")).contains("first");
+    assertThat(drainQueue(queue)).containsExactlyInAnyOrderElementsOf(titles);
+  }
+
+  @Test
   void refusesJoinedWritesBeforeLockTableIsFull() throws Exception {
     joinTransaction();
     executeSql(

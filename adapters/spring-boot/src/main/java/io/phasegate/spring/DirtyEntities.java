@@ -1,6 +1,7 @@
 package io.phasegate.spring;
 
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.hibernate.HibernateException;
 import org.hibernate.collection.spi.PersistentCollection;
@@ -15,10 +16,11 @@ final class DirtyEntities {
 
   static boolean hasUnflushedChanges(SessionImplementor session) {
     PersistenceContext context = session.getPersistenceContextInternal();
-    Map<PersistentCollection<?>, ?> collections = context.getCollectionEntries();
+    List<PersistentCollection<?>> collections = new ArrayList<>();
+    context.forEachCollectionEntry(
+        (collection, entry) -> collections.add(collection), /* concurrent= */ true);
     return session.getActionQueue().hasAnyQueuedActions()
-        || (collections != null
-            && collections.keySet().stream().anyMatch(PersistentCollection::isDirty))
+        || collections.stream().anyMatch(PersistentCollection::isDirty)
         || Stream.of(context.reentrantSafeEntityEntries())
             .anyMatch(entry -> isDirty(session, entry.getKey(), entry.getValue()));
   }

@@ -26,6 +26,7 @@ import io.phasegate.internal.node.ClusterNode;
 import io.phasegate.internal.node.Node;
 import io.phasegate.rpc.SystemEnvironment;
 import io.phasegate.rpc.config.ClusterFile;
+import jakarta.persistence.ElementCollection;
 import jakarta.persistence.Entity;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.GeneratedValue;
@@ -106,6 +107,8 @@ class StarterTest {
     Long id;
 
     String title;
+
+    @ElementCollection List<String> tags = new ArrayList<>();
 
     @Transient int updateCount;
 
@@ -203,6 +206,7 @@ class StarterTest {
                     .execute(
                         """
         CREATE TABLE books (id bigserial PRIMARY KEY, title text UNIQUE INITIALLY DEFERRED);
+        CREATE TABLE books_tags (books_id bigint, tags text);
         CREATE TABLE announcements (title text);
         SELECT phasegate.enforce_sql_table('books'), phasegate.enforce_sql_table('announcements')
         """));

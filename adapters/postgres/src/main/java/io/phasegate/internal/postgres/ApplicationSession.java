@@ -51,9 +51,6 @@ final class ApplicationSession implements SqlSession {
             OR current_setting('transaction_isolation') <> 'read committed'
           """);
 
-  /** The index of the outbox insertion among the statements of a commit. */
-  private static final int INSERTION_RESULT_INDEX = 3;
-
   private final PostgresTable table;
   private final Connection connection;
   private final BaseConnection driverConnection;
@@ -224,14 +221,8 @@ final class ApplicationSession implements SqlSession {
     Sql statements =
         Sql.of(
             // The deferred triggers need the versions, and run in statements without a comment.
-            "SAVEPOINT phasegate; SELECT phasegate.check_commit($2, $3, $4, $5), set_config('phasegate.version_comment', $6, true) $1; COMMIT",
-            // The check needs a transaction ID. A deferred constraint can wait for another
-            // transaction, so it runs before the insertion locks the counter.
-            messages.isEmpty()
-                ? Sql.of("")
-                : Sql.of(
-                    "WHERE pg_current_xact_id() IS NOT NULL; SET CONSTRAINTS ALL IMMEDIATE; $1",
-                    Outbox.createInsertion(messages)),
+            "SAVEPOINT phasegate; $1 SELECT phasegate.check_commit($2, $3, $4, $5), set_config('phasegate.version_comment', $6, true); COMMIT",
+            messages.isEmpty() ? Sql.of("") : Sql.of("$1;", Outbox.createStaging(messages)),
             header.getEpoch(),
             header.getClusterId(),
             state.getCacheBindingsList().stream()
@@ -245,16 +236,9 @@ final class ApplicationSession implements SqlSession {
     try (PreparedStatement prepared = connection.prepareStatement(statements.text())) {
       statements.bindParameters(prepared);
       prepared.execute();
-      long firstSequence = 0;
-      if (!messages.isEmpty()) {
-        for (int index = 0; index < INSERTION_RESULT_INDEX; index++) {
-          prepared.getMoreResults();
-        }
-        ResultSet row = prepared.getResultSet();
-        row.next();
-        firstSequence = row.getLong(1);
-      }
-      return new Commit(firstSequence, prepared.getWarnings());
+      SQLWarning warnings = prepared.getWarnings();
+      return new Commit(
+          messages.isEmpty() ? 0 : Outbox.findFirstSequence(warnings).orElseThrow(), warnings);
     } catch (SQLException e) {
       if (!isFenceRefusal(e) || getTransactionState() != TransactionState.FAILED) {
         throw e;

@@ -8,12 +8,19 @@ import io.phasegate.protocol.OutboxEntry;
 import io.phasegate.protocol.OutboxMessage;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The follow-up messages that have committed but are not yet known to be enqueued. */
 final class Outbox {
   private static final KeyColumns KEYS =
       new KeyColumns(List.of("sequence"), List.of(KeyColumns.KeyType.BIGINT));
+
+  private static final String FIRST_SEQUENCE_STATE = "PG102";
 
   private Outbox() {}
 
@@ -29,13 +36,36 @@ final class Outbox {
     return pipeline.addQuery(createInsertion(messages), row -> row.getLong(1));
   }
 
-  /** Returns the statement of {@link #addMessages}. */
-  static Sql createInsertion(List<OutboxMessage> messages) {
-    InputRows<OutboxMessage> input =
-        new InputRows<>(messages, OutboxMessage::getEnvelope)
-            .addTexts("format", OutboxMessage::getFormat)
-            .addTexts("queue", OutboxMessage::getQueue)
-            .addLongs("delay_millis", OutboxMessage::getDelayMillis);
+  /** Returns the statement after which the commit adds {@code messages}, as its last step. */
+  static Sql createStaging(List<OutboxMessage> messages) {
+    return Sql.of(
+        """
+        INSERT INTO phasegate.staged_messages (sequence, format, queue, delay_millis, payload, $2)
+        SELECT u.ordinality, u.format, u.queue, u.delay_millis, u.payload, $3
+        FROM set_config('phasegate.staged_message_count', $1::text, true) message_count, $4
+        """,
+        messages.size(),
+        InputRows.METADATA_NAMES,
+        InputRows.METADATA_VALUES,
+        createInput(messages).toRelation());
+  }
+
+  /** Returns the sequence of the first staged message, from the warnings of the commit. */
+  static OptionalLong findFirstSequence(@Nullable SQLWarning firstWarning) {
+    return Stream.iterate(firstWarning, Objects::nonNull, SQLWarning::getNextWarning)
+        .filter(warning -> FIRST_SEQUENCE_STATE.equals(warning.getSQLState()))
+        .mapToLong(warning -> Long.parseLong(warning.getMessage()))
+        .findFirst();
+  }
+
+  private static InputRows<OutboxMessage> createInput(List<OutboxMessage> messages) {
+    return new InputRows<>(messages, OutboxMessage::getEnvelope)
+        .addTexts("format", OutboxMessage::getFormat)
+        .addTexts("queue", OutboxMessage::getQueue)
+        .addLongs("delay_millis", OutboxMessage::getDelayMillis);
+  }
+
+  private static Sql createInsertion(List<OutboxMessage> messages) {
     return Sql.of(
         """
         WITH counter AS (SELECT phasegate.allocate_outbox_sequences($1) AS previous_sequence),
@@ -48,7 +78,7 @@ final class Outbox {
         messages.size(),
         InputRows.METADATA_NAMES,
         InputRows.METADATA_VALUES,
-        input.toRelation());
+        createInput(messages).toRelation());
   }
 
   static ListOutboxResponse listEntries(Pipeline pipeline, ListOutboxRequest request)

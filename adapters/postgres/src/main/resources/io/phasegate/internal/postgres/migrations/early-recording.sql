@@ -88,3 +88,28 @@ BEGIN
   END IF;
   PERFORM set_config('phasegate.key_lock_count', (previous_count + added_count)::text, true);
 END $$;
+
+-- Stays empty. An application's deferred constraint can wait for another transaction, so its messages
+-- move to the outbox, and lock the counter, in a later deferred trigger. Their sequences start at 1.
+CREATE UNLOGGED TABLE phasegate.staged_messages (LIKE phasegate.outbox INCLUDING DEFAULTS);
+
+CREATE FUNCTION phasegate.store_staged_message() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+  staged_id tid := NEW.ctid;
+  previous_sequence bigint := nullif(current_setting('phasegate.previous_outbox_sequence', true), '');
+BEGIN
+  IF previous_sequence IS NULL THEN
+    previous_sequence := set_config('phasegate.previous_outbox_sequence', phasegate.allocate_outbox_sequences(
+      current_setting('phasegate.staged_message_count')::integer)::text, true);
+    -- Outbox.findFirstSequence reads the notice.
+    RAISE INFO '%', previous_sequence + 1 USING ERRCODE = 'PG102';
+  END IF;
+  NEW.sequence := previous_sequence + NEW.sequence;
+  INSERT INTO phasegate.outbox SELECT NEW.*;
+  DELETE FROM phasegate.staged_messages WHERE ctid = staged_id;
+  RETURN NULL;
+END $$ SET enable_seqscan = off;
+
+CREATE CONSTRAINT TRIGGER phasegate_store AFTER INSERT ON phasegate.staged_messages
+  INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION phasegate.store_staged_message();
+ALTER TABLE phasegate.staged_messages ENABLE ALWAYS TRIGGER phasegate_store;
