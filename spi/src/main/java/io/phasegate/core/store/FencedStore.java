@@ -4,6 +4,7 @@ import io.phasegate.internal.spi.StagingRules;
 import io.phasegate.protocol.AdmitProcessRequest;
 import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.ConfirmProposalResponse;
+import io.phasegate.protocol.ConfirmStartRequest;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.CountVersionsRequest;
@@ -105,6 +106,13 @@ public interface FencedStore extends AutoCloseable {
   default CompletableFuture<Empty> suspendShard(int shard) {
     return CompletableFuture.failedFuture(
         new UnsupportedOperationException("the store cannot suspend shard=" + shard));
+  }
+
+  /**
+   * Lets a shard serve whose {@link RecoveryState} had an unconfirmed start, and lacks no write.
+   */
+  default CompletableFuture<Empty> confirmStart(ConfirmStartRequest request) {
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }
 
   /**

@@ -58,7 +58,11 @@ record GroupContext(
   }
 
   PeerMessage.Builder createMessage(int term) {
-    return PeerMessage.newBuilder().setGroupId(groupId).setSenderId(getNodeId()).setTerm(term);
+    return PeerMessage.newBuilder()
+        .setGroupId(groupId)
+        .setSenderId(getNodeId())
+        .setTerm(term)
+        .setStartConfirmed(host.confirmedGroupIds().contains(groupId));
   }
 
   /** Creates a NOT_LEADER refusal that points to {@code leaderId}. */

@@ -6,6 +6,7 @@ import io.phasegate.internal.consensus.log.SharedLog;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.runtime.Disk;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -16,6 +17,7 @@ import java.util.concurrent.Semaphore;
  * @param snapshotChannels connections of their own, so that chunks and attachments do not delay
  *     appends
  * @param downloadPermits limits the concurrent snapshot downloads
+ * @param confirmedGroupIds the groups for which {@link RaftGroup#isStartConfirmed} holds
  * @param releaseOffsetNanos the result of {@link EntryPacer#computeOffsetNanos}
  */
 record HostResources(
@@ -35,6 +37,7 @@ record HostResources(
     PendingBytes pendingBytes,
     CommandOverlap commandOverlap,
     RestoreMarker restoreMarker,
+    Set<Integer> confirmedGroupIds,
     long releaseOffsetNanos) {
   private static final String DIRECTORY_NAME = "raft";
 

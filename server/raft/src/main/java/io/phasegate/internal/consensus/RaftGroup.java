@@ -45,6 +45,15 @@ public interface RaftGroup<R> {
   /** Returns the last value passed to the {@link LeadershipListener}. */
   boolean isLeader();
 
+  /**
+   * Returns false from a restart of all replicas until {@link #confirmStart} on one of them. Such a
+   * restart looks like a restore of all their disks. Thread-safe.
+   */
+  boolean isStartConfirmed();
+
+  /** Notes that a witness outside the group has found its state current. Thread-safe. */
+  void confirmStart();
+
   /** Returns the ID of the node that this replica believes to be the leader. */
   Optional<String> findLeaderNodeId();
 

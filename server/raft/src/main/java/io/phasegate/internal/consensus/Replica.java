@@ -93,6 +93,20 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
                         group, owner, applier, message -> runOrStop(() -> handleMessage(message))))
             .orElse(null);
     applier.loadState();
+    if (log.getState().getTerm() == 0 && !log.getState().getDataLost()) {
+      // A founding replica has had no state to lose.
+      group.host().confirmedGroupIds().add(group.groupId());
+    }
+  }
+
+  @Override
+  public boolean isStartConfirmed() {
+    return group.host().confirmedGroupIds().contains(group.groupId());
+  }
+
+  @Override
+  public void confirmStart() {
+    group.host().confirmedGroupIds().add(group.groupId());
   }
 
   @Override
@@ -233,6 +247,9 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
   }
 
   void handleMessage(PeerMessage message) {
+    if (message.getStartConfirmed() && !isStartConfirmed()) {
+      confirmStart();
+    }
     Engine receiver = engine;
     if (receiver == null || !recovery.allowsMessage(message)) {
       return;

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 
@@ -79,6 +80,7 @@ final class ReplicaHost implements RaftHost {
             new PendingBytes("node=" + nodeId, MAX_PENDING_BYTES, null),
             new CommandOverlap(),
             new RestoreMarker(disk, context.getDataDirectory()),
+            ConcurrentHashMap.newKeySet(),
             EntryPacer.computeOffsetNanos(context.cluster(), context.node()));
     compactor = new LogCompactor(host, replicas.values());
     disk.deleteRecursively(host.getTransferDirectory());

@@ -9,6 +9,7 @@ import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.LeaderClient;
 import io.phasegate.internal.rpc.RpcMethod;
+import io.phasegate.protocol.ConfirmStartRequest;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.ResumeShardRequest;
@@ -90,6 +91,11 @@ public abstract class ReplicatedStoreDriver extends StoreDriver {
   @Override
   public CompletableFuture<Empty> resumeShard(ResumeShardRequest request) {
     return call(request.getShard(), StoreMethods.RESUME_SHARD, request);
+  }
+
+  @Override
+  public CompletableFuture<Empty> confirmStart(ConfirmStartRequest request) {
+    return call(request.getShard(), StoreMethods.CONFIRM_START, request);
   }
 
   @Override

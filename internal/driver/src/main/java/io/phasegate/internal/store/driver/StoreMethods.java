@@ -5,6 +5,7 @@ import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.protocol.AdmitProcessRequest;
 import io.phasegate.protocol.ConfirmProposalRequest;
 import io.phasegate.protocol.ConfirmProposalResponse;
+import io.phasegate.protocol.ConfirmStartRequest;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
 import io.phasegate.protocol.CountVersionsRequest;
@@ -142,6 +143,15 @@ public final class StoreMethods {
           417,
           "store.suspendShard",
           SuspendShardRequest.parser(),
+          Empty.parser(),
+          Priority.CONTROL,
+          Set.of(Role.COORDINATOR));
+
+  public static final RpcMethod<ConfirmStartRequest, Empty> CONFIRM_START =
+      new RpcMethod<>(
+          416,
+          "store.confirmStart",
+          ConfirmStartRequest.parser(),
           Empty.parser(),
           Priority.CONTROL,
           Set.of(Role.COORDINATOR));

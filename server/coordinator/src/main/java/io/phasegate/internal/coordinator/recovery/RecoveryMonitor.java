@@ -7,6 +7,7 @@ import io.phasegate.internal.coordinator.log.NewGeneration;
 import io.phasegate.internal.coordinator.state.FleetStepProgress;
 import io.phasegate.internal.coordinator.term.LeaderTerm;
 import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.ConfirmStartRequest;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.ResumeShardRequest;
@@ -108,6 +109,17 @@ public final class RecoveryMonitor {
       requestGeneration();
     } else if (Generations.getGeneration(completedEpoch) >= recovery.generation) {
       return resumeShard(shard, recovery);
+    }
+    // A suspension is durable, and so needs no other protection.
+    if (state.getUnconfirmedStartId() != 0
+        && (state.getSuspended() || !recoveries.containsKey(shard))) {
+      return shard
+          .store()
+          .confirmStart(
+              ConfirmStartRequest.newBuilder()
+                  .setShard(shard.index())
+                  .setStartId(state.getUnconfirmedStartId())
+                  .build());
     }
     return CompletableFuture.allOf();
   }

@@ -1,6 +1,7 @@
 package io.phasegate.internal.store.replicated;
 
 import com.google.protobuf.Message;
+import com.google.protobuf.MessageLite;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.FenceRules;
 import io.phasegate.protocol.Empty;
@@ -9,6 +10,7 @@ import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.RecoveryStateRequest;
 import io.phasegate.protocol.ResumeShardRequest;
+import io.phasegate.protocol.SuspendShardRequest;
 
 /**
  * Suspends a shard from its log's first entry after a trusted disk, or at the coordinator's
@@ -19,20 +21,41 @@ final class RecoveryOperations {
   static final String SUSPENSION_REASON =
       "the shard was recovered from older state, and waits for the coordinator to resume it";
 
+  static final String UNCONFIRMED_REASON =
+      "all replicas of the shard have restarted, and it waits for the coordinator to rule out a restore";
+
   private RecoveryOperations() {}
+
+  /**
+   * Throws UNAVAILABLE if {@code replica} awaits a confirmation, unless {@code request} is part of
+   * a recovery.
+   */
+  static void checkConfirmed(ShardReplica replica, MessageLite request) {
+    if (replica.isAwaitingConfirmation()
+        && !isRecoveryRequest(request)
+        && !(request instanceof SuspendShardRequest)) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE,
+          replica.stateMachine().isSuspended() ? SUSPENSION_REASON : UNCONFIRMED_REASON);
+    }
+  }
+
+  private static boolean isRecoveryRequest(MessageLite request) {
+    return request instanceof RaiseFenceRequest
+        || request instanceof RecoveryStateRequest
+        || request instanceof ResumeShardRequest;
+  }
 
   /** Throws UNAVAILABLE if the shard is suspended, unless {@code request} is part of a recovery. */
   static void checkServing(ShardTransaction transaction, Message request) {
-    if (transaction.getState().isSuspended()
-        && !(request instanceof RaiseFenceRequest
-            || request instanceof RecoveryStateRequest
-            || request instanceof ResumeShardRequest)) {
+    if (transaction.getState().isSuspended() && !isRecoveryRequest(request)) {
       throw new PhasegateException(ErrorCode.UNAVAILABLE, SUSPENSION_REASON);
     }
   }
 
-  static RecoveryState getRecoveryState(ShardTransaction transaction) {
+  static RecoveryState getRecoveryState(ShardTransaction transaction, ShardReplica replica) {
     return RecoveryState.newBuilder()
+        .setUnconfirmedStartId(replica.isAwaitingConfirmation() ? replica.clockId() : 0)
         .setFence(transaction.getFence())
         .setSuspended(transaction.getState().isSuspended())
         .setRecoveryId(transaction.getState().getRecoveryId())

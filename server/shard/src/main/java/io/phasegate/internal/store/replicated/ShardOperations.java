@@ -225,7 +225,11 @@ public final class ShardOperations {
     addRead(
         StoreMethods.GET_RECOVERY_STATE,
         RecoveryStateRequest::getShard,
-        (transaction, request) -> RecoveryOperations.getRecoveryState(transaction));
+        (transaction, request) ->
+            RecoveryOperations.getRecoveryState(transaction, replicas.apply(request.getShard())));
+    addHandler(
+        StoreMethods.CONFIRM_START,
+        request -> replicas.apply(request.getShard()).confirmStart(request.getStartId()));
     addWrite(
         StoreMethods.SUSPEND_SHARD,
         SuspendShardRequest::getShard,
@@ -260,6 +264,7 @@ public final class ShardOperations {
       int shard, Q request, BiFunction<ShardTransaction, Q, T> operation) {
     ShardReplica replica = replicas.apply(shard);
     observer.recordRequest(findHeader(request));
+    RecoveryOperations.checkConfirmed(replica, request);
     return replica.read(transaction -> runFenced(transaction, request, operation));
   }
 
@@ -284,6 +289,7 @@ public final class ShardOperations {
     ShardReplica replica = replicas.apply(shard);
     Limits.checkSize("requestBytes", request.getSerializedSize(), Limits.MAX_BATCH_BYTES);
     observer.recordRequest(header);
+    RecoveryOperations.checkConfirmed(replica, request);
     if (header != null && replica.isStale(header)) {
       observer.recordStaleWrite(header);
       // The result is an earlier attempt's response or a refusal. Neither needs a log entry, so a

@@ -10,6 +10,7 @@ import io.phasegate.internal.store.driver.StoreMethods;
 import io.phasegate.internal.store.replicated.protocol.MonotonicTime;
 import io.phasegate.internal.store.replicated.protocol.PackedConversion;
 import io.phasegate.internal.store.replicated.protocol.ShardCommand;
+import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.RequestHeader;
 import java.io.UncheckedIOException;
@@ -65,6 +66,24 @@ record ShardReplica(
         .setClockId(clockId)
         .setMillis(TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos()))
         .build();
+  }
+
+  /**
+   * Returns whether all replicas have restarted, and the coordinator has yet to rule out a restore.
+   */
+  boolean isAwaitingConfirmation() {
+    // Without a cluster ID, no coordinator has recorded a position of this shard.
+    return !group.isStartConfirmed() && stateMachine.hasClusterId();
+  }
+
+  CompletableFuture<Empty> confirmStart(long startId) {
+    return read(
+        transaction -> {
+          if (startId == clockId) {
+            group.confirmStart();
+          }
+          return Empty.getDefaultInstance();
+        });
   }
 
   int getLagMillis() {

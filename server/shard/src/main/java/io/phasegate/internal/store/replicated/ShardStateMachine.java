@@ -48,6 +48,11 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
   }
 
   /** Thread-safe. */
+  boolean hasClusterId() {
+    return state.getControl().getFence().getCluster().getId() != 0;
+  }
+
+  /** Thread-safe. */
   boolean isSuspended() {
     return state.isSuspended();
   }

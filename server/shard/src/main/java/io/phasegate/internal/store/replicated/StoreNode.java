@@ -113,7 +113,15 @@ public final class StoreNode implements NodeService {
 
   @Override
   public Optional<String> findUnreadyReason() {
-    return raftHost.findUnreadyReason().or(this::findSuspendedShard);
+    return raftHost.findUnreadyReason().or(this::findSuspendedShard).or(this::findUnconfirmedShard);
+  }
+
+  private Optional<String> findUnconfirmedShard() {
+    return replicas.entrySet().stream()
+        .filter(entry -> entry.getValue().isAwaitingConfirmation())
+        .map(Map.Entry::getKey)
+        .min(Integer::compare)
+        .map(shard -> "group=" + shard + ": " + RecoveryOperations.UNCONFIRMED_REASON);
   }
 
   private Optional<String> findSuspendedShard() {

@@ -213,20 +213,45 @@ class RecoveryTest extends RecoveryFixture {
 
   @ParameterizedTest
   @ValueSource(strings = {"table", "queue"})
-  void losesNoLaterMessageWhileNoCoordinatorCanFindTheRestore(String group) {
+  void storeWhoseReplicasAreAllRestoredServesNothingUntilTheCoordinatorHasCheckedIt(String group) {
     checkMessages(worker);
     Map<String, SimulatedDisk> images = createAllImages(group);
     checkMessages(worker);
+    checkCachedRows(worker);
     cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
 
-    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
-      images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image.createImage()));
-      // Until the worker forgets its lost history position, the shards refuse its writes.
-      simulation.runFor(Duration.ofSeconds(15));
+    images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
+    simulation.runFor(Duration.ofSeconds(15));
 
-      checkMessages(worker);
+    assertThatThrownBy(() -> writeTo(group)).hasMessageContaining("rule out a restore");
+    cluster.getCoordinatorNodes().forEach(SimulatedNode::restart);
+    awaitRecovery();
+    assertThat(Generations.getGeneration(getFenceEpoch())).isPositive();
+    checkMessages(worker);
+    checkCachedRows(worker);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"table", "queue"})
+  void rollingRestartNeedsNoCoordinator(String group) {
+    checkMessages(worker);
+    cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
+
+    for (String nodeId : createAllImages(group).keySet()) {
+      cluster.getNode(nodeId).restart();
+      waitUntil(cluster.getNode(nodeId)::isReady);
     }
-    assertThat(Generations.getGeneration(getFenceEpoch())).isZero();
+
+    checkMessages(worker);
+  }
+
+  private void writeTo(String group) {
+    simulation
+        .awaitResult(
+            group.equals("table")
+                ? worker.balances.putAsync("key", new Amount(1))
+                : worker.payments.enqueueAsync(PAYMENT))
+        .getOrThrow();
   }
 
   @Test
@@ -362,7 +387,7 @@ class RecoveryTest extends RecoveryFixture {
   }
 
   @Test
-  void findsRestoreAfterNewWritesHavePassedTheLostOnes() {
+  void restoredTableThatIsCutFromTheCoordinatorAcceptsNoWrite() {
     // The other worker remembers a lost history position, so the shards refuse its writes.
     Worker<Payment> idleWorker = new Worker<>(DUAL_BUILD);
     Map<String, SimulatedDisk> images = createAllImages("table");
@@ -375,9 +400,7 @@ class RecoveryTest extends RecoveryFixture {
             List.copyOf(images.keySet()));
 
     images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
-    for (int roundCount = 0; roundCount < 20; roundCount++) {
-      putPaymentRows(idleWorker);
-    }
+    assertThatThrownBy(() -> putPaymentRows(idleWorker)).hasMessageContaining("rule out a restore");
     simulation.getNetwork().healPartitions();
     awaitRecovery();
 

@@ -1,0 +1,17 @@
+# A shard whose replicas were all restored answered before any check
+
+K1; an independent tester (a model) wrote the case `restored-table-serves-during-outage`, area procedures.
+
+**Symptom.** During a coordinator outage, a restored table repeated revisions and accepted a contracted version.
+
+**Cause.** Its disks equal those of a restart, and only the coordinator's poll could tell.
+
+**Fix.** Each replica starts unconfirmed, and becomes confirmed by any Raft message of a confirmed peer. So only a restart of all replicas leaves a shard unconfirmed.
+It then serves nothing until the coordinator has compared its position. Copied directories begin a recovery without that; see [the full restore](bug-full-restore-starts-no-generation.md).
+
+The case waits for a readable table without restarting the coordinator, so it now ends with a set-up error.
+
+**Cost.** A shard whose replicas all restart is unavailable until the coordinator's next poll, and for the rest of a coordinator outage. That includes each restart of a shard with one replica.
+The cache still returns lost rows until the coordinator has found the restore.
+
+**Tests.** `RecoveryTest`: `storeWhoseReplicasAreAllRestoredServesNothingUntilTheCoordinatorHasCheckedIt`, `rollingRestartNeedsNoCoordinator`.
