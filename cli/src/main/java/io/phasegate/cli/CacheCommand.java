@@ -1,6 +1,13 @@
 package io.phasegate.cli;
 
+import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.internal.membership.AdminClient;
 import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.protocol.CacheReplicaMap;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.StoreKind;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -15,10 +22,12 @@ final class CacheCommand {
       name = "replace",
       description = {
         "Moves a cache replica to another address.",
-        "Start the replacement first, with the same node ID."
+        "Start the replacement first, with the same node ID. It is unready from the return of this command until it has copied the entries."
       },
       footer = {"%nExample:", "  phasegate cache replace cache-2 10.0.4.9:7402"})
   static final class Replace extends MutatingCommand {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
     @Parameters(
         index = "0",
         paramLabel = "NODE_ID",
@@ -34,6 +43,47 @@ final class CacheCommand {
     @Override
     void setAction(AdminCommand.Builder command) {
       command.getReplaceCacheReplicaBuilder().setNodeId(nodeId).setAddress(address);
+    }
+
+    /** Until then the replacement reports ready, although it has copied nothing. */
+    @Override
+    void waitForEffect(AdminClient admin) throws InterruptedException {
+      long deadlineNanos = System.nanoTime() + getCallTimeout().toNanos();
+      while (!hasReplacementJoined(
+          admin.getStatus("").join().getCommittedState().getCacheReplicaMap())) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new PhasegateException(
+              ErrorCode.TIMEOUT,
+              "address="
+                  + address
+                  + " has not yet received the replica map; `phasegate status` shows the blockers, and repeating this command waits again");
+        }
+        Thread.sleep(POLL_INTERVAL.toMillis());
+      }
+    }
+
+    private boolean hasReplacementJoined(CacheReplicaMap replicaMap) {
+      if (!address.equals(replicaMap.getReplacedAddressesMap().get(nodeId))) {
+        return false;
+      }
+      int shard =
+          options.loadCluster().getStore(StoreKind.CACHE).nodes().stream()
+              .map(NodeConfig::id)
+              .toList()
+              .indexOf(nodeId);
+      return callStores(
+          (environment, stores) -> {
+            stores.getCache().adoptReplicaMap(replicaMap);
+            return stores
+                .getCache()
+                .getRecoveryState(shard)
+                .handle(
+                    (state, error) ->
+                        error == null
+                            && state.getFence().getCacheReplicaMap().getGeneration()
+                                >= replicaMap.getGeneration())
+                .join();
+          });
     }
   }
 

@@ -15,12 +15,16 @@ abstract class MutatingCommand extends OperatorCommand {
   /** Throws if the command must not be sent. */
   void checkPreconditions(AdminClient admin) {}
 
+  /** Returns when the accepted command has had the effect that its caller relies on. */
+  void waitForEffect(AdminClient admin) throws InterruptedException {}
+
   @Override
-  final int runCommand(AdminClient admin) throws IOException {
+  final int runCommand(AdminClient admin) throws IOException, InterruptedException {
     checkPreconditions(admin);
     AdminCommand.Builder command = AdminCommand.newBuilder();
     setAction(command);
     AdminResult result = admin.executeCommand(command).join();
+    waitForEffect(admin);
     printResult(
         result,
         List.of(result.getChanged() ? result.getMessage() : "No change: " + result.getMessage()));

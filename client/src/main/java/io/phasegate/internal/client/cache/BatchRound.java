@@ -1,10 +1,12 @@
 package io.phasegate.internal.client.cache;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.spi.RemovalRules.Verdict;
 import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
@@ -33,6 +35,13 @@ final class BatchRound {
    * Above this round trip, the replies of healthy replicas differ by more than the timer's wait.
    */
   private static final long SLOW_ROUND_TRIP_NANOS = 50_000_000;
+
+  private static final Failure UNPROVEN_ENTRY =
+      Failure.newBuilder()
+          .setCode(ErrorCode.UNAVAILABLE)
+          .setMessage(
+              "only one of the cache replicas that answered has the entry, and the others cannot show that it is current")
+          .build();
 
   final ReplicaGroup group;
 
@@ -170,16 +179,26 @@ final class BatchRound {
     if (failure == null && !replies.hasMajority(reply -> true)) {
       return false;
     }
-    if (failure == null && !call.isDecided.test(replies)) {
-      if (!isFinal) {
-        return false;
-      }
-      OptionalInt requiredIndex = findRequiredReplica(replies);
+    boolean isDecided = failure != null || call.isDecided.test(replies);
+    if (!isDecided) {
+      replies = replies.refineBounds();
+      isDecided = call.isDecided.test(replies);
+    }
+    if (!isDecided && !isFinal) {
+      return false;
+    }
+    if (!isDecided && ReadRules.isValueUnproven(replies)) {
+      Collection<Verdict> verdicts = replies.judgeHiddenEntry().values();
+      // A retry can succeed without the third replica once the removal in transit has arrived.
+      OptionalInt requiredIndex =
+          verdicts.contains(Verdict.PENDING) ? OptionalInt.empty() : findRequiredReplica(replies);
       if (requiredIndex.isPresent()) {
         failure = replies.findFailure(requiredIndex.getAsInt());
         if (failure == null) {
           return false;
         }
+      } else if (verdicts.contains(Verdict.PENDING) || verdicts.contains(Verdict.SKIPPED)) {
+        failure = UNPROVEN_ENTRY;
       }
     }
     long bit = 1L << index;
@@ -195,9 +214,7 @@ final class BatchRound {
 
   /** Returns a replica that is only slow, and without whose reply a value would become a miss. */
   private OptionalInt findRequiredReplica(Replies replies) {
-    if (!ReadRules.isValueUnproven(replies)) {
-      return OptionalInt.empty();
-    }
+
     boolean isHiddenByBound = ReadRules.isEntryHiddenByBound(replies);
     return IntStream.range(0, group.replicaCount)
         .filter(replies::isDelayed)

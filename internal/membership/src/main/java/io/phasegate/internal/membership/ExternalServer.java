@@ -4,6 +4,7 @@ import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.core.store.Stores;
+import io.phasegate.protocol.StoreKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -23,14 +24,14 @@ public record ExternalServer(String id, FencedStore store, int shard) {
               StoreConfig config = cluster.stores().get(kind);
               if (config != null && !config.type().equals(StoreConfig.BUILT_IN)) {
                 for (int shard = 0; shard < store.getShardCount(); shard++) {
-                  servers.add(
-                      new ExternalServer(
-                          kind.name().toLowerCase(Locale.ROOT) + "-server-" + (shard + 1),
-                          store,
-                          shard));
+                  servers.add(new ExternalServer(createId(kind, shard), store, shard));
                 }
               }
             });
     return servers;
+  }
+
+  public static String createId(StoreKind kind, int shard) {
+    return kind.name().toLowerCase(Locale.ROOT) + "-server-" + (shard + 1);
   }
 }

@@ -11,6 +11,7 @@ import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryCopyRequest;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RemovalBatch;
 import io.phasegate.rpc.Role;
 import java.util.Set;
 
@@ -94,6 +95,16 @@ public final class CacheMethods {
           StringValue.parser(),
           Priority.CONTROL,
           Set.of(Role.COORDINATOR));
+
+  /** Sends the caller's removals to a peer, which returns its start number. */
+  public static final RpcMethod<RemovalBatch, UInt64Value> APPLY_REMOVALS =
+      new RpcMethod<>(
+          572,
+          "cache.applyRemovals",
+          RemovalBatch.parser(),
+          UInt64Value.parser(),
+          Priority.BACKGROUND,
+          Set.of(Role.NODE));
 
   private CacheMethods() {}
 }

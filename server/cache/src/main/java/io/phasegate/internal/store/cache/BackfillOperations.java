@@ -30,6 +30,10 @@ final class BackfillOperations {
 
   VersionCounts countVersions(CountVersionsRequest request) {
     if (memory.isAwaitingCopies()) {
+      // A copy of an unconverted entry could follow a count of zero.
+      throw new PhasegateException(ErrorCode.UNAVAILABLE, EntryCopier.COPYING_REASON);
+    }
+    if (memory.isAwaitingCopies()) {
       throw new PhasegateException(ErrorCode.UNAVAILABLE, EntryCopier.COPYING_REASON);
     }
     VersionCounts.Builder counts =

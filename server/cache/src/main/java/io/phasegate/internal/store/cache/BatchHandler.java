@@ -54,7 +54,8 @@ final class BatchHandler {
 
   EntryBatchResponse runBatch(EntryBatch batch) {
     Limits.checkSize("commandCount", batch.getCommandsCount(), CacheStore.MAX_COMMAND_COUNT);
-    EntryBatchResponse.Builder response = EntryBatchResponse.newBuilder();
+    EntryBatchResponse.Builder response =
+        EntryBatchResponse.newBuilder().addAllRemovalPositions(memory.getRemovalPositions());
     long nowNanos = memory.getElapsedNanos();
     int staleCount = 0;
     long responseBytes = 0;

@@ -15,6 +15,7 @@ import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.NodeService;
 import io.phasegate.internal.rpc.RpcMethod;
+import io.phasegate.internal.store.driver.CacheDriver;
 import io.phasegate.internal.store.driver.CacheMethods;
 import io.phasegate.internal.store.driver.StoreMethods;
 import io.phasegate.protocol.ConfirmProposalResponse;
@@ -43,14 +44,22 @@ public final class CacheNode implements NodeService {
 
   private CacheNode(NodeContext context, ReplicaMemory memory, List<NodeConfig> peers) {
     this.context = context;
-    this.fence = new ReplicaFence(memory);
+    this.fence = new ReplicaFence(memory, context.node(), this::restartCopying);
     this.controlLoop = context.environment().createEventLoop("cache-control");
     this.peerChannels = new ChannelPool(context.transport());
     this.copier =
         new EntryCopier(context, controlLoop, peers, peerChannels, memory, fence, startNumbers);
     this.recovery =
         new ReplicaRecovery(
-            controlLoop, peers, peerChannels, fence, startNumbers, copier::startCopying);
+            controlLoop,
+            peers,
+            peerChannels,
+            fence,
+            startNumbers,
+            () -> {
+              copier.startCopying();
+              startRemovalSenders(memory, peers);
+            });
     this.member = NodeMember.start(context, recovery::applyStart);
     member.setReadiness(this::findUnreadyReason);
   }
@@ -59,18 +68,19 @@ public final class CacheNode implements NodeService {
   public static CacheNode start(NodeContext context) {
     StoreConfig config = context.cluster().getStore(StoreKind.CACHE);
     long maxBytes = getMaxBytes(config.options());
-    ReplicaMemory memory =
-        new ReplicaMemory(
-            context.environment(),
-            MemoryLayout.create(maxBytes, Runtime.getRuntime().maxMemory(), getMaxDirectBytes()));
-    Gauge.builder("phasegate.cache.used.bytes", memory::getUsedBytes)
-        .register(context.meterRegistry());
-    Gauge.builder("phasegate.cache.max.bytes", () -> maxBytes).register(context.meterRegistry());
     int shard = config.nodes().indexOf(context.node());
     List<NodeConfig> peers =
         config.getReplicas(shard / config.replicaCount()).stream()
             .filter(peer -> !peer.equals(context.node()))
             .toList();
+    ReplicaMemory memory =
+        new ReplicaMemory(
+            context.environment(),
+            MemoryLayout.create(maxBytes, Runtime.getRuntime().maxMemory(), getMaxDirectBytes()),
+            peers.size());
+    Gauge.builder("phasegate.cache.used.bytes", memory::getUsedBytes)
+        .register(context.meterRegistry());
+    Gauge.builder("phasegate.cache.max.bytes", () -> maxBytes).register(context.meterRegistry());
     CacheNode node = new CacheNode(context, memory, peers);
     BatchHandler batchHandler =
         new BatchHandler(
@@ -91,9 +101,34 @@ public final class CacheNode implements NodeService {
         new BackfillOperations(memory, node.fence),
         new EntryScanner(memory, node.fence, shard % config.replicaCount()));
     node.registerRecoveryMethods(new CopySource(memory, node.fence, node.startNumbers, peers));
+    RemovalReceiver removals = new RemovalReceiver(memory, node.fence, node.startNumbers);
+    context
+        .handlers()
+        .register(
+            CacheMethods.APPLY_REMOVALS,
+            (peer, batch) -> node.copier.runBetweenFetches(() -> removals.applyBatch(batch)));
     node.recovery.recoverFromPeers();
     node.member.reportLatency(CacheMethods.RUN_BATCH);
     return node;
+  }
+
+  private void restartCopying() {
+    copier.startCopying();
+  }
+
+  private void startRemovalSenders(ReplicaMemory memory, List<NodeConfig> peers) {
+    for (NodeConfig peer : peers) {
+      new RemovalSender(
+              controlLoop,
+              memory,
+              fence,
+              context.node().id(),
+              peers.indexOf(peer),
+              () ->
+                  peerChannels.getChannel(
+                      CacheDriver.getReplicaAddress(fence.getFence().getCacheReplicaMap(), peer)))
+          .startSending();
+    }
   }
 
   private static long getMaxDirectBytes() {

@@ -69,7 +69,10 @@ final class CopySource {
 
   CopiedEntries fetchEntries(EntryCopyRequest request) {
     admitRequest(request);
-    CopiedEntries.Builder entries = CopiedEntries.newBuilder();
+    CopiedEntries.Builder entries =
+        CopiedEntries.newBuilder()
+            .setCopyIncomplete(!memory.isCopyComplete())
+            .addAllRemovalPositions(memory.getRemovalPositions());
     int responseBytes = 0;
     for (int index = 0;
         index < request.getKeysCount() && responseBytes < Limits.MAX_BATCH_BYTES;
@@ -111,12 +114,13 @@ final class CopySource {
       long nowNanos = memory.getElapsedNanos();
       StoredEntry entry = segment.findEntry(key, nowNanos);
       if (entry == null || entry.hasFlag(Flag.TABLE_BACKED)) {
+        long generation = fence.getFence().getCacheReplicaMap().getGeneration();
+        long startNumber = startNumbers.getOwnNumber();
         return CopiedEntry.newBuilder()
-            .setOrder(
-                segment.getAbsentKeyOrder(
-                    key,
-                    fence.getFence().getCacheReplicaMap().getGeneration(),
-                    startNumbers.getOwnNumber()))
+            .setOrder(segment.getAbsentKeyOrder(key, generation, startNumber))
+            .setRemovalEvidence(
+                segment.removalHistory.createEvidence(
+                    key.hash(), memory.getStartOrder(generation, startNumber)))
             .build();
       }
       long expiryNanos = entry.getField(Field.EXPIRY_NANOS);

@@ -11,6 +11,8 @@ import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.ProbeResult;
 import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.internal.runtime.Futures;
+import io.phasegate.internal.spi.RemovalRules;
+import io.phasegate.internal.spi.RemovalRules.Verdict;
 import io.phasegate.internal.spi.WriteOrders;
 import io.phasegate.internal.store.cache.StoredEntry.Field;
 import io.phasegate.internal.store.driver.CacheDriver;
@@ -21,12 +23,17 @@ import io.phasegate.protocol.CopiedKey;
 import io.phasegate.protocol.CopiedKeyPage;
 import io.phasegate.protocol.EntryCopyRequest;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.RemovalEvidence;
+import io.phasegate.protocol.WriteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +45,11 @@ final class EntryCopier {
   static final String COPYING_REASON = "the cache replica is copying the entries of its peers";
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final int MAX_PENDING_KEY_COUNT = 4096;
+
+  private static final Comparator<CopiedEntry> ENTRY_ORDER =
+      Comparator.comparing(CopiedEntry::getOrder, WriteOrders::compareOrders)
+          .thenComparingLong(CopiedEntry::getRevision);
 
   private final NodeContext context;
   private final EventLoop eventLoop;
@@ -47,7 +59,19 @@ final class EntryCopier {
   private final ReplicaFence fence;
   private final StartNumbers startNumbers;
 
+  /** The keys whose entries a removal in transit may replace, to be fetched again. */
+  private final List<CopiedKey> pendingKeys = new ArrayList<>();
+
+  /** Complete unless a fetched entry may be about to be stored. */
+  private CompletableFuture<?> fetchEnd = CompletableFuture.allOf();
+
   private int peerIndex;
+  private boolean running;
+  private volatile boolean restartRequested;
+
+  /** Whether a peer's replica map lacks this replica. */
+  private volatile boolean refusedByPeer;
+
   private ByteString position = ByteString.EMPTY;
   private volatile @Nullable String unreadyReason = COPYING_REASON;
 
@@ -69,16 +93,52 @@ final class EntryCopier {
   }
 
   Optional<String> findUnreadyReason() {
-    return Optional.ofNullable(unreadyReason);
+    // A replacement is ready before it joins the map, so that an operator can wait for its start.
+    String address =
+        fence
+            .getFence()
+            .getCacheReplicaMap()
+            .getReplacedAddressesOrDefault(context.node().id(), "");
+    return refusedByPeer && !address.equals(context.node().address().toString())
+        ? Optional.empty()
+        : Optional.ofNullable(unreadyReason);
   }
 
-  /** Call it once, when the replica has its fence and start number. */
+  /**
+   * Call it when the replica has its fence and start number, and after it has dropped its entries.
+   */
   void startCopying() {
-    eventLoop.execute(this::copyNextPage);
+    restartRequested = true;
+    unreadyReason = COPYING_REASON;
+    eventLoop.execute(
+        () -> {
+          if (!running) {
+            running = true;
+            copyNextPage();
+          }
+        });
+  }
+
+  /** Runs {@code task} on the event loop, but not between the fetch of an entry and its storage. */
+  <T> CompletableFuture<T> runBetweenFetches(Supplier<T> task) {
+    return CompletableFuture.allOf()
+        .thenComposeAsync(unused -> fetchEnd.thenApply(ended -> task.get()), eventLoop);
   }
 
   private void copyNextPage() {
+    if (restartRequested) {
+      restartRequested = false;
+      peerIndex = 0;
+      position = ByteString.EMPTY;
+      setState(/* awaitingCopies= */ true, COPYING_REASON);
+    }
+    if (pendingKeys.size() > (peerIndex == peers.size() ? 0 : MAX_PENDING_KEY_COUNT)) {
+      copyPendingKeys();
+      return;
+    }
     if (peerIndex == peers.size()) {
+      running = false;
+      memory.completeCopy(fence.getFence().getCacheReplicaMap().getGeneration());
       memory.visitSegments(segment -> segment.removedOrders.stopTrackingKeys());
       setState(/* awaitingCopies= */ false, null);
       return;
@@ -95,6 +155,7 @@ final class EntryCopier {
                 handleFailure(PhasegateException.from(error));
                 return;
               }
+              refusedByPeer = false;
               if (page.getKeysCount() > 0) {
                 setState(/* awaitingCopies= */ true, COPYING_REASON);
               }
@@ -105,27 +166,63 @@ final class EntryCopier {
             eventLoop);
   }
 
+  private void copyPendingKeys() {
+    List<CopiedKey> keys = List.copyOf(pendingKeys);
+    pendingKeys.clear();
+    copyEntries(keys)
+        .whenCompleteAsync(
+            (unused, error) -> {
+              if (error == null) {
+                eventLoop.schedule(
+                    pendingKeys.isEmpty() ? Duration.ZERO : RETRY_DELAY, this::copyNextPage);
+              } else {
+                pendingKeys.clear();
+                pendingKeys.addAll(keys);
+                handleFailure(PhasegateException.from(error));
+              }
+            },
+            eventLoop);
+  }
+
   /**
-   * Without a peer, a majority needs this replica. It is also ready if waiting would save no entry:
-   * a peer is not running, or the replica is a replacement that is not yet in the map.
+   * The replica answers for the keys that it lacks only if waiting would save no entry: a peer is
+   * not running, or has restarted too.
    */
   private void handleFailure(PhasegateException failure) {
     if (failure.getCode() == ErrorCode.OVERLOADED) {
       eventLoop.schedule(RETRY_DELAY, this::copyNextPage);
       return;
     }
-    memory.setAwaitingCopies(false);
+    CompletableFuture<List<Boolean>> incompleteCopies =
+        Futures.collectResults(
+            peers.stream()
+                .map(
+                    peer ->
+                        callPeer(peer, CacheMethods.FETCH_ENTRIES, createRequest().build())
+                            .handle(
+                                (entries, error) -> error == null && entries.getCopyIncomplete()))
+                .toList());
     Futures.collectResults(
             peers.stream()
                 .map(peer -> context.transport().probe(getAddress(peer), CALL_TIMEOUT))
                 .toList())
-        .thenAcceptAsync(
+        .thenApplyAsync(
             probes -> {
+              refusedByPeer = failure.getCode() == ErrorCode.NOT_FOUND;
               boolean isReady =
-                  failure.getCode() == ErrorCode.NOT_FOUND
-                      || probes.stream().anyMatch(ProbeResult.Refused.class::isInstance);
+                  !refusedByPeer && probes.stream().anyMatch(ProbeResult.Refused.class::isInstance);
+              if (isReady) {
+                memory.setAwaitingCopies(false);
+              }
               unreadyReason =
                   isReady ? null : COPYING_REASON + ", which failed: " + failure.getMessage();
+              return isReady;
+            },
+            eventLoop)
+        .thenAcceptBothAsync(
+            incompleteCopies,
+            (isReady, incomplete) -> {
+              memory.setAwaitingCopies(!isReady && !incomplete.contains(true));
               eventLoop.schedule(RETRY_DELAY, this::copyNextPage);
             },
             eventLoop);
@@ -157,63 +254,96 @@ final class EntryCopier {
     EntryCopyRequest request = createRequest().addAllKeys(keys).build();
     // A TTL counts from before the request, so that a delayed response does not extend it.
     long requestNanos = memory.getElapsedNanos();
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    fetchEnd = end;
     return Futures.collectResults(
             peers.stream()
                 .map(peer -> callPeer(peer, CacheMethods.FETCH_ENTRIES, request))
                 .toList())
-        .thenComposeAsync(
+        .thenApplyAsync(
             responses -> {
               int entryCount =
                   responses.stream().mapToInt(CopiedEntries::getEntriesCount).min().orElseThrow();
               for (int index = 0; index < entryCount; index++) {
-                CopiedEntry latest = selectLatestEntry(responses, index);
-                if (latest.getRevision() != 0) {
-                  storeEntry(EntryKey.of(keys.get(index)), latest, requestNanos);
+                if (!tryCopyEntry(EntryKey.of(keys.get(index)), responses, index, requestNanos)) {
+                  pendingKeys.add(keys.get(index));
                 }
               }
-              return copyEntries(keys.subList(entryCount, keys.size()));
+              return entryCount;
             },
-            eventLoop);
+            eventLoop)
+        .whenCompleteAsync((entryCount, error) -> end.complete(null), eventLoop)
+        .thenComposeAsync(
+            entryCount -> copyEntries(keys.subList(entryCount, keys.size())), eventLoop);
   }
 
-  /** An absent entry wins a tie, because it may have been a delete. */
-  private static CopiedEntry selectLatestEntry(List<CopiedEntries> responses, int index) {
-    return responses.stream()
-        .map(response -> response.getEntries(index))
-        .max(
-            Comparator.comparing(CopiedEntry::getOrder, WriteOrders::compareOrders)
-                .thenComparingLong(
-                    entry -> entry.getRevision() != 0 ? entry.getRevision() : Long.MAX_VALUE))
-        .orElseThrow();
-  }
-
-  private void storeEntry(EntryKey key, CopiedEntry copy, long requestNanos) {
+  /**
+   * Stores the latest entry, unless a write may have replaced it. Returns false if that is not yet
+   * known.
+   */
+  private boolean tryCopyEntry(
+      EntryKey key, List<CopiedEntries> responses, int index, long requestNanos) {
+    CopiedEntries holder =
+        responses.stream()
+            .filter(response -> response.getEntries(index).getRevision() != 0)
+            .max(Comparator.comparing(response -> response.getEntries(index), ENTRY_ORDER))
+            .orElse(null);
+    if (holder == null) {
+      return true;
+    }
+    CopiedEntry latest = holder.getEntries(index);
+    List<RemovalEvidence> evidence = new ArrayList<>();
+    for (CopiedEntries response : responses) {
+      CopiedEntry entry = response.getEntries(index);
+      if (entry.getRevision() == 0
+          && WriteOrders.compareOrders(entry.getOrder(), latest.getOrder()) >= 0) {
+        evidence.add(entry.getRemovalEvidence());
+      }
+    }
     Segment segment = memory.getSegment(key);
     synchronized (segment) {
       if (!isUnwritten(segment, key)) {
-        return;
+        return true;
       }
-      StoredEntry entry =
-          segment.storeEntry(
-              key,
-              null,
-              new EntryContent(
-                  copy.getRevision(),
-                  copy.getEnvelope(),
-                  /* tableBacked= */ false,
-                  copy.getMergedWrites()));
-      entry.setOrder(copy.getOrder());
-      entry.setField(Field.WRITER_VERSION, copy.getWriterVersion());
-      entry.setExpiry(EntryOperations.computeExpiry(requestNanos, copy.getRemainingNanos()));
-      segment.reservations.tryRecordWrite(
-          key.hash(), copy.getOrder().getSequence(), copy.getWriterVersion());
+      if (!segment.removedOrders.isTrackingKeys()) {
+        evidence.add(
+            segment.removalHistory.createEvidence(key.hash(), WriteOrder.getDefaultInstance()));
+      }
+      Set<Verdict> verdicts = EnumSet.of(Verdict.NOT_REPLACED);
+      evidence.forEach(
+          each ->
+              verdicts.add(
+                  RemovalRules.judgeEntry(
+                      latest.getOrder(), holder.getRemovalPositionsList(), each)));
+      if (verdicts.size() == 1) {
+        storeEntry(segment, key, latest, requestNanos);
+      }
+      return !verdicts.equals(EnumSet.of(Verdict.NOT_REPLACED, Verdict.PENDING));
     }
+  }
+
+  private static void storeEntry(
+      Segment segment, EntryKey key, CopiedEntry copy, long requestNanos) {
+    StoredEntry entry =
+        segment.storeEntry(
+            key,
+            null,
+            new EntryContent(
+                copy.getRevision(),
+                copy.getEnvelope(),
+                /* tableBacked= */ false,
+                copy.getMergedWrites()));
+    entry.setOrder(copy.getOrder());
+    entry.setField(Field.WRITER_VERSION, copy.getWriterVersion());
+    entry.setExpiry(EntryOperations.computeExpiry(requestNanos, copy.getRemainingNanos()));
+    segment.reservations.tryRecordWrite(
+        key.hash(), copy.getOrder().getSequence(), copy.getWriterVersion());
   }
 
   /** A write that this incarnation has applied may not have reached a peer yet. */
   private boolean isUnwritten(Segment segment, EntryKey key) {
     return segment.findEntry(key, memory.getElapsedNanos()) == null
-        && !segment.removedOrders.mayHaveRemoved(key.hash());
+        && !segment.removedOrders.isKnownAsRemoved(key.hash());
   }
 
   private EntryCopyRequest.Builder createRequest() {

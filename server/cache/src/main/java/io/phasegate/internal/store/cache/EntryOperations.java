@@ -14,6 +14,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
 import io.phasegate.protocol.FillToken;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.RemovalEvidence;
 import io.phasegate.protocol.WriteOrder;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +136,17 @@ final class EntryOperations {
           .setWriterVersion((int) entry.getField(Field.WRITER_VERSION))
           .setExclusiveSequenceCount(entry.getField(Field.EXCLUSIVE_SEQUENCE_COUNT));
     }
+    if (entry == null || entry.hasFlag(Flag.TABLE_BACKED)) {
+      // A reader of a table-backed entry needs no evidence.
+      if (entry == null || command.getKind() == EntryCommand.Kind.RESERVE) {
+        reply.setRemovalEvidence(
+            target.segment.removalHistory.createEvidence(
+                target.key.hash(),
+                memory.getStartOrder(command.getGeneration(), startNumbers.getOwnNumber())));
+      }
+    } else if (!isReadable(command, entry)) {
+      reply.setRemovalEvidence(RemovalEvidence.newBuilder().setLostOrder(order));
+    }
     return reply;
   }
 
@@ -243,12 +255,15 @@ final class EntryOperations {
       return false;
     }
     if (isDelete) {
+      if (stored != null && storesEntry) {
+        target.segment.removeReplacedEntry(stored);
+      }
       target.segment.invalidateEntry(target.key, memory.getNextCounter());
     }
     if (storesEntry) {
       storeWrite(command, isDelete ? target.withoutEntry() : target);
     } else {
-      target.segment.removedOrders.recordDeletion(target.key.hash(), order);
+      target.segment.recordDeletion(target.key.hash(), order, revision);
     }
     return true;
   }

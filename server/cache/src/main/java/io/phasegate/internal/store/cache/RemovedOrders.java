@@ -51,10 +51,16 @@ final class RemovedOrders {
         && readOrder(index + TOMBSTONE_OFFSET).equals(order);
   }
 
-  boolean mayHaveRemoved(long keyHash) {
-    return removedKeyHashes != null
-        ? removedKeyHashes.contains(keyHash)
-        : getUpperBound(keyHash).getSequence() != 0;
+  /**
+   * Returns whether {@link #isKnownAsRemoved} holds for every key that this incarnation has
+   * removed.
+   */
+  boolean isTrackingKeys() {
+    return removedKeyHashes != null;
+  }
+
+  boolean isKnownAsRemoved(long keyHash) {
+    return removedKeyHashes != null && removedKeyHashes.contains(keyHash);
   }
 
   void stopTrackingKeys() {
@@ -74,8 +80,19 @@ final class RemovedOrders {
     raiseOrder(allocateSlot(keyHash) + SHARED_OFFSET, order);
   }
 
+  /** Records a write that only a peer may have applied. */
+  void recordPeerDeletion(long keyHash, WriteOrder order) {
+    if (WriteOrders.compareOrders(getUpperBound(keyHash), order) < 0) {
+      storeTombstone(keyHash, order);
+    }
+  }
+
   void recordDeletion(long keyHash, WriteOrder order) {
     trackKey(keyHash);
+    storeTombstone(keyHash, order);
+  }
+
+  private void storeTombstone(long keyHash, WriteOrder order) {
     int index = allocateSlot(keyHash);
     if (slots[index] == keyHash) {
       raiseOrder(index + TOMBSTONE_OFFSET, order);

@@ -1,6 +1,8 @@
 package io.phasegate.internal.store.cache;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.internal.store.driver.CacheDriver;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
@@ -15,7 +17,16 @@ final class ReplicaFence {
   private volatile FleetState fence = FleetState.getDefaultInstance();
   private volatile boolean recovered;
 
-  ReplicaFence(ReplicaMemory memory) {
+  private final NodeConfig node;
+  private final Runnable resetListener;
+
+  /** The last generation whose map had this replica, or that in which it started. */
+  private volatile long memberGeneration;
+
+  /** {@code resetListener} runs when the replica has dropped its entries. */
+  ReplicaFence(ReplicaMemory memory, NodeConfig node, Runnable resetListener) {
+    this.node = node;
+    this.resetListener = resetListener;
     this.memory = memory;
   }
 
@@ -52,12 +63,26 @@ final class ReplicaFence {
               .setMessage("generation=" + generation + " of the cache replica map is sealed")
               .build());
     }
+    if (mayHaveLeftMap(generation)) {
+      throw new PhasegateException(
+          ErrorCode.UNAVAILABLE,
+          "the cache replica has not received generation=" + generation + " of its map");
+    }
     return state;
   }
 
   /** Raises the fence. This does not end recovery, because the request may be old. */
   synchronized void raiseFence(FleetState state) {
     if (state.getEpoch() > fence.getEpoch()) {
+      CacheReplicaMap replicaMap = state.getCacheReplicaMap();
+      if (isInMap(replicaMap)) {
+        if (recovered && mayHaveLeftMap(replicaMap.getGeneration())) {
+          // Outside the map it has received no write or invalidation.
+          memory.dropEntries();
+          resetListener.run();
+        }
+        memberGeneration = replicaMap.getGeneration();
+      }
       fence = state;
       // Taking each lock waits for the operations that passed the previous fence.
       memory.visitSegments(segment -> {});
@@ -65,8 +90,18 @@ final class ReplicaFence {
   }
 
   /** Ends recovery with a state that is at least as high as the fence before the restart. */
-  void recoverFence(FleetState state) {
+  synchronized void recoverFence(FleetState state) {
     raiseFence(state);
+    memberGeneration = fence.getCacheReplicaMap().getGeneration();
     recovered = true;
+  }
+
+  boolean isInMap(CacheReplicaMap replicaMap) {
+    return CacheDriver.getReplicaAddress(replicaMap, node).equals(node.address());
+  }
+
+  /** Leaving the map and returning to it take one generation each. */
+  private boolean mayHaveLeftMap(long generation) {
+    return generation > memberGeneration + 1;
   }
 }

@@ -1,7 +1,10 @@
 package io.phasegate.internal.store.cache;
 
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.internal.spi.WriteOrders;
 import io.phasegate.protocol.FillToken;
+import io.phasegate.protocol.RemovalPosition;
+import io.phasegate.protocol.WriteOrder;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -19,7 +22,14 @@ final class ReplicaMemory {
   private final List<Segment> segments;
   private volatile boolean awaitingCopies = true;
 
-  ReplicaMemory(Environment environment, MemoryLayout layout) {
+  private final RemovalQueues removalQueues;
+  private volatile List<RemovalPosition> removalPositions = List.of();
+
+  /** The generation of the replica map in which the replica finished copying. */
+  private volatile long copiedGeneration = Long.MAX_VALUE;
+
+  ReplicaMemory(Environment environment, MemoryLayout layout, int peerCount) {
+    this.removalQueues = new RemovalQueues(peerCount, environment::nextRandomLong);
     this.layout = layout;
     this.environment = environment;
     this.startNanos = environment.getMonotonicNanos();
@@ -27,7 +37,9 @@ final class ReplicaMemory {
     ChunkPool chunkPool = new ChunkPool(layout.segmentBytes());
     this.segments =
         IntStream.range(0, layout.segmentCount())
-            .mapToObj(index -> new Segment(index, layout, chunkPool, this::getElapsedNanos))
+            .mapToObj(
+                index ->
+                    new Segment(index, layout, chunkPool, removalQueues, this::getElapsedNanos))
             .toList();
   }
 
@@ -36,7 +48,47 @@ final class ReplicaMemory {
   }
 
   Segment getSegment(EntryKey key) {
-    return segments.get(layout.getSegmentIndex(key.hash()));
+    return getSegment(key.hash());
+  }
+
+  Segment getSegment(long keyHash) {
+    return segments.get(layout.getSegmentIndex(keyHash));
+  }
+
+  RemovalQueues getRemovalQueues() {
+    return removalQueues;
+  }
+
+  /** Returns how far the removals of each peer have been applied. */
+  List<RemovalPosition> getRemovalPositions() {
+    return removalPositions;
+  }
+
+  void setRemovalPositions(List<RemovalPosition> removalPositions) {
+    this.removalPositions = removalPositions;
+  }
+
+  /** Makes the replica as empty as after a start. */
+  void dropEntries() {
+    awaitingCopies = true;
+    copiedGeneration = Long.MAX_VALUE;
+    visitSegments(segment -> segment.dropEntries(getNextCounter()));
+  }
+
+  boolean isCopyComplete() {
+    return copiedGeneration != Long.MAX_VALUE;
+  }
+
+  void completeCopy(long generation) {
+    copiedGeneration = generation;
+  }
+
+  /**
+   * Returns a bound of the writes that an earlier incarnation, or a replaced replica, has applied.
+   */
+  WriteOrder getStartOrder(long generation, long startNumber) {
+
+    return WriteOrders.createOrder(Math.min(generation, copiedGeneration), startNumber, 0);
   }
 
   /** Returns whether the entries that the replica lacks are about to arrive from its peers. */

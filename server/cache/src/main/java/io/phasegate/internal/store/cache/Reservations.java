@@ -51,6 +51,12 @@ final class Reservations {
     return true;
   }
 
+  /** Makes each later reservation exceed {@code sequence}. */
+  void raiseHighestSequence(long keyHash, long sequence) {
+    int index = allocateSlot(keyHash);
+    slots[index + SEQUENCE_OFFSET] = Math.max(slots[index + SEQUENCE_OFFSET], sequence);
+  }
+
   /** Refuses every later write up to {@code sequence}, which is below a granted reservation. */
   void revokeWrites(long keyHash, long sequence) {
     int index = allocateSlot(keyHash);

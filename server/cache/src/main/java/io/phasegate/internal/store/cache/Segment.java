@@ -4,10 +4,12 @@ import io.phasegate.internal.spi.WriteOrders;
 import io.phasegate.internal.store.cache.StoredEntry.Field;
 import io.phasegate.internal.store.cache.StoredEntry.Flag;
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.Removal;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.VersionCounts;
 import io.phasegate.protocol.WriteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +25,12 @@ final class Segment {
   /** The highest bits of a key's hash select one of the token slots of all segments. */
   private static final int SLOT_BITS = 15;
 
+  private static final int ORDER_SLOTS_PER_HISTORY_SLOT = 4;
   private static final int MAX_COMPACTED_CHUNK_COUNT = 2;
   private static final long FILL_HINT_NANOS = 5_000_000;
 
   final RemovedOrders removedOrders;
+  final RemovalHistory removalHistory;
   final Reservations reservations;
   private final MemoryLayout layout;
   private final LongSupplier elapsedNanos;
@@ -43,10 +47,18 @@ final class Segment {
 
   private long allocatedBytesAfterCompaction;
 
-  Segment(int segmentIndex, MemoryLayout layout, ChunkPool chunkPool, LongSupplier elapsedNanos) {
+  Segment(
+      int segmentIndex,
+      MemoryLayout layout,
+      ChunkPool chunkPool,
+      RemovalQueues removalQueues,
+      LongSupplier elapsedNanos) {
     this.layout = layout;
     this.elapsedNanos = elapsedNanos;
     this.removedOrders = new RemovedOrders(layout.getOrderSlotCount());
+    this.removalHistory =
+        new RemovalHistory(
+            1 + layout.getOrderSlotCount() / ORDER_SLOTS_PER_HISTORY_SLOT, removalQueues);
     this.reservations = new Reservations(layout.getOrderSlotCount());
     this.minTokenCounters = new long[(1 << SLOT_BITS) / layout.segmentCount()];
     this.fillDeadlineNanos = new long[minTokenCounters.length];
@@ -182,10 +194,19 @@ final class Segment {
     fillDeadlineNanos[getSlot(key.hash())] = 0;
   }
 
+  /** Removes every entry, and revokes the tokens below {@code counter}. */
+  void dropEntries(long counter) {
+    while (log.getChunkCount() > 0) {
+      log.freeOldestChunk(this::removeEntry);
+    }
+    Arrays.fill(minTokenCounters, counter);
+  }
+
   /** Removes an entry that is still valid on the other replicas. */
   void evictEntry(StoredEntry entry) {
     if (!entry.hasFlag(Flag.TABLE_BACKED)) {
       removedOrders.recordEviction(entry.getField(Field.KEY_HASH), entry.getOrder());
+      removalHistory.recordEviction(entry.getField(Field.KEY_HASH), entry.getOrder());
     }
     removeEntry(entry);
   }
@@ -193,9 +214,40 @@ final class Segment {
   /** Removes an entry that a reader must not take from another replica. */
   void deleteEntry(StoredEntry entry) {
     if (!entry.hasFlag(Flag.TABLE_BACKED)) {
-      removedOrders.recordDeletion(entry.getField(Field.KEY_HASH), entry.getOrder());
+      recordDeletion(
+          entry.getField(Field.KEY_HASH), entry.getOrder(), entry.getField(Field.REVISION));
     }
     removeEntry(entry);
+  }
+
+  /** Records a write that has left no entry, and has the peers drop what it replaces. */
+  void recordDeletion(long keyHash, WriteOrder order, long revision) {
+    removedOrders.recordDeletion(keyHash, order);
+    removalHistory.recordRemoval(keyHash, order, revision);
+  }
+
+  /**
+   * Removes an entry that a tombstone replaces. The peers keep theirs, as they may refuse that
+   * delete.
+   */
+  void removeReplacedEntry(StoredEntry entry) {
+    removeEntry(entry);
+  }
+
+  /** Drops the entry that {@code removal} is or replaces, and refuses a delayed write of one. */
+  void applyPeerRemoval(Removal removal) {
+    long keyHash = removal.getKeyHash();
+    StoredEntry entry = log.findEntry(keyHash);
+    if (entry != null && !entry.hasFlag(Flag.TABLE_BACKED)) {
+      int comparison = WriteOrders.compareOrders(entry.getOrder(), removal.getOrder());
+      if (comparison > 0
+          || (comparison == 0 && entry.getField(Field.REVISION) > removal.getRevision())) {
+        return;
+      }
+      deleteEntry(entry);
+    }
+    removedOrders.recordPeerDeletion(keyHash, removal.getOrder());
+    reservations.raiseHighestSequence(keyHash, removal.getOrder().getSequence());
   }
 
   private void removeEntry(StoredEntry entry) {

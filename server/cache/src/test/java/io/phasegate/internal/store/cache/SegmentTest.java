@@ -150,7 +150,11 @@ class SegmentTest {
 
   private Segment createSegment(long maxBytes, long maxEntryCount) {
     return new Segment(
-        0, new MemoryLayout(1, maxBytes, maxEntryCount), new ChunkPool(maxBytes), () -> nowNanos);
+        0,
+        new MemoryLayout(1, maxBytes, maxEntryCount),
+        new ChunkPool(maxBytes),
+        new RemovalQueues(/* peerCount= */ 0, () -> 1),
+        () -> nowNanos);
   }
 
   private static EntryKey createKey(String name) {

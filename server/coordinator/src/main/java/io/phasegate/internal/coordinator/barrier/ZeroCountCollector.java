@@ -1,10 +1,12 @@
 package io.phasegate.internal.coordinator.barrier;
 
+import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.internal.coordinator.log.ZeroCount;
 import io.phasegate.internal.coordinator.state.VersionRegistry;
 import io.phasegate.internal.coordinator.term.LeaderTerm;
+import io.phasegate.internal.membership.ExternalServer;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.StagingCounts;
 import io.phasegate.protocol.StoreKind;
@@ -26,7 +28,7 @@ import java.util.stream.IntStream;
  *
  * <p>A majority of cache replicas is not enough: one of them may count zero because it lacks an
  * entry, which then survives the contract on one replica and is a miss. So the proof also waits for
- * every other replica that is neither evicted nor silent.
+ * every other replica, unless it has lost its memory or its group has no entry of the format.
  */
 public final class ZeroCountCollector {
   /** Longer than two counts that time out, with the interval before them. */
@@ -41,6 +43,10 @@ public final class ZeroCountCollector {
   private static final class Tally {
     final ShardSet zeroShards;
     final Set<Shard> awaitedShards = new HashSet<>();
+
+    /** The cache groups in which a replica has counted a cache-only entry of any version. */
+    final Set<Integer> occupiedGroups = new HashSet<>();
+
     final ZeroCount.Builder count;
     long startNanos;
     boolean submitting;
@@ -104,7 +110,7 @@ public final class ZeroCountCollector {
       Shard reporter = new Shard(store, shard);
       long recordCount = countBlockingRecords(counts, store, version, liveVersions);
       if (recordCount == 0) {
-        recordZero(count, reporter, /* needed= */ true);
+        recordZero(count, reporter, counts, /* needed= */ true);
       }
       StagingCounts staging = counts.getStaging();
       if (recordCount == 0
@@ -114,12 +120,13 @@ public final class ZeroCountCollector {
         recordZero(
             count.toBuilder().setExcludesStaged(true).build(),
             reporter,
+            counts,
             /* needed= */ recordCount > 0);
       }
     }
   }
 
-  private void recordZero(ZeroCount count, Shard shard, boolean needed) {
+  private void recordZero(ZeroCount count, Shard shard, VersionCounts counts, boolean needed) {
     if (!versions.isNewProof(count)) {
       return;
     }
@@ -131,6 +138,10 @@ public final class ZeroCountCollector {
     tally.zeroShards.addShard(shard.store(), shard.index());
     tally.awaitedShards.remove(shard);
     tally.needed |= needed;
+    if (shard.store() == StoreKind.CACHE
+        && counts.getRecordCountsMap().values().stream().anyMatch(recordCount -> recordCount > 0)) {
+      tally.occupiedGroups.add(getCacheGroup(shard));
+    }
     if (tally.zeroShards.isQuorum()) {
       term.requestEvaluation();
     }
@@ -180,14 +191,33 @@ public final class ZeroCountCollector {
   private boolean isAwaitingShard(Tally tally) {
     long silenceStartNanos = term.getNowNanos() - SILENT_SHARD_TIMEOUT.toNanos();
     Set<String> excludedNodeIds = term.getState().getMembers().findExcludedNodeIds();
-    return tally.awaitedShards.stream()
-        .filter(
-            shard ->
-                tally.startNanos - silenceStartNanos > 0
-                    || lastAnswerNanos.getOrDefault(shard, tally.startNanos) - silenceStartNanos
-                        > 0)
-        .map(shard -> Objects.requireNonNull(stores.get(shard.store())).getNodeIds(shard.index()))
-        .anyMatch(nodeIds -> Collections.disjoint(excludedNodeIds, nodeIds));
+    for (Shard shard : tally.awaitedShards) {
+      List<String> nodeIds =
+          Objects.requireNonNull(stores.get(shard.store())).getNodeIds(shard.index());
+      boolean isSilent =
+          tally.startNanos - silenceStartNanos <= 0
+              && lastAnswerNanos.getOrDefault(shard, tally.startNanos) - silenceStartNanos <= 0;
+      if (!isSilent && Collections.disjoint(excludedNodeIds, nodeIds)) {
+        return true;
+      }
+      if (shard.store() == StoreKind.CACHE && tally.occupiedGroups.contains(getCacheGroup(shard))) {
+        String id =
+            nodeIds.isEmpty()
+                ? ExternalServer.createId(StoreKind.CACHE, shard.index())
+                : nodeIds.get(0);
+        if (!excludedNodeIds.contains(id)
+            || term.getState().getMembers().getPausedNodeIds().contains(id)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private int getCacheGroup(Shard shard) {
+    return stores.get(StoreKind.CACHE) instanceof CacheStore cache
+        ? shard.index() / cache.getReplicaCount()
+        : 0;
   }
 
   private void removeObsoleteTallies() {

@@ -283,6 +283,11 @@ public final class CoordinatorState {
       member.ifPresent(members::removeMember);
     } else {
       member.ifPresent(members::evictMember);
+      if (eviction.getVerdict() == Verdict.PAUSED && !encoding.isLegacy()) {
+        member
+            .filter(Member::isNode)
+            .ifPresent(node -> members.markNodePaused(node.identity().getInstance()));
+      }
     }
     members
         .getNonMembers()

@@ -40,12 +40,14 @@ public final class MemberRegistry {
   private final Map<String, List<ServiceBuild>> buildsByFormat = new HashMap<>();
 
   private final Set<String> knownNodeIds;
+  private final Set<String> pausedNodeIds;
   private final RecentIds deregisteredIds;
   private final NonMembers nonMembers;
   private MembershipListener listener = MembershipListener.NONE;
 
   MemberRegistry(MembersSnapshot snapshot) {
     nonMembers = new NonMembers(snapshot);
+    pausedNodeIds = new LinkedHashSet<>(snapshot.getPausedNodeIdsList());
     knownNodeIds = new LinkedHashSet<>(snapshot.getKnownNodeIdsList());
     deregisteredIds = new RecentIds(snapshot.getDeregisteredSessionIdsList());
     for (MembersSnapshot.Entry entry : snapshot.getMembersList()) {
@@ -234,7 +236,17 @@ public final class MemberRegistry {
 
   /** Returns whether the node was unknown. */
   boolean markNodeKnown(String nodeId) {
-    return knownNodeIds.add(nodeId);
+    boolean wasPaused = pausedNodeIds.remove(nodeId);
+    return knownNodeIds.add(nodeId) || wasPaused;
+  }
+
+  void markNodePaused(String nodeId) {
+    pausedNodeIds.add(nodeId);
+  }
+
+  /** Returns the nodes that were evicted as paused, and so may return with their memory. */
+  public Set<String> getPausedNodeIds() {
+    return Collections.unmodifiableSet(pausedNodeIds);
   }
 
   MembersSnapshot toSnapshot() {
@@ -243,6 +255,7 @@ public final class MemberRegistry {
             .addAllRememberedBuilds(rememberedBuilds.values())
             .addAllRecordedBuilds(recordedBuilds.values())
             .addAllKnownNodeIds(knownNodeIds)
+            .addAllPausedNodeIds(pausedNodeIds)
             .addAllEvictedSessions(nonMembers.getEvictedSessions().values())
             .addAllHeardProcesses(nonMembers.getHeardProcesses().values())
             .addAllDeregisteredSessionIds(deregisteredIds.toList());

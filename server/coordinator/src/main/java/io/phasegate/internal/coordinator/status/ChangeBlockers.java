@@ -219,7 +219,10 @@ final class ChangeBlockers {
       blockers.add(
           Blocker.Kind.SHARD,
           "not every shard has reported a count of zero",
-          "wait, or restore the quorum of any unavailable shard");
+          state.getMembers().getPausedNodeIds().isEmpty()
+              ? "wait, or restore the quorum of any unavailable shard"
+              : "resume nodes=%s; if a cache node among them has ended, restart it or run `phasegate evict --instance NODE_ID`"
+                  .formatted(state.getMembers().getPausedNodeIds()));
     }
   }
 

@@ -6,6 +6,7 @@ import io.phasegate.harness.process.PacketFilter;
 import io.phasegate.harness.setup.Setup;
 import io.phasegate.internal.node.NodeKind;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class FaultLog {
   private final RunLog log;
   private final Map<Integer, String> downNodesByFaultId = new HashMap<>();
   private final Map<Integer, List<PacketFilter>> filtersByFaultId = new LinkedHashMap<>();
+  private final Set<String> killedCacheNodes = new HashSet<>();
   private int faultCount;
 
   FaultLog(ClusterConfig cluster, ExternalStores externalStores, Fleet fleet, RunLog log) {
@@ -79,13 +81,16 @@ final class FaultLog {
 
   private void appendStart(
       int faultId, Event.FaultKind kind, List<Instance> targets, Stream<String> affectedInstances) {
-    appendStart(
-        faultId,
-        kind,
-        targets,
+    // One replica's fault explains no miss. A killed one may be copying long after its restart.
+    List<String> cacheNodes =
         affectedInstances
-            .map(Setup::getGroupName)
-            .anyMatch(NodeKind.CACHE.getSectionName()::equals));
+            .filter(name -> Setup.getGroupName(name).equals(NodeKind.CACHE.getSectionName()))
+            .toList();
+    boolean killsCacheNode = kind == Event.FaultKind.KILL && !cacheNodes.isEmpty();
+    if (killsCacheNode) {
+      killedCacheNodes.addAll(cacheNodes);
+    }
+    appendStart(faultId, kind, targets, killsCacheNode && killedCacheNodes.size() > 1);
   }
 
   private void appendStart(

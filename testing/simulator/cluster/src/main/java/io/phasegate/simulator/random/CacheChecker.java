@@ -14,8 +14,8 @@ record CacheChecker(RunContext run, HealthModel health) {
   }
 
   /**
-   * Returns the check of a read of a cache-only entry. Until a fault hits the cache, a miss needs a
-   * delete.
+   * Returns the check of a read of a cache-only entry. Until two replicas lack their memory
+   * together, a miss needs a delete.
    */
   Consumer<ReadResult<Payload>> startEntryRead(String key, WriteHistory history) {
     long startTime = run.generateId();
@@ -23,12 +23,12 @@ record CacheChecker(RunContext run, HealthModel health) {
       Optional<Payload> value = result.getOrThrow();
       if (value.isPresent()) {
         Map<String, Long> fields = value.get().toFields();
-        if (health.wasCacheEverImpaired()) {
+        if (health.wasCacheMajorityEverLost()) {
           // A set after the loss of an entry leaves the fields of other builds at their defaults.
           fields.values().removeIf(writeId -> writeId == 0);
         }
         history.checkRead(Property.P5, key, fields, startTime);
-      } else if (!health.wasCacheEverImpaired()) {
+      } else if (!health.wasCacheMajorityEverLost()) {
         run.incrementCount("cache.checkedMisses");
         history.checkRead(Property.P2, key, WriteHistory.getFields(result), startTime);
       }

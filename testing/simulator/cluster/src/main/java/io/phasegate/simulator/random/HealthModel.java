@@ -34,7 +34,14 @@ final class HealthModel {
   private final Map<Participant, Long> healthySinceNanos = new HashMap<>();
   private final Map<List<String>, Long> cutSinceNanos = new HashMap<>();
   private boolean losingMessages;
-  private boolean cacheEverImpaired;
+  private final List<SimulatedNode> cacheNodes;
+
+  /**
+   * The cache processes that have been ready while every cache node was, and so have all entries.
+   */
+  private final Set<SimulatedProcess> completeCacheReplicas = new HashSet<>();
+
+  private boolean cacheMajorityEverLost;
 
   HealthModel(
       Simulation simulation, SimulatedCluster cluster, FleetObserver fleet, Partitions partitions) {
@@ -42,6 +49,9 @@ final class HealthModel {
     this.fleet = fleet;
     this.partitions = partitions;
     this.relays = NodeGroups.listRelays(cluster);
+    this.cacheNodes =
+        cluster.getNodes().stream().filter(node -> NodeGroups.isCacheHost(node.getId())).toList();
+    cacheNodes.forEach(node -> completeCacheReplicas.add(node.getProcess()));
     this.stores =
         cluster.getNodes().stream()
             .filter(node -> !NodeGroups.isCoordinatorHost(node.getId()) && !relays.contains(node))
@@ -52,7 +62,6 @@ final class HealthModel {
 
   void addFault(String host) {
     faultyHosts.add(host);
-    cacheEverImpaired |= NodeGroups.isCacheHost(host);
   }
 
   void removeFault(String host) {
@@ -61,17 +70,24 @@ final class HealthModel {
 
   void setLosingMessages(boolean losingMessages) {
     this.losingMessages = losingMessages;
-    cacheEverImpaired |= losingMessages;
   }
 
-  /** Returns whether a cache replica may have lost an entry or missed a message. */
-  boolean wasCacheEverImpaired() {
-    return cacheEverImpaired
-        || partitions.wasCacheEverCut()
-        || fleet
-            .streamParticipants()
-            .anyMatch(
-                node -> node.process.isKilled() && NodeGroups.isCacheHost(node.process.getHost()));
+  /** Returns whether two cache replicas have ever lacked their memory at the same time. */
+  boolean wasCacheMajorityEverLost() {
+    updateCacheReplicas();
+    return cacheMajorityEverLost;
+  }
+
+  private void updateCacheReplicas() {
+    if (cacheNodes.stream().allMatch(SimulatedNode::isReady)) {
+      cacheNodes.forEach(node -> completeCacheReplicas.add(node.getProcess()));
+    }
+    cacheMajorityEverLost |=
+        cacheNodes.stream()
+                .map(SimulatedNode::getProcess)
+                .filter(process -> process.isKilled() || !completeCacheReplicas.contains(process))
+                .count()
+            > 1;
   }
 
   boolean isHealthySince(Participant application, long sinceNanos) {
@@ -80,6 +96,7 @@ final class HealthModel {
 
   /** Call this after each fault, and periodically so that recoveries are noticed. */
   void updateHealth() {
+    updateCacheReplicas();
     stores.forEach(store -> store.forEach(node -> updateNode(node, store)));
     fleet
         .streamParticipants()

@@ -19,7 +19,6 @@ final class Partitions {
   private final Simulation simulation;
   private final List<Cut> cuts = new ArrayList<>();
   private final Set<String> hostsCutFromCoordinator = new HashSet<>();
-  private boolean cacheEverCut;
 
   Partitions(Simulation simulation) {
     this.simulation = simulation;
@@ -37,7 +36,7 @@ final class Partitions {
           if (NodeGroups.isCoordinatorHost(source) || NodeGroups.isCoordinatorHost(destination)) {
             hostsCutFromCoordinator.addAll(List.of(source, destination));
           }
-          cacheEverCut |= NodeGroups.isCacheHost(source) || NodeGroups.isCacheHost(destination);
+
           added.add(new Cut(source, destination, simulation.getNowNanos()));
         }
       }
@@ -48,10 +47,6 @@ final class Partitions {
 
   boolean wasEverCutFromCoordinator(String host) {
     return hostsCutFromCoordinator.contains(host);
-  }
-
-  boolean wasCacheEverCut() {
-    return cacheEverCut;
   }
 
   boolean isCut(String firstHost, String secondHost) {

@@ -13,6 +13,7 @@ import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.EvictMembers;
 import io.phasegate.internal.protocol.FleetStatus;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.ReplaceCacheReplica;
@@ -21,6 +22,7 @@ import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedNetwork;
@@ -81,6 +83,8 @@ class CacheClientTest extends AccountFixture {
     Cache<AccountV2> cache = application.client.getCache(DUAL_BUILD);
     setEntry(cache, new AccountV2(1, ""));
     cluster.getNode("cache-1").getProcess().pause();
+    cluster.executeCommand(
+        AdminCommand.newBuilder().setEvict(EvictMembers.newBuilder().setInstance("cache-1")));
     runUpgrade();
     cluster.getNode("cache-1").getProcess().resume();
     Cache<AccountV2> newCache = startCache("new", NEW_BUILD);
@@ -190,6 +194,46 @@ class CacheClientTest extends AccountFixture {
     writer.put("key", new AccountV1(2, "")).getOrThrow();
 
     assertCached(cache, new AccountV1(2, ""));
+  }
+
+  @Test
+  void replicaThatReturnsToTheMapDropsWhatWasWrittenOver() {
+    Cache<AccountV1> cache = startCache("web", OLD_BUILD);
+    setEntry(cache, new AccountV1(1, ""));
+    SimulatedNode replacement = replaceThirdReplica();
+    simulation.runFor(Duration.ofSeconds(10));
+    setEntry(cache, new AccountV1(2, ""));
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setReplaceCacheReplica(
+                ReplaceCacheReplica.newBuilder()
+                    .setNodeId("cache-3")
+                    .setAddress(cluster.getNode("cache-3").getAddress().toString())));
+    simulation.runFor(Duration.ofSeconds(10));
+    replacement.getProcess().kill();
+
+    ScanResponse scan =
+        simulation.awaitResult(
+            cluster
+                .getStores()
+                .getCache()
+                .scanRecords(
+                    ScanRequest.newBuilder()
+                        .setHeader(
+                            RequestHeader.newBuilder()
+                                .setEpoch(cluster.getStatus().getCommittedState().getEpoch()))
+                        .setShard(2)
+                        .setFormat(FORMAT)
+                        .setTargetVersion(2)
+                        .setMaxBytes(8192)
+                        .addReadableVersions(1)
+                        .build()));
+    assertThat(scan.getRecordsList())
+        .singleElement()
+        .satisfies(
+            record ->
+                assertThat(record.getEnvelope().getPayload().toStringUtf8())
+                    .contains("\"balance\":2"));
   }
 
   @Test
@@ -362,7 +406,7 @@ class CacheClientTest extends AccountFixture {
     cluster.runUntilPhase(FORMAT, Phase.ROLLED_BACK);
   }
 
-  private void replaceThirdReplica() {
+  private SimulatedNode replaceThirdReplica() {
     ClusterConfig config = cluster.getConfig();
     StoreConfig cache = config.getStore(StoreKind.CACHE);
     NodeConfig replacement = new NodeConfig("cache-3", new Address("replacement", 7000), 0);
@@ -373,22 +417,24 @@ class CacheClientTest extends AccountFixture {
             3,
             List.of(cache.nodes().get(0), cache.nodes().get(1), replacement),
             cache.options());
-    new SimulatedNode(
-        simulation,
-        new ClusterConfig(
-            config.name(),
-            config.dataDirectory(),
-            null,
-            config.coordinator(),
-            Map.of(StoreKind.CACHE, editedCache)),
-        replacement,
-        (context, disk) -> CacheNode.start(context));
+    SimulatedNode node =
+        new SimulatedNode(
+            simulation,
+            new ClusterConfig(
+                config.name(),
+                config.dataDirectory(),
+                null,
+                config.coordinator(),
+                Map.of(StoreKind.CACHE, editedCache)),
+            replacement,
+            (context, disk) -> CacheNode.start(context));
     cluster.executeCommand(
         AdminCommand.newBuilder()
             .setReplaceCacheReplica(
                 ReplaceCacheReplica.newBuilder()
                     .setNodeId(replacement.id())
                     .setAddress(replacement.address().toString())));
+    return node;
   }
 
   private <T> Application<T> startCachingApplication(String host, Format<T> format) {

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.phasegate.client.cache.Cache;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.EvictMembers;
+import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.runtime.Futures;
+import io.phasegate.internal.store.cache.CacheSlots;
 import io.phasegate.protocol.EntryCommand;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,7 +90,14 @@ class CacheReplicaLossTest extends AccountFixture {
     cluster.getNode("cache-1").restart();
     simulation.runFor(Duration.ofSeconds(3));
     simulation.getNetwork().dropTraffic("slow", "cache-2");
-
+    if (!recoversFromPeers) {
+      // cache-1 has not copied the entry of cache-2, and so is no part of a majority.
+      assertThat(simulation.awaitResult(slowWriter.setAsync("key", SECOND)))
+          .isNotInstanceOf(WriteResult.Acknowledged.class);
+      simulation.getNetwork().healPartitions();
+      simulation.getNetwork().dropTraffic("slow", "cache-2");
+      simulation.runFor(Duration.ofSeconds(5));
+    }
     setEntry(slowWriter, SECOND);
 
     simulation.getNetwork().dropTraffic("reader", "cache-1");
@@ -218,7 +229,8 @@ class CacheReplicaLossTest extends AccountFixture {
     assertThat(getEntry(cache)).contains(FIRST);
     cluster.getNode("cache-3").getProcess().pause();
     for (int index = 0; index < unansweredReadCount; index++) {
-      simulation.awaitResult(cache.getAsync("other")).getOrThrow();
+      cache.getAsync("other");
+      simulation.runFor(Duration.ofMillis(1));
     }
 
     CompletableFuture<ReadResult<AccountV1>> read = cache.getAsync("key");
@@ -256,7 +268,8 @@ class CacheReplicaLossTest extends AccountFixture {
     cluster.getNode("cache-1").restart();
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(cluster.getNode("cache-1").isReady()).isFalse();
-    assertThat(getEntry(reader)).isEmpty();
+    assertThat(simulation.awaitResult(reader.getAsync("key")))
+        .isInstanceOf(ReadResult.Refusal.class);
 
     cluster.getNode("cache-2").getProcess().resume();
     simulation.runUntil(cluster.getNode("cache-1")::isReady, Duration.ofSeconds(5));
@@ -266,18 +279,103 @@ class CacheReplicaLossTest extends AccountFixture {
   }
 
   @Test
-  void waitsOnlyOnceForSilentReplica() {
-    Cache<AccountV1> reader = replaceEntryOnTwoReplicas(writer -> setEntry(writer, SECOND));
+  void refusesSetThatWouldDropFieldsWhichOnlySilentReplicaHolds() {
+    Cache<AccountV1> oldCache = startCache("old", OLD_BUILD);
+    Cache<AccountV2> newCache = startCache("dual", DUAL_BUILD);
+    simulation.getNetwork().dropTraffic("dual", "cache-3");
+    setEntry(newCache, new AccountV2(1, "email"));
     cluster.getNode("cache-2").getProcess().pause();
     cluster.getNode("cache-1").restart();
     simulation.runFor(Duration.ofSeconds(5));
-    assertThat(getEntry(reader)).isEmpty();
 
-    long startNanos = simulation.getNowNanos();
-    assertThat(getEntry(reader)).isEmpty();
+    assertThat(simulation.awaitResult(oldCache.setAsync("key", SECOND)))
+        .isNotInstanceOf(WriteResult.Acknowledged.class);
 
-    assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
-        .isLessThan(Duration.ofMillis(5));
+    cluster.getNode("cache-2").getProcess().resume();
+    setEntry(oldCache, SECOND);
+    assertThat(simulation.awaitResult(newCache.getAsync("key")).getOrThrow())
+        .contains(new AccountV2(2, "email"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restart", "pause", "kill"})
+  void keepsEntryThatOneReplicaMissedBeforeItRemovedOtherKeysOfItsSlot(String fault) {
+    Cache<AccountV1> writer = startCache("writer", OLD_BUILD);
+    Cache<AccountV1> reader = startCache("reader", OLD_BUILD);
+    simulation.getNetwork().dropTraffic("writer", "cache-3");
+    setEntry(writer, FIRST);
+    expireOtherKeysOfSlot(reader);
+
+    switch (fault) {
+      case "restart" -> List.of("cache-1", "cache-2", "cache-3").forEach(this::restartNode);
+      case "pause" -> cluster.getNode("cache-1").getProcess().pause();
+      default -> cluster.getNode("cache-1").getProcess().kill();
+    }
+
+    assertThat(getEntry(reader)).contains(FIRST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresNoEntryWhoseDeleteOneReplicaMissed(boolean peersAreCut) {
+    if (peersAreCut) {
+      simulation.getNetwork().partitionHosts(List.of("cache-3"), List.of("cache-1", "cache-2"));
+    }
+    Cache<AccountV1> reader =
+        replaceEntryOnTwoReplicas(
+            writer -> simulation.awaitResult(writer.deleteAsync("key")).getOrThrow());
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(getEntry(reader)).isEmpty();
+    expireOtherKeysOfSlot(reader);
+
+    cluster.getNode("cache-1").getProcess().kill();
+    assertThat(simulation.awaitResult(reader.getAsync("key")))
+        .isInstanceOf(peersAreCut ? ReadResult.Refusal.class : ReadResult.Miss.class);
+    simulation.getNetwork().healPartitions();
+    restartNode("cache-1");
+    cluster.getNode("cache-2").getProcess().kill();
+
+    assertThat(getEntry(reader)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void contractWaitsForPausedReplicaUntilItResumesOrOperatorEvictsIt(boolean resumes) {
+    Cache<AccountV2> cache = startCache("dual", DUAL_BUILD);
+    Application<AccountV2> writer = startApplication("writer", DUAL_BUILD);
+    simulation.getNetwork().dropTraffic("writer", "cache-3");
+    setEntry(writer.client.getCache(DUAL_BUILD), new AccountV2(1, "email"));
+    simulation.getNetwork().healPartitions();
+    cluster.getNode("cache-1").getProcess().pause();
+
+    cluster.startChange(FORMAT, 2);
+    cluster.contractChange(FORMAT);
+    simulation.runFor(Duration.ofMinutes(2));
+    assertThat(cluster.getChangeStatus(FORMAT).getChange().getPhase()).isEqualTo(Phase.MIGRATING);
+    assertThat(cluster.getChangeStatus(FORMAT).toString()).contains("resume nodes=[cache-1]");
+
+    if (resumes) {
+      cluster.getNode("cache-1").getProcess().resume();
+    } else {
+      cluster.executeCommand(
+          AdminCommand.newBuilder().setEvict(EvictMembers.newBuilder().setInstance("cache-1")));
+    }
+    cluster.runUntilPhase(FORMAT, Phase.STABLE);
+    assertThat(getEntry(cache)).contains(new AccountV2(1, "email"));
+    assertThat(getEntry(startCache("new", NEW_BUILD))).contains(new AccountV2(1, "email"));
+  }
+
+  /** Raises the bound that "key" shares with other keys above its order, on every replica. */
+  private void expireOtherKeysOfSlot(Cache<AccountV1> cache) {
+    List<String> keys = CacheSlots.findCollidingKeys(OLD_BUILD.getName(), "key", 3);
+    for (int round = 0; round < 5; round++) {
+      for (String key : keys) {
+        simulation.awaitResult(cache.setAsync(key, SECOND, Duration.ofMillis(10))).getOrThrow();
+        simulation.runFor(Duration.ofMillis(20));
+        simulation.awaitResult(cache.getAsync(key)).getOrThrow();
+      }
+    }
+    simulation.runFor(Duration.ofSeconds(1));
   }
 
   @Test

@@ -1,0 +1,71 @@
+package io.phasegate.internal.store.cache;
+
+import io.phasegate.protocol.Removal;
+import io.phasegate.protocol.RemovalBatch;
+import io.phasegate.protocol.RemovalPosition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The removals of a replica that each of its peers has yet to acknowledge. Thread-safe. */
+final class RemovalQueues {
+  /** A peer's current stream, and its start number if that is known. */
+  record PeerStream(long id, long peerStartNumber) {}
+
+  private final List<Deque<Removal>> queues = new ArrayList<>();
+  private final LongSupplier streamIdSource;
+  private volatile List<PeerStream> streams;
+  private long lastSequence;
+
+  RemovalQueues(int peerCount, LongSupplier streamIdSource) {
+    this.streamIdSource = streamIdSource;
+    this.streams =
+        IntStream.range(0, peerCount)
+            .mapToObj(index -> new PeerStream(streamIdSource.getAsLong(), 0))
+            .toList();
+    streams.forEach(unused -> queues.add(new ArrayDeque<>()));
+  }
+
+  /** Returns the sequence of {@code removal}. */
+  synchronized long addRemoval(Removal removal) {
+    queues.forEach(queue -> queue.add(removal));
+    return ++lastSequence;
+  }
+
+  /** Returns the streams by peer index. */
+  List<PeerStream> getStreams() {
+    return streams;
+  }
+
+  /** Returns the oldest removals of a peer, which stay queued. */
+  synchronized RemovalBatch.Builder createBatch(int peerIndex, int maxCount) {
+    Deque<Removal> queue = queues.get(peerIndex);
+    List<Removal> removals = queue.stream().limit(maxCount).toList();
+    return RemovalBatch.newBuilder()
+        .setPosition(
+            RemovalPosition.newBuilder()
+                .setStreamId(streams.get(peerIndex).id())
+                .setSequence(lastSequence - queue.size() + removals.size()))
+        .addAllRemovals(removals);
+  }
+
+  /** Removes and returns the oldest {@code removalCount} removals of a peer. */
+  synchronized List<Removal> takeRemovals(int peerIndex, int removalCount) {
+    return Stream.generate(queues.get(peerIndex)::remove).limit(removalCount).toList();
+  }
+
+  synchronized int countRemovals(int peerIndex) {
+    return queues.get(peerIndex).size();
+  }
+
+  /** Makes the positions that a peer has reported so far prove nothing. */
+  synchronized void restartStream(int peerIndex, long peerStartNumber) {
+    List<PeerStream> changed = new ArrayList<>(streams);
+    changed.set(peerIndex, new PeerStream(streamIdSource.getAsLong(), peerStartNumber));
+    streams = List.copyOf(changed);
+  }
+}
