@@ -1,5 +1,6 @@
 package io.phasegate.internal.spi;
 
+import io.phasegate.protocol.ListSettledRangesResponse;
 import io.phasegate.protocol.SettledRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,20 @@ public final class SettledRangeBuilder {
       ranges.add(SettledRange.newBuilder().setStart(nextSequence).setEnd(start).build());
     }
     nextSequence = Math.max(nextSequence, end);
+  }
+
+  /** Returns {@code page} without the sequences of the ascending {@code excluded} ranges. */
+  public static ListSettledRangesResponse subtractRanges(
+      ListSettledRangesResponse page, List<SettledRange> excluded) {
+    ListSettledRangesResponse.Builder remaining = page.toBuilder().clearRanges();
+    for (SettledRange range : page.getRangesList()) {
+      SettledRangeBuilder parts = new SettledRangeBuilder(range.getStart());
+      excluded.stream()
+          .filter(gap -> gap.getStart() < range.getEnd())
+          .forEach(gap -> parts.excludeRange(gap.getStart(), gap.getEnd()));
+      remaining.addAllRanges(parts.build(range.getEnd()));
+    }
+    return remaining.build();
   }
 
   public int getRangeCount() {

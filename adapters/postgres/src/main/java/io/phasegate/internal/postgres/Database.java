@@ -7,6 +7,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.runtime.WorkerPool;
 import io.phasegate.protocol.ErrorCode;
+import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 
 /** Runs blocking JDBC work on bounded thread pools, and repeats it after retryable failures. */
 final class Database implements AutoCloseable {
@@ -72,6 +74,7 @@ final class Database implements AutoCloseable {
 
   private final Map<CallClass, WorkerPool> pools = new EnumMap<>(CallClass.class);
   private final Set<Call<?>> pendingCalls = ConcurrentHashMap.newKeySet();
+  private final AbandonedCommits abandonedCommits = new AbandonedCommits();
   private volatile boolean prepared;
   private volatile boolean schemaCreationForbidden;
   private volatile boolean closed;
@@ -101,6 +104,11 @@ final class Database implements AutoCloseable {
 
   Environment getEnvironment() {
     return environment;
+  }
+
+  /** Returns {@code pipeline}, which refuses writes while an earlier commit waits for a standby. */
+  Pipeline restrictPipeline(Pipeline pipeline) {
+    return abandonedCommits.restrictPipeline(pipeline);
   }
 
   /** Makes later calls refuse a database without the schema, unless they permit its creation. */
@@ -238,7 +246,10 @@ final class Database implements AutoCloseable {
     }
 
     private R runWork(Connection connection) throws SQLException {
+      int backendId = 0;
+      boolean isRestricted = false;
       try {
+        backendId = connection.unwrap(PGConnection.class).getBackendPID();
         Duration timeout =
             callClass == CallClass.COUNT || callClass == CallClass.COLUMNS
                 ? COUNT_RESPONSE_TIMEOUT
@@ -248,8 +259,18 @@ final class Database implements AutoCloseable {
           Schema.prepareDatabase(Pipeline.createUnchecked(connection), mayCreateSchema);
           prepared = true;
         }
+        abandonedCommits.removeEnded(Pipeline.createUnchecked(connection));
+        isRestricted = !abandonedCommits.isEmpty();
         return work.run(connection);
       } catch (SQLException e) {
+        if (e.getCause() instanceof SocketTimeoutException) {
+          abandonedCommits.addBackend(backendId);
+        } else if (SqlErrors.isReadOnlyViolation(e)
+            && (isRestricted || !abandonedCommits.isEmpty())) {
+          throw new PhasegateException(
+              ErrorCode.UNAVAILABLE,
+              "PostgreSQL: an earlier commit waits for a synchronous standby");
+        }
         if (SqlErrors.isConnectionLoss(e)) {
           // After a restart or a failover, the other connections are broken and the server can
           // differ.

@@ -104,6 +104,7 @@ final class DatabaseRecovery {
   RecoveryState commitHeartbeat(Pipeline pipeline) throws SQLException {
     long generation = Generations.getGeneration(requireNonNull(requestedFence.get()).getEpoch());
     Snapshot snapshot = loadCheckedSnapshot(pipeline);
+    renewLease(pipeline);
     Heartbeat next =
         snapshot
             .stored()
@@ -152,6 +153,26 @@ final class DatabaseRecovery {
     loadCheckedSnapshot(pipeline);
   }
 
+  /** Lets the server answer reads by itself for some seconds. Follows {@link #checkDatabase}. */
+  void renewLease(Pipeline pipeline) throws SQLException {
+    pipeline.addSetting("synchronous_commit", "off");
+    pipeline.addStatement(
+        Sql.of(
+            """
+            INSERT INTO phasegate.primary_leases VALUES ($1, now())
+            ON CONFLICT (store) DO UPDATE SET renewal_time = now()
+            """,
+            kind.name()));
+    try {
+      pipeline.commit();
+    } catch (SQLException e) {
+      // The caller's next statement reports a read-only server.
+      if (!SqlErrors.isReadOnlyViolation(e)) {
+        throw e;
+      }
+    }
+  }
+
   /** Ends the suspension. The store has the fence of {@code request} already. */
   void resumeStore(Pipeline pipeline, ResumeShardRequest request) throws SQLException {
     Snapshot snapshot = loadCheckedSnapshot(pipeline);
@@ -165,6 +186,9 @@ final class DatabaseRecovery {
     if (snapshot.stored().suspension() != Heartbeat.Suspension.NONE) {
       addUnchangedCondition(pipeline, snapshot.stored(), snapshot.currentRun());
       long sequenceFloor = Generations.getSequenceFloor(request.getFence().getEpoch());
+      if (kind == StoreKind.QUEUE) {
+        Partitions.addLostSequences(pipeline, sequenceFloor);
+      }
       pipeline.addStatement(
           Sql.of("SELECT phasegate.raise_counters($1, $2)", kind.name(), sequenceFloor));
       if (kind == StoreKind.TABLE) {

@@ -12,11 +12,12 @@ record EpochFence(StoreKind kind) {
   /** Returns the first statement of a transaction that was checked against {@code fenceEpoch}. */
   Sql createCheck(RequestHeader header, long fenceEpoch) {
     return Sql.of(
-        "SELECT phasegate.lock_epoch($1, $2, $3, $4), set_config('phasegate.epoch', $2::text, true)",
+        "SELECT phasegate.lock_epoch($1, $2, $3, $4), set_config('phasegate.epoch', $2::text, true), phasegate.confirm_primary($5)",
         getSequenceId(),
         header.getEpoch(),
         fenceEpoch,
-        header.getClusterId());
+        header.getClusterId(),
+        kind.name());
   }
 
   /**

@@ -12,18 +12,17 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RequestHeader;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 
 /**
  * One attempt of a fenced request. The server refuses each transaction of {@code pipeline} if its
  * fence is above that of {@code catalog}, so checks against {@code catalog} are atomic with it.
  */
 record FencedSession(Pipeline pipeline, Catalog catalog, RequestHeader header) {
-  static FencedSession open(Connection connection, Catalog catalog, RequestHeader header)
+  static FencedSession open(Pipeline pipeline, Catalog catalog, RequestHeader header)
       throws SQLException {
     checkHeader(catalog, header);
     Sql check = new EpochFence(catalog.kind()).createCheck(header, catalog.getFence().getEpoch());
-    return new FencedSession(new Pipeline(connection, List.of(check)), catalog, header);
+    return new FencedSession(pipeline.withPreamble(check), catalog, header);
   }
 
   /** Opens a session in an application's transaction, whose commit checks the fence again. */

@@ -70,10 +70,19 @@ record Heartbeat(
   Heartbeat createSuccessor(
       ServerRun currentRun, @Nullable Heartbeat previous, long generation, long newRecoveryId) {
     long maxCount = Math.max(count, previous == null ? 0 : previous.count);
+    // A recovering coordinator polls before it has a state.
+    long checkedGeneration =
+        succession.checkedGeneration() == Succession.ACCEPTED_GENERATION
+            ? generation
+            : Math.max(generation, succession.checkedGeneration());
     boolean mayHaveLostWrites = mayHaveLostWrites(currentRun, previous);
     if (!mayHaveLostWrites && suspension == Suspension.NONE) {
       return new Heartbeat(
-          maxCount + 1, currentRun, suspension, recoveryId, new Succession(generation, 0, false));
+          maxCount + 1,
+          currentRun,
+          suspension,
+          recoveryId,
+          new Succession(checkedGeneration, 0, false));
     }
     return new Heartbeat(
         maxCount + 1,
@@ -81,7 +90,7 @@ record Heartbeat(
         Suspension.DATA_LOSS,
         mayHaveLostWrites ? newRecoveryId : recoveryId,
         new Succession(
-            generation,
+            checkedGeneration,
             succession.replacedCount() == 0 ? maxCount : succession.replacedCount(),
             succession.formerServerMayRun() || !run.hasSameHistory(currentRun)));
   }

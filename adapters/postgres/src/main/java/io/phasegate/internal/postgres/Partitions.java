@@ -13,6 +13,7 @@ import io.phasegate.protocol.PartitionStatus;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.QueuedMessage;
 import io.phasegate.protocol.ReplayDeadLettersRequest;
+import io.phasegate.protocol.SettledRange;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
@@ -98,9 +99,29 @@ final class Partitions {
             matchPartition(request.getPartition()),
             request.getStartSequence(),
             QueueRules.SETTLED_RANGE_PAGE_COUNT);
-    return pipeline
-        .commitQuery(query, row -> readSettledRanges(row, request.getStartSequence()))
-        .get(0);
+    List<ListSettledRangesResponse> pages =
+        pipeline.addQuery(query, row -> readSettledRanges(row, request.getStartSequence()));
+    // After the page, because a new partition has its lost sequences before its first delivery.
+    List<SettledRange> lostRanges =
+        pipeline.commitQuery(
+            Sql.of(
+                "SELECT lower(lost), upper(lost) FROM phasegate.partitions, unnest(lost_sequences) lost WHERE $1 ORDER BY 1",
+                matchPartition(request.getPartition())),
+            row ->
+                SettledRange.newBuilder().setStart(row.getLong(1)).setEnd(row.getLong(2)).build());
+    return SettledRangeBuilder.subtractRanges(pages.get(0), lostRanges);
+  }
+
+  /** Records the sequences that each partition skips when it rises to {@code sequenceFloor}. */
+  static void addLostSequences(Pipeline pipeline, long sequenceFloor) {
+    pipeline.addStatement(
+        Sql.of(
+            """
+            UPDATE phasegate.partitions
+            SET lost_sequences = lost_sequences + int8multirange(int8range(last_sequence + 1, $1 + 1))
+            WHERE last_sequence < $1
+            """,
+            sequenceFloor));
   }
 
   private static ListSettledRangesResponse readSettledRanges(ResultSet row, long startSequence)

@@ -198,6 +198,8 @@ abstract class PostgresStore implements FencedStore {
         CallClass.BACKGROUND,
         pipeline -> {
           recovery.checkDatabase(pipeline);
+          // A heartbeat waits while the standby is down, but reads must continue.
+          recovery.renewLease(pipeline);
           ServerHealth.checkWritable(pipeline.withPreamble(recovery.createServingCheck()));
           return Empty.getDefaultInstance();
         },
@@ -291,7 +293,10 @@ abstract class PostgresStore implements FencedStore {
     return callUnchecked(
         callClass,
         Repetition.IDEMPOTENT,
-        pipeline -> work.run(pipeline.withPreamble(recovery.createServingCheck())));
+        pipeline ->
+            work.run(
+                (callClass == CallClass.CONTROL ? pipeline : database.restrictPipeline(pipeline))
+                    .withPreamble(recovery.createServingCheck())));
   }
 
   /** Runs {@code work} also while the store is suspended. */
@@ -321,7 +326,9 @@ abstract class PostgresStore implements FencedStore {
     Catalog catalog = cachedCatalog;
     if (catalog != null) {
       try {
-        return work.run(FencedSession.open(connection, catalog, header));
+        return work.run(
+            FencedSession.open(
+                database.restrictPipeline(new Pipeline(connection, List.of())), catalog, header));
       } catch (SQLException e) {
         if (!SqlErrors.suggestsOutdatedCatalog(e)) {
           throw e;
@@ -335,7 +342,9 @@ abstract class PostgresStore implements FencedStore {
     }
     Sql check = recovery.createServingCheck(header.getClusterId(), header.getEpoch());
     catalog = loadAndCacheCatalog(new Pipeline(connection, List.of(check)));
-    return work.run(FencedSession.open(connection, catalog, header));
+    return work.run(
+        FencedSession.open(
+            database.restrictPipeline(new Pipeline(connection, List.of())), catalog, header));
   }
 
   final Catalog refreshCatalog(Pipeline pipeline) throws SQLException {

@@ -30,6 +30,7 @@ final class SqlErrors {
   private static final String UNDEFINED_COLUMN = "42703";
   private static final String UNDEFINED_FUNCTION = "42883";
   private static final String INVALID_SCHEMA_NAME = "3F000";
+  private static final String READ_ONLY_TRANSACTION = "25006";
   private static final String UNDEFINED_TABLE = "42P01";
 
   private SqlErrors() {}
@@ -100,6 +101,10 @@ final class SqlErrors {
   /** Returns whether a called function, or its schema, does not exist. */
   static boolean isUndefinedFunction(SQLException error) {
     return List.of(UNDEFINED_FUNCTION, INVALID_SCHEMA_NAME).contains(getState(error));
+  }
+
+  static boolean isReadOnlyViolation(SQLException error) {
+    return getState(error).equals(READ_ONLY_TRANSACTION);
   }
 
   static boolean isLockTimeout(SQLException error) {

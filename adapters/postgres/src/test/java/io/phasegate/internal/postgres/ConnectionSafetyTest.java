@@ -15,6 +15,7 @@ import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.FenceDeliveriesRequest;
 import io.phasegate.protocol.FenceDeliveriesResponse;
+import io.phasegate.protocol.GetRowResponse;
 import io.phasegate.protocol.InboxMarker;
 import io.phasegate.protocol.InboxMarkerId;
 import io.phasegate.protocol.OpenProducerRequest;
@@ -72,6 +73,62 @@ class ConnectionSafetyTest extends TableFixture {
             .hasMessageContaining("is a standby");
       }
     }
+  }
+
+  @Test
+  void answersNoReadWithoutCoordinatorAndStandby() throws Exception {
+    raiseFence(1, 1, 1);
+    CompletableFuture<GetRowResponse> read;
+    setStandbyNames("absent");
+    try {
+      executeSql(
+          "SET synchronous_commit = off; INSERT INTO phasegate.primary_leases VALUES ('TABLE', now() - interval '4 seconds')");
+      read = getStore().getRow(createGet(1, "a").build());
+      cancelReplicationWait();
+
+      assertThat(read).isNotDone();
+    } finally {
+      setStandbyNames("");
+    }
+    assertThat(awaitResult(read).hasEnvelope()).isFalse();
+  }
+
+  @Test
+  void refusesWritesButNoReadWhileAbandonedCommitWaitsForStandby() throws Exception {
+    raiseFence(1, 1, 1);
+    setStandbyNames("absent");
+    try (Database database =
+        new Database(
+            new ConnectionPool(new JdbcUrl(POSTGRES.database.server.getUri())),
+            1,
+            POSTGRES.database.environment)) {
+      Sql write = Sql.of("SELECT FROM phasegate.schema_version FOR KEY SHARE");
+      CompletableFuture<List<String>> abandoned =
+          submitQuery(database, write, /* timeoutMillis= */ 2_000);
+      assertThatThrownBy(() -> awaitResult(abandoned)).hasMessageContaining("I/O error");
+      TestDatabase.waitUntil(
+          () -> executeSql("SELECT wait_event FROM pg_stat_activity").contains("SyncRep"));
+
+      assertThatThrownBy(() -> awaitResult(submitQuery(database, write, 30_000)))
+          .hasMessageContaining("an earlier commit waits");
+      assertThat(awaitResult(submitQuery(database, Sql.of("SELECT 1"), 30_000)))
+          .containsExactly("1");
+    } finally {
+      setStandbyNames("");
+    }
+  }
+
+  private static CompletableFuture<List<String>> submitQuery(
+      Database database, Sql query, int timeoutMillis) {
+    return database.submitCall(
+        Database.CallClass.FOREGROUND,
+        Database.Repetition.NEVER,
+        connection -> {
+          connection.setNetworkTimeout(Runnable::run, timeoutMillis);
+          return database
+              .restrictPipeline(new Pipeline(connection, List.of()))
+              .commitTextQuery(query);
+        });
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.GetRowRequest;
+import io.phasegate.protocol.ListSettledRangesRequest;
 import io.phasegate.protocol.RaiseFenceRequest;
 import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.RequestHeader;
@@ -100,7 +101,8 @@ class DatabaseRecoveryTest extends TableFixture {
             getStore().callUnfenced(Database.CallClass.FOREGROUND, getStore()::refreshCatalog));
 
     try (Connection connection = POSTGRES.database.openConnection()) {
-      Pipeline pipeline = FencedSession.open(connection, catalog, header).pipeline();
+      Pipeline pipeline =
+          FencedSession.open(new Pipeline(connection, List.of()), catalog, header).pipeline();
       pipeline.commit();
       executeSql("UPDATE phasegate.heartbeats SET cluster_id = 8");
       assertThatThrownBy(pipeline::commit).hasMessageContaining("belongs to clusterId=");
@@ -184,6 +186,24 @@ class DatabaseRecoveryTest extends TableFixture {
     assertThat(executeSql("SELECT nspname FROM pg_namespace")).doesNotContain("phasegate");
     raiseFence(1, 1, 1);
     assertThat(pollStore(getStore()).getFence().getEpoch()).isOne();
+  }
+
+  @Test
+  void reportsNoSequenceAsSettledThatRecoveryHasSkipped() throws Exception {
+    awaitResult(POSTGRES.queue.raiseFence(createFenceRequest(createState(1, 1, 1), 0)));
+    executeSql(
+        "INSERT INTO phasegate.partitions VALUES ('cart', 'jobs', 3); SELECT phasegate.accept_data_loss()");
+    resumeStore(POSTGRES.queue, pollStore(POSTGRES.queue));
+    long floor = Generations.getSequenceFloor(NEXT_EPOCH);
+    executeSql(
+        "INSERT INTO phasegate.delivered_sequences VALUES ('cart', 'jobs', %d)"
+            .formatted(floor + 1));
+
+    ListSettledRangesRequest.Builder request = ListSettledRangesRequest.newBuilder();
+    request.getPartitionBuilder().setFormat("cart").setQueue("jobs");
+    assertThat(awaitResult(POSTGRES.queue.listSettledRanges(request.build())).getRangesList())
+        .flatMap(range -> List.of(range.getStart(), range.getEnd()))
+        .containsExactly(0L, 4L, floor + 1, floor + 2);
   }
 
   @Test

@@ -102,6 +102,15 @@ class HeartbeatTest {
   }
 
   @Test
+  void keepsCheckedGenerationThroughPollOfCoordinatorWithoutState() {
+    Heartbeat stored = new Heartbeat(9, FIRST_RUN, Suspension.NONE, 6, new Succession(2, 0, false));
+
+    Heartbeat next = stored.createSuccessor(FIRST_RUN, null, /* generation= */ 0, 7);
+
+    assertThat(next.isOfListedServer(FIRST_RUN, null, REPLACED_SERVERS)).isFalse();
+  }
+
+  @Test
   void acceptsSuccessorThatCrashedWhileItsGenerationWasLogged() {
     Heartbeat stored = new Heartbeat(9, RUN_AFTER_CRASH, Suspension.DATA_LOSS, 6, INITIAL);
 

@@ -31,7 +31,7 @@ final class TestDatabase implements AutoCloseable {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
 
   final PostgresServer server;
-  private final SystemEnvironment environment = new SystemEnvironment();
+  final SystemEnvironment environment = new SystemEnvironment();
 
   TestDatabase(Path directory, String... settings) throws IOException, InterruptedException {
     server = PostgresServer.start(directory, ProcessBuilder::start, List.of(settings));

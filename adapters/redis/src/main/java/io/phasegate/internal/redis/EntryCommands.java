@@ -72,7 +72,10 @@ final class EntryCommands {
               new FunctionCall("invalidate_entry").addAddress(command),
               fence -> ClusterIdentities.checkStore(fence, command.getHeader().getClusterId()));
       case RESERVE -> requireEpoch(createReservation(command), command);
-      case SET -> addEntry(createWrite("write_entry", command), command);
+      case SET ->
+          addEntry(
+              createWrite(command.getIsRepetition() ? "repeat_write" : "write_entry", command),
+              command);
       case DELETE -> requireEpoch(createDelete(command), command);
       case CONVERT ->
           FencedCall.createWrite(

@@ -467,7 +467,7 @@ local OPERATIONS = {
   list_entries = list_entries, inspect_entry = inspect_entry, convert_entry = convert_entry,
   repair_entry = repair_entry, list_copy_keys = list_copy_keys, fetch_entry = fetch_entry,
   needs_copy = needs_copy, store_copy = store_copy, finish_copy = finish_copy,
-  count_entries = count_entries,
+  count_entries = count_entries, repeat_write = write_entry,
 }
 
 -- The arguments are the name, argument count and arguments of each operation.

@@ -260,6 +260,22 @@ class RedisCacheTest extends CacheConformance {
   }
 
   @Test
+  void completesWriteForReaderOnFullServer() throws Exception {
+    raiseFence(2, 1, 1);
+    assertThat(server.sendCommand("CONFIG SET maxmemory 1")).isEqualTo("+OK");
+
+    awaitResult(
+        sendCommand(
+            createCommand(EntryCommand.Kind.SET)
+                .setIsRepetition(true)
+                .setRevision(5)
+                .setOrder(WriteOrders.createOrder(0, startNumber, 9))
+                .setEnvelope(createEnvelope(1, "5"))));
+
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isEqualTo(5);
+  }
+
+  @Test
   void runsReadOfBatchWhoseWriteFullServerRefuses() throws Exception {
     raiseFence(2, 1, 1);
     awaitResult(writeRecord(2, "key", createEnvelope(1, "1")));

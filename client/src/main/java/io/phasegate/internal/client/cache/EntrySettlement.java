@@ -91,7 +91,8 @@ final class EntrySettlement {
 
   private CompletableFuture<Optional<EntryReply>> repeatWrite(
       EntryCommand.Builder copy, EntryReply entry) {
-    copy.setRevision(entry.getRevision())
+    copy.setIsRepetition(true)
+        .setRevision(entry.getRevision())
         .setOrder(entry.getOrder())
         .setWriterVersion(entry.getWriterVersion())
         .setMergedWrites(entry.getMergedWrites());

@@ -111,6 +111,26 @@ CREATE OR REPLACE FUNCTION phasegate.accept_data_loss() RETURNS void LANGUAGE sq
     former_server_may_run = true
 $$;
 
+-- When the coordinator last took this server for the primary. A renewal waits for no standby.
+CREATE UNLOGGED TABLE phasegate.primary_leases (store text PRIMARY KEY, renewal_time timestamptz NOT NULL);
+
+-- Without a recent renewal, the coordinator may have resumed a promoted standby. So the commit then
+-- waits for the synchronous standby even if the transaction only reads, and never ends on a former
+-- primary. RecoveryMonitor.FORMER_SERVER_TIMEOUT exceeds the interval.
+CREATE FUNCTION phasegate.confirm_primary(store_name text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('synchronous_standby_names') = '' THEN
+    RETURN;
+  ELSIF NOT EXISTS (SELECT FROM phasegate.primary_leases WHERE store = store_name
+      AND clock_timestamp() NOT BETWEEN renewal_time AND renewal_time + interval '3 seconds') THEN
+    RETURN;
+  ELSIF current_setting('transaction_read_only')::boolean THEN
+    RAISE 'neither the coordinator nor a standby confirms that the server is the primary'
+      USING ERRCODE = 'PG004';
+  END IF;
+  PERFORM pg_logical_emit_message(true, 'phasegate', '');
+END $$;
+
 -- Tables whose rows may have changed without an invalidation
 
 -- The stamp of each cached table when its entries were last known to be valid.
@@ -142,6 +162,12 @@ BEGIN
       OR tgname = 'phasegate_write' AND strpos(prosrc, ':= ' || key_expression || ';') > 0
         AND proname = 'record_' || left(encode(sha256(convert_to(format_name, 'UTF8')), 'hex'), 32)));
 END $$;
+
+-- The sequences that recoveries have skipped. A later restore can bring their messages back, so they
+-- are never reported as settled.
+ALTER TABLE phasegate.partitions ADD lost_sequences int8multirange NOT NULL DEFAULT int8multirange();
+ALTER TABLE phasegate.partitions
+  ALTER lost_sequences SET DEFAULT int8multirange(int8range(1, phasegate.get_queue_sequence_floor() + 1));
 
 -- The queue's clock
 

@@ -13,6 +13,7 @@ import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.ResumeShardRequest;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,9 @@ import java.util.concurrent.CompletableFuture;
 public final class RecoveryMonitor {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
+  /** After this time without the coordinator, a primary answers only with its standby's consent. */
+  private static final Duration FORMER_SERVER_TIMEOUT = Duration.ofSeconds(4);
+
   private record Shard(StoreKind kind, FencedStore store, int index) {}
 
   private static final class Recovery {
@@ -36,6 +40,7 @@ public final class RecoveryMonitor {
     /** 0 until a generation has begun for this recovery. */
     long generation;
 
+    long generationStartNanos;
     long revisionOffset;
 
     Recovery(boolean hasLostRows, RecoveryState state) {
@@ -48,6 +53,10 @@ public final class RecoveryMonitor {
   private final LeaderTerm term;
   private final FleetStepProgress steps;
   private final Map<Shard, Recovery> recoveries = new LinkedHashMap<>();
+
+  /** The generation of the highest fence that each table and queue shard has reported. */
+  private final Map<Shard, Long> fenceGenerations = new LinkedHashMap<>();
+
   private final WritePositions positions;
   private boolean generationRequested;
 
@@ -65,6 +74,7 @@ public final class RecoveryMonitor {
         (kind, store) -> {
           for (int index = 0; kind != StoreKind.CACHE && index < store.getShardCount(); index++) {
             Shard shard = new Shard(kind, store, index);
+            monitor.fenceGenerations.put(shard, 0L);
             term.schedule(
                 POLL_INTERVAL.multipliedBy(index).dividedBy(store.getShardCount()),
                 () -> monitor.pollShard(shard));
@@ -96,6 +106,7 @@ public final class RecoveryMonitor {
       }
       positions.recordPosition(shardKey, state.getPosition());
     }
+    fenceGenerations.merge(shard, Generations.getGeneration(fence.getEpoch()), Math::max);
     Recovery recovery = recoveries.get(shard);
     if (recovery == null || recovery.id != state.getRecoveryId()) {
       recoveries.remove(shard);
@@ -107,8 +118,14 @@ public final class RecoveryMonitor {
     } else if (recovery.generation == 0) {
       // One poll later, so that the other shards of the recovered node share the generation.
       requestGeneration();
+    } else if (state.getFormerServerMayRun()
+        && term.getNowNanos() - recovery.generationStartNanos < FORMER_SERVER_TIMEOUT.toNanos()) {
+      return CompletableFuture.allOf();
     } else if (Generations.getGeneration(completedEpoch) >= recovery.generation) {
-      return resumeShard(shard, recovery);
+      return resumeShard(shard, recovery, steps.getCompletedState());
+    } else if (getStoredGeneration() >= recovery.generation) {
+      // Only the cache lacks the fence. Its table-backed entries stay suspended until it has it.
+      return resumeShard(shard, recovery, steps.getFence());
     }
     // A suspension is durable, and so needs no other protection.
     if (state.getUnconfirmedStartId() != 0
@@ -124,6 +141,10 @@ public final class RecoveryMonitor {
     return CompletableFuture.allOf();
   }
 
+  private long getStoredGeneration() {
+    return Collections.min(fenceGenerations.values());
+  }
+
   private void requestGeneration() {
     if (generationRequested) {
       return;
@@ -134,6 +155,7 @@ public final class RecoveryMonitor {
     NewGeneration.Builder command =
         NewGeneration.newBuilder()
             .setKeepsEpochOffset(true)
+            .setStoredGeneration(getStoredGeneration())
             .setIncludesTableShard(waiting.stream().anyMatch(recovery -> recovery.hasLostRows));
     recoveries.forEach(
         (shard, recovery) -> {
@@ -156,6 +178,7 @@ public final class RecoveryMonitor {
                 long generation = Generations.getGeneration(steps.getCommittedEpoch());
                 for (Recovery recovery : waiting) {
                   recovery.generation = generation;
+                  recovery.generationStartNanos = term.getNowNanos();
                   recovery.revisionOffset =
                       Math.floorMod(term.nextRandomLong(), Generations.MAX_SEQUENCE_OFFSET);
                 }
@@ -163,7 +186,7 @@ public final class RecoveryMonitor {
             });
   }
 
-  private CompletableFuture<?> resumeShard(Shard shard, Recovery recovery) {
+  private CompletableFuture<?> resumeShard(Shard shard, Recovery recovery, FleetState fence) {
     return shard
         .store()
         .resumeShard(
@@ -171,7 +194,7 @@ public final class RecoveryMonitor {
                 .setShard(shard.index())
                 .setRecoveryId(recovery.id)
                 .setRevisionOffset(recovery.revisionOffset)
-                .setFence(steps.getCompletedState())
+                .setFence(fence)
                 .build())
         // After a failure too: the shard may have used the generation, and lost it again.
         .whenCompleteAsync((unused, error) -> recoveries.remove(shard), term);

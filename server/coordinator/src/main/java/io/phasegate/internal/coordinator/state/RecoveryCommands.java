@@ -28,12 +28,13 @@ record RecoveryCommands(
       "the coordinator was recovered from older state; repeat any lost command, then resume";
 
   /**
-   * Refuses until the previous generation is complete, so that at most one generation is unknown to
-   * the shards.
+   * Refuses until every table and queue shard has the previous generation, so that at most one
+   * generation is unknown to the shards.
    */
   void recoverShards(NewGeneration command, long timeMillis) {
     long generation = Generations.getGeneration(steps.getCommittedEpoch());
-    if (Generations.getGeneration(steps.getCompletedState().getEpoch()) < generation) {
+    if (Generations.getGeneration(steps.getCompletedState().getEpoch()) < generation
+        && command.getStoredGeneration() < generation) {
       throw new PhasegateException(
           ErrorCode.UNAVAILABLE, "generation=" + generation + " is not complete");
     }

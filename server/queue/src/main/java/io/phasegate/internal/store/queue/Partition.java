@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.spi.Generations;
+import io.phasegate.internal.spi.SettledRangeBuilder;
 import io.phasegate.internal.store.driver.Messages;
 import io.phasegate.internal.store.queue.layout.PartitionState;
 import io.phasegate.internal.store.replicated.Keys;
@@ -44,6 +45,8 @@ final class Partition {
   static final int MIN_SCAN_COUNT = 32;
 
   private static final int MAX_QUEUE_COUNT = 1_024;
+  private static final int MAX_LOST_RANGE_COUNT = 16;
+  private static final int FIRST_LAYOUT_WITH_LOST_RANGES = 5;
 
   private final ShardTransaction transaction;
   private final String format;
@@ -111,6 +114,7 @@ final class Partition {
     }
     int messageCount = (int) (range.end() - range.start());
     long firstSequence = transaction.getNextSparseValue(state.getLastSequence());
+    recordLostRange();
     // Every read precedes the payloads, because a read makes the transaction index its mutations.
     for (int index = 0; index < messageCount; index++) {
       unsettled.addSequence(firstSequence + index);
@@ -132,6 +136,18 @@ final class Partition {
     schedule.addRun(firstMessage, messageCount, request.getDelayMillis());
     state.setLastSequence(firstSequence + messageCount - 1);
     addToCounts(messageCount, 0);
+  }
+
+  private void recordLostRange() {
+    long floor = transaction.getSequenceFloor();
+    if (state.getLastSequence() < floor
+        && transaction.getLayoutVersion() >= FIRST_LAYOUT_WITH_LOST_RANGES) {
+      state.addLostRangesBuilder().setStart(state.getLastSequence() + 1).setEnd(floor + 1);
+      if (state.getLostRangesCount() > MAX_LOST_RANGE_COUNT) {
+        state.getLostRangesBuilder(1).setStart(state.getLostRanges(0).getStart());
+        state.removeLostRanges(0);
+      }
+    }
   }
 
   /**
@@ -317,7 +333,9 @@ final class Partition {
   }
 
   ListSettledRangesResponse listSettledRanges(long startSequence) {
-    return unsettled.listSettledRanges(startSequence, state.getLastSequence() + 1);
+    return SettledRangeBuilder.subtractRanges(
+        unsettled.listSettledRanges(startSequence, state.getLastSequence() + 1),
+        state.getLostRangesList());
   }
 
   PartitionStatus computeStatus() {

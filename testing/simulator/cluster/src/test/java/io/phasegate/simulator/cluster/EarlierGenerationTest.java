@@ -3,8 +3,10 @@ package io.phasegate.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.client.queue.Message;
+import io.phasegate.client.queue.QueueConsumer;
 import io.phasegate.simulator.SimulatedDisk;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,50 @@ class EarlierGenerationTest extends RecoveryFixture {
     waitUntil(() -> countPendingMessages("payments") == 0);
 
     assertThat(worker.getBalance("alice")).isEqualTo(200);
+  }
+
+  @Test
+  void handlesBacklogOfBackupThatIsRestoredAfterAnOlderOne() {
+    SimulatedDisk olderImage = createImage("queue");
+    enqueueToEachShard();
+    SimulatedDisk imageWithBacklog = createImage("queue");
+    recoverFromImage("queue", olderImage);
+    enqueueToEachShard();
+    QueueConsumer consumer = worker.payments.consumeAsync(OPTIONS, this::applyPayment);
+    waitUntil(() -> countPendingMessages("payments") == 0);
+    simulation.runFor(Duration.ofSeconds(20));
+    simulation.awaitResult(consumer.closeAsync());
+    long balance = worker.getBalance("alice");
+
+    recoverFromImage("queue", imageWithBacklog);
+    worker.payments.consumeAsync(OPTIONS, this::applyPayment);
+    waitUntil(() -> countPendingMessages("payments") == 0);
+
+    assertThat(balance).isPositive();
+    assertThat(worker.getBalance("alice")).isEqualTo(2 * balance);
+  }
+
+  @Test
+  void resumesQueueTwiceWhileCacheIsDown() {
+    SimulatedDisk image = createImage("queue");
+    cluster.getNodes().stream()
+        .filter(node -> node.getId().startsWith("cache"))
+        .forEach(node -> node.getProcess().kill());
+
+    for (int recoveryCount = 0; recoveryCount < 2; recoveryCount++) {
+      trustImage("queue", image);
+      simulation.runFor(Duration.ofSeconds(15));
+      worker.enqueuePayments(List.of(PAYMENT));
+
+      assertThat(countPendingMessages("payments")).isOne();
+    }
+  }
+
+  private void enqueueToEachShard() {
+    for (int shard = 0; shard < cluster.getStores().getQueue().getShardCount(); shard++) {
+      // A producer sends this many messages to one shard.
+      worker.enqueuePayments(Collections.nCopies(512, PAYMENT));
+    }
   }
 
   private CompletableFuture<Void> applyPayment(Message<Payment> message) {
