@@ -112,13 +112,17 @@ record Conversion(
   /** Converts {@code sourceValue} and merges the fields of the target version's residual. */
   Object convertAndMerge(Object sourceValue, ResidualData residual) throws IOException {
     Object converted = convertStoredValue(sourceValue);
-    if (residual.getFieldsCount() == 0) {
+    if (residual.getFieldsCount() == 0 && residual.getWrittenDefaultsCount() == 0) {
       return converted;
     }
     Version keyedTarget = ResidualKeys.applyKeys(target, residual, converted);
     Conversion keyed =
         new Conversion(source, keyedTarget, forward, backward, samples, reverseSamples);
-    ResidualData remaining = keyed.removeFieldsEditedAsUnknown(sourceValue, converted, residual);
+    ResidualData complete = WrittenDefaults.addFields(keyed, converted, residual);
+    if (complete.getFieldsCount() == 0) {
+      return converted;
+    }
+    ResidualData remaining = keyed.removeFieldsEditedAsUnknown(sourceValue, converted, complete);
     return forward.merge == null
         ? ResidualMerge.mergeResidual(keyed, sourceValue, converted, remaining)
         : keyed.restoreAllFields(converted, remaining.getFieldsList());
@@ -222,7 +226,10 @@ record Conversion(
     }
     ResidualData data = builder.build();
     List<NullableSource> sources = NullableSources.findSources(this, loss, data);
-    return sources.isEmpty() ? data : data.toBuilder().addAllNullableSources(sources).build();
+    return data.toBuilder()
+        .addAllNullableSources(sources)
+        .addAllNullableSources(OverwrittenSources.findSources(this, loss))
+        .build();
   }
 
   /**

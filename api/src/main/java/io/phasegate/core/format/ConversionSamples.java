@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,8 @@ final class ConversionSamples {
    * @param values encodings that the source version can have
    * @param constantDigests for parts that a round trip replaces by one value, that value's digest
    * @param hiddenPatterns those constant parts that no sample of the target version affects either
+   * @param defaults the hidden parts that have no hidden parent, with their encodings
+   * @param isLossy whether a round trip changes any part
    * @param mappedLists lists that keep their size
    * @param alignedLists the keyed ones among them that also keep their order
    */
@@ -45,6 +49,8 @@ final class ConversionSamples {
       Map<String, List<ByteString>> values,
       Map<String, Long> constantDigests,
       Set<String> hiddenPatterns,
+      Map<String, Optional<ByteString>> defaults,
+      boolean isLossy,
       Set<String> mappedLists,
       Set<Shape> alignedLists) {}
 
@@ -72,6 +78,15 @@ final class ConversionSamples {
   /** Returns the parts that the target version does not represent. */
   Set<String> getHiddenPatterns() {
     return getSummary().hiddenPatterns();
+  }
+
+  /** Returns the constant that the opposite converter gives each hidden part; empty for null. */
+  Map<String, Optional<ByteString>> getDefaults() {
+    return getSummary().defaults();
+  }
+
+  boolean isLossy() {
+    return getSummary().isLossy();
   }
 
   /** Returns whether each element of the list becomes one element in the target version. */
@@ -138,7 +153,38 @@ final class ConversionSamples {
                 }
               }
             });
-    return new Summary(values, constantDigests, hiddenPatterns, mappedLists, alignedLists);
+    boolean isLossy =
+        roundTrips.stream()
+            .anyMatch(
+                trip ->
+                    computeDigest(trip.original().get("")) != computeDigest(trip.result().get("")));
+    return new Summary(
+        values,
+        constantDigests,
+        hiddenPatterns,
+        listDefaults(hiddenPatterns, results),
+        isLossy,
+        mappedLists,
+        alignedLists);
+  }
+
+  private static Map<String, Optional<ByteString>> listDefaults(
+      Set<String> hiddenPatterns, List<Map<String, ValueNode>> results) {
+    Map<String, Optional<ByteString>> defaults = new TreeMap<>();
+    // A pattern precedes those within it.
+    for (String pattern : new TreeSet<>(hiddenPatterns)) {
+      ValueNode node = results.get(0).get(pattern);
+      if (!pattern.isEmpty()
+          && !pattern.endsWith(StructuredCodec.ELEMENT_SUFFIX)
+          && defaults.keySet().stream().noneMatch(outer -> ValuePatterns.isWithin(pattern, outer))
+          && results.stream().allMatch(parts -> parts.containsKey(pattern) == (node != null))) {
+        Optional<ByteString> encoding = node == null ? Optional.empty() : tryEncode(node);
+        if (node == null || encoding.isPresent()) {
+          defaults.put(pattern, encoding);
+        }
+      }
+    }
+    return defaults;
   }
 
   /** Returns no part if a converter or getter rejects the sample. */
@@ -159,16 +205,17 @@ final class ConversionSamples {
             (pattern, node) -> {
               List<ByteString> known = values.computeIfAbsent(pattern, unused -> new ArrayList<>());
               if (known.size() < MAX_PROBE_COUNT) {
-                Optional<ByteString> encoding =
-                    Trial.runOrElse(
-                        () -> Optional.of(node.getShape().codec().encode(node.getValue())),
-                        Optional.empty());
-                encoding.filter(value -> !known.contains(value)).ifPresent(known::add);
+                tryEncode(node).filter(value -> !known.contains(value)).ifPresent(known::add);
               }
             });
       }
     }
     return values;
+  }
+
+  private static Optional<ByteString> tryEncode(ValueNode node) {
+    return Trial.runOrElse(
+        () -> Optional.of(node.getShape().codec().encode(node.getValue())), Optional.empty());
   }
 
   private static long countValues(List<Map<String, ValueNode>> samples, String pattern) {

@@ -97,7 +97,7 @@ final class FieldDiff {
     return first == second || (shape.hasExactEquals() && Objects.deepEquals(first, second));
   }
 
-  private static int computeChecksum(@Nullable ByteString value) {
+  static int computeChecksum(@Nullable ByteString value) {
     if (value == null) {
       return 0;
     }

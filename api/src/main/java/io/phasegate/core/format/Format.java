@@ -165,7 +165,8 @@ public final class Format<T> {
         state,
         previous == null
             ? Residuals.createEmpty(getOldestLiveVersion(state))
-            : extractHiddenFields(previous, state, () -> value));
+            : extractHiddenFields(previous, state, () -> value),
+        previous);
   }
 
   /**
@@ -176,18 +177,23 @@ public final class Format<T> {
     Residuals hiddenFields = extractHiddenFields(previous, state, () -> decode(encoded));
     return hiddenFields.toList().isEmpty()
         ? encoded
-        : encodeWithResiduals(decode(encoded), state, hiddenFields);
+        : encodeWithResiduals(decode(encoded), state, hiddenFields, /* updated= */ null);
   }
 
-  private Envelope encodeWithResiduals(T value, FormatState state, Residuals residuals) {
+  /** {@code updated} is the record from which {@code value} was computed, if there is one. */
+  private Envelope encodeWithResiduals(
+      T value, FormatState state, Residuals residuals, @Nullable Envelope updated) {
     int writeIndex = getIndex(state.getWriteVersion(), ErrorCode.NOT_ADMITTED);
     Version.Encoded written;
     try {
       Objects.requireNonNull(value, "value is null");
       written = versions.get(getNewestIndex()).encodeWritten(value);
       residuals.removeErasedFields(versions.get(getNewestIndex()), written.value());
-      if (writeIndex != getNewestIndex()) {
-        written = convertValue(written.value(), getNewestIndex(), writeIndex, residuals);
+      for (int index = getNewestIndex() - 1; index >= writeIndex; index--) {
+        Conversion down = converters.get(index).downConversion();
+        Object newer = written.value();
+        written = convertOnce(down, newer, residuals);
+        residuals.recordWrittenDefaults(down, newer, updated);
       }
     } catch (IOException | RuntimeException | StackOverflowError e) {
       throw createFailure(getNewestVersion(), state.getWriteVersion(), e);
@@ -297,6 +303,10 @@ public final class Format<T> {
     int writeIndex = getIndex(state.getWriteVersion(), ErrorCode.NOT_ADMITTED);
     Residuals residuals = new Residuals(envelope, getOldestLiveVersion(state));
     ByteString payload = envelope.getPayload();
+    int sourceVersion = Derivations.getSourceVersion(envelope);
+    boolean isDerived =
+        storedIndex <= writeIndex
+            && !residuals.hasVersionWithin(envelope.getVersion(), state.getWriteVersion());
     if (storedIndex != writeIndex) {
       try {
         Object stored = decodePayload(storedIndex, envelope);
@@ -307,12 +317,30 @@ public final class Format<T> {
         payload = versions.get(writeIndex).restoreNotations(converted, earlierNotations);
         if (storedIndex < writeIndex) {
           residuals.recordNotations(upConversions.get(storedIndex), storedNotations);
+        } else {
+          // They would hold only what other converters derived differently.
+          residuals.removeVersionsWithin(sourceVersion, envelope.getVersion());
         }
       } catch (IOException | RuntimeException | StackOverflowError e) {
         throw createFailure(envelope.getVersion(), state.getWriteVersion(), e);
       }
     }
-    return createEnvelope(state.getWriteVersion(), payload, residuals);
+    Envelope result = createEnvelope(state.getWriteVersion(), payload, residuals);
+    return isDerived && canDeriveFields(sourceVersion, state)
+        ? Derivations.addDerivation(result, sourceVersion)
+        : result;
+  }
+
+  /** Returns whether a rollback could take a field of the write version for a written one. */
+  private boolean canDeriveFields(int sourceVersion, FormatState state) {
+    return sourceVersion >= getOldestLiveVersion(state)
+        && upConversions.stream()
+            .anyMatch(
+                up ->
+                    up.source().number() >= sourceVersion
+                        && up.target().number() <= state.getWriteVersion()
+                        && !up.backward().lossless
+                        && up.reverseSamples().isLossy());
   }
 
   /**

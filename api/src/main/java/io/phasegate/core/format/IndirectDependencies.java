@@ -65,7 +65,7 @@ final class IndirectDependencies {
     }
     Map<List<String>, List<NullableSource>> sourcesByPath = new LinkedHashMap<>();
     for (NullableSource source : data.getNullableSourcesList()) {
-      if (source.getPayloadVersion() == payloadVersion) {
+      if (source.getPayloadVersion() == payloadVersion && source.getErasingChecksumsCount() == 0) {
         sourcesByPath
             .computeIfAbsent(source.getSourcePathList(), unused -> new ArrayList<>())
             .add(source);

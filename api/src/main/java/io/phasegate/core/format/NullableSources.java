@@ -3,6 +3,7 @@ package io.phasegate.core.format;
 import io.phasegate.internal.protocol.NullableSource;
 import io.phasegate.internal.protocol.ResidualData;
 import io.phasegate.internal.protocol.ResidualField;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -58,7 +59,8 @@ final class NullableSources {
   }
 
   /** Returns {@code data} without the fields whose source is cleared in {@code written}. */
-  static ResidualData removeErasedFields(ResidualData data, int payloadVersion, ValueNode written) {
+  static ResidualData removeErasedFields(ResidualData data, int payloadVersion, ValueNode written)
+      throws IOException {
     if (data.getNullableSourcesCount() == 0) {
       return data;
     }
@@ -70,6 +72,12 @@ final class NullableSources {
       if (source.getPayloadVersion() != payloadVersion
           || written.findNode(path.subList(0, source.getElementDepth())) == null) {
         result.addNullableSources(source);
+      } else if (source.getErasingChecksumsCount() > 0) {
+        if (OverwrittenSources.isErased(source, written)) {
+          erasedPaths.add(source.getPathList());
+        } else {
+          result.addNullableSources(source);
+        }
       } else if (!written.isCleared(path)) {
         result.addNullableSources(
             recordTextCounts(

@@ -3,6 +3,7 @@ package io.phasegate.core.format;
 import com.google.protobuf.ByteString;
 import io.phasegate.internal.protocol.NotationDifference;
 import io.phasegate.internal.protocol.ResidualData;
+import io.phasegate.internal.protocol.WrittenDefault;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.Residual;
 import java.io.IOException;
@@ -110,6 +111,47 @@ final class Residuals {
     }
   }
 
+  /**
+   * Adds the defaults that an application has written to the residual of the source version.
+   *
+   * @param updated the record that an update has read, or null if the write states every field
+   */
+  void recordWrittenDefaults(Conversion down, Object sourceValue, @Nullable Envelope updated)
+      throws IOException {
+    int version = down.source().number();
+    ResidualData previous =
+        updated == null ? null : parseData(new Residuals(updated, 0).findResidual(version));
+    ResidualData data = parseData(findResidual(version));
+    List<WrittenDefault> defaults = WrittenDefaults.listDefaults(down, sourceValue, data, previous);
+    if (!defaults.isEmpty()) {
+      replaceResidual(
+          down,
+          data.toBuilder()
+              .setEncodingVersion(ENCODING_VERSION)
+              .addAllWrittenDefaults(defaults)
+              .build());
+    }
+  }
+
+  boolean hasVersionWithin(int lowerBound, int maxVersion) {
+    return residuals.stream().anyMatch(residual -> isWithin(residual, lowerBound, maxVersion));
+  }
+
+  /** Removes the residuals of the versions above {@code lowerBound}, up to {@code maxVersion}. */
+  void removeVersionsWithin(int lowerBound, int maxVersion) {
+    residuals.removeIf(residual -> isWithin(residual, lowerBound, maxVersion));
+  }
+
+  private static boolean isWithin(Residual residual, int lowerBound, int maxVersion) {
+    return residual.getVersion() > lowerBound && residual.getVersion() <= maxVersion;
+  }
+
+  private static boolean isEmpty(ResidualData data) {
+    return data.getFieldsCount() == 0
+        && data.getNotationsCount() == 0
+        && data.getWrittenDefaultsCount() == 0;
+  }
+
   /** Applies the erasures in {@code written} to the residuals of versions above {@code version}. */
   void removeErasedFields(Version version, Object written) throws IOException {
     updateHigherResiduals(
@@ -136,7 +178,7 @@ final class Residuals {
             update.updateData(
                 IndirectDependencies.removeLowerVersions(parseData(residual), payloadVersion),
                 payloadVersion);
-        if (data.getFieldsCount() == 0) {
+        if (isEmpty(data)) {
           residuals.remove(index);
         } else {
           residuals.set(
@@ -160,7 +202,7 @@ final class Residuals {
 
   private void replaceResidual(Conversion conversion, ResidualData data) {
     residuals.remove(findResidual(conversion.source().number()));
-    if (data.getFieldsCount() > 0 || data.getNotationsCount() > 0) {
+    if (!isEmpty(data)) {
       residuals.add(
           Residual.newBuilder()
               .setVersion(conversion.source().number())

@@ -85,6 +85,11 @@ final class SourceDependencies {
             data.getDependenciesList().stream()
                 .filter(dependency -> paths.contains(dependency.getPathList()))
                 .toList())
+        .clearEnumSources()
+        .addAllEnumSources(
+            data.getEnumSourcesList().stream()
+                .filter(source -> paths.contains(source.getPathList()))
+                .toList())
         .clearNullableSources()
         .addAllNullableSources(
             data.getNullableSourcesList().stream()

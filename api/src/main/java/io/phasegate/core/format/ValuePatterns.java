@@ -1,5 +1,6 @@
 package io.phasegate.core.format;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -7,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,46 @@ final class ValuePatterns {
       node = node.findNode(List.of(segment));
     }
     return pattern;
+  }
+
+  static boolean isWithin(String pattern, String outer) {
+    return pattern.equals(outer)
+        || pattern.startsWith(outer + ".")
+        || pattern.startsWith(outer + StructuredCodec.ELEMENT_SUFFIX);
+  }
+
+  /** Returns the path of the field {@code pattern} in each object of {@code root} that has one. */
+  static List<List<String>> listPaths(ValueNode root, String pattern) {
+    List<List<String>> paths = new ArrayList<>();
+    collectPaths(root, List.of(), "", pattern, paths);
+    return paths;
+  }
+
+  private static void collectPaths(
+      ValueNode node, List<String> path, String prefix, String pattern, List<List<String>> paths) {
+    Map<String, String> patternsBySegment = new LinkedHashMap<>();
+    if (node.getShape() instanceof StructShape struct) {
+      for (StructShape.Field field : struct.getComparedFields()) {
+        patternsBySegment.put(field.name(), StructuredCodec.appendName(prefix, field.name()));
+      }
+    } else if (node.getShape() instanceof CollectionShape collection && collection.isKeyed()) {
+      for (String segment : collection.toEntries(node.getValue()).keySet()) {
+        patternsBySegment.put(segment, prefix + StructuredCodec.ELEMENT_SUFFIX);
+      }
+    }
+    patternsBySegment.forEach(
+        (segment, childPattern) -> {
+          if (!isWithin(pattern, childPattern)) {
+            return;
+          }
+          List<String> childPath = Stream.concat(path.stream(), Stream.of(segment)).toList();
+          ValueNode child = node.findNode(List.of(segment));
+          if (childPattern.equals(pattern)) {
+            paths.add(childPath);
+          } else if (child != null) {
+            collectPaths(child, childPath, childPattern, pattern, paths);
+          }
+        });
   }
 
   /** The properties of an untyped object count as fields. */

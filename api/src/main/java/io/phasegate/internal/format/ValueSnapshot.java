@@ -76,7 +76,11 @@ public final class ValueSnapshot<T> {
           : format.addHiddenFields(captured, state, previous);
     }
     T value = format.decode(captured);
-    return isMessage ? format.encodeMessage(value, state) : format.encode(value, state, previous);
+    if (isMessage) {
+      return format.encodeMessage(value, state);
+    }
+    Envelope encoded = format.encode(value, state, null);
+    return previous == null ? encoded : format.addHiddenFields(encoded, state, previous);
   }
 
   /** Encodes the value, and counts a failure in {@code monitor}. */

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A build that lacks a residual's version removes the parts of what it erases, and nothing else.
@@ -95,6 +96,114 @@ class ErasureTest {
 
     assertThat(converted.toByteString().toString(StandardCharsets.ISO_8859_1))
         .doesNotContain("19800517", "Kaigata");
+  }
+
+  @Test
+  void removesRefinement() {
+    checkErasure(new OldPerson(OLD.name(), null, OLD.address(), OLD.friends()), "19800517");
+    checkErasure(new OldPerson(OLD.name(), 0, OLD.address(), OLD.friends()), "19800517");
+  }
+
+  @Test
+  void removesRefinementWithinOneElement() {
+    record OldLine(String sku, String legacySku, long dollars) {}
+    record Line(String sku, long cents, String note) {}
+    record OldOrder(List<OldLine> lines) {}
+    record Order(List<Line> lines) {}
+    Upgrade<OldOrder, Order> upgrade =
+        Upgrade.of(
+            JsonCodec.of(OldOrder.class).withListKey("lines", "sku"),
+            JsonCodec.of(Order.class).withListKey("lines", "sku"),
+            old ->
+                new Order(
+                    old.lines().stream()
+                        .map(line -> new Line(line.sku(), line.dollars() * 100, ""))
+                        .toList()),
+            order ->
+                new OldOrder(
+                    order.lines().stream()
+                        .map(line -> new OldLine(line.sku(), line.sku(), line.cents() / 100))
+                        .toList()));
+
+    Envelope stored =
+        upgrade.writeThenEdit(
+            new Order(List.of(new Line("a", 123456, "ripe"), new Line("b", 654321, "sliced"))),
+            new OldOrder(List.of(new OldLine("b", "edited", 6543), new OldLine("a", "a", 0))));
+
+    assertThat(stored.toByteString().toString(StandardCharsets.ISO_8859_1))
+        .doesNotContain("123456");
+    assertThat(upgrade.newBuild().decode(stored).lines())
+        .containsExactly(new Line("b", 654321, "sliced"), new Line("a", 0, "ripe"));
+  }
+
+  @Test
+  void removesRefinementOfEnumThatIsChangedAndChangedBack() {
+    Upgrade<OldPayment, Payment> upgrade = createPaymentUpgrade();
+    Envelope stored =
+        upgrade.writeThenEdit(new Payment(State.REFUNDED), new OldPayment(OldState.PAID));
+    assertThat(stored.toByteString().toString(StandardCharsets.ISO_8859_1))
+        .doesNotContain("REFUNDED");
+
+    stored = upgrade.oldBuild().encode(new OldPayment(OldState.CANCELLED), States.ONLY_V1, stored);
+
+    assertThat(upgrade.newBuild().decode(stored)).isEqualTo(new Payment(State.CANCELLED));
+    assertThat(
+            upgrade.readAfterEdit(new Payment(State.REFUNDED), new OldPayment(OldState.CANCELLED)))
+        .isEqualTo(new Payment(State.REFUNDED));
+  }
+
+  @Test
+  @ExpectedToFail("old code cannot tell an edit of a number from a value with a special meaning")
+  void removesDigitsOfNumberThatIsChangedAndChangedBack() {
+    Envelope stored =
+        PEOPLE.writeThenEdit(PERSON, new OldPerson(OLD.name(), 1990, OLD.address(), OLD.friends()));
+
+    stored = PEOPLE.oldBuild().encode(OLD, States.ONLY_V1, stored);
+
+    assertThat(PEOPLE.newBuild().decode(stored).birthDate()).isEqualTo(19800101);
+  }
+
+  @Test
+  @ExpectedToFail("erasure follows only objects with the same path in both versions")
+  void removesHiddenFieldOfRenamedObject() {
+    record OldTenant(Address address) {}
+    record Tenant(FullAddress home) {}
+    Envelope stored =
+        Upgrade.of(
+                OldTenant.class,
+                Tenant.class,
+                old ->
+                    new Tenant(
+                        old.address() == null ? null : new FullAddress(old.address().city(), "")),
+                value ->
+                    new OldTenant(value.home() == null ? null : new Address(value.home().city())))
+            .writeThenEdit(new Tenant(new FullAddress("Oslo", "Kaigata")), new OldTenant(null));
+
+    assertThat(stored.toByteString().toString(StandardCharsets.ISO_8859_1))
+        .doesNotContain("Kaigata");
+  }
+
+  enum OldState {
+    PAID,
+    CANCELLED
+  }
+
+  enum State {
+    PAID,
+    CANCELLED,
+    REFUNDED
+  }
+
+  record OldPayment(OldState state) {}
+
+  record Payment(State state) {}
+
+  private static Upgrade<OldPayment, Payment> createPaymentUpgrade() {
+    return Upgrade.of(
+        OldPayment.class,
+        Payment.class,
+        old -> new Payment(State.valueOf(old.state().name())),
+        value -> new OldPayment(value.state() == State.PAID ? OldState.PAID : OldState.CANCELLED));
   }
 
   @Test

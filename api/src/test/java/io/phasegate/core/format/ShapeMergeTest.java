@@ -9,6 +9,10 @@ import io.phasegate.core.format.OrderMessages.Wallet;
 import io.phasegate.core.format.Orders.Contact;
 import io.phasegate.core.format.Orders.Item;
 import io.phasegate.core.format.Orders.ItemV1;
+import io.phasegate.internal.protocol.ResidualData;
+import io.phasegate.internal.protocol.WrittenDefault;
+import io.phasegate.protocol.Envelope;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,7 +58,7 @@ class ShapeMergeTest {
   record Voucher(String code) implements Payment {}
 
   @Test
-  void mergesBeanWithoutEquals() {
+  void mergesBeanWithoutEquals() throws IOException {
     Upgrade<Email, Bean> upgrade =
         Upgrade.of(
             Email.class,
@@ -64,8 +68,14 @@ class ShapeMergeTest {
     assertThat(upgrade.readAfterEdit(Bean.create("a", "555"), new Email("b")))
         .usingRecursiveComparison()
         .isEqualTo(Bean.create("b", "555"));
-    assertThat(upgrade.writeThenEdit(Bean.create("a", null), new Email("b")).getResidualsList())
-        .isEmpty();
+    Envelope withDefault = upgrade.writeThenEdit(Bean.create("a", null), new Email("b"));
+    assertThat(withDefault.getResidualsList()).hasSize(1);
+    assertThat(ResidualData.parseFrom(withDefault.getResiduals(0).getData()))
+        .isEqualTo(
+            ResidualData.newBuilder()
+                .setEncodingVersion(Residuals.ENCODING_VERSION)
+                .addWrittenDefaults(WrittenDefault.newBuilder().setPattern("phone_number"))
+                .build());
   }
 
   @Test

@@ -38,6 +38,7 @@ final class InputRows<T> {
       if (envelope.getResidualsCount() > 0
           || envelope.getOmittedFieldsCount() > 0
           || envelope.getRetypedFieldsCount() > 0
+          || envelope.hasDerivation()
           || envelope.getMinVersion() > 0) {
         residuals[index] = envelope.toBuilder().clearVersion().clearPayload().build().toByteArray();
         residualVersions[index] =

@@ -6,6 +6,7 @@ import io.phasegate.core.store.Stores;
 import io.phasegate.internal.protocol.ResidualData;
 import io.phasegate.internal.protocol.ResidualField;
 import io.phasegate.internal.protocol.SourceDependency;
+import io.phasegate.internal.protocol.WrittenDefault;
 import io.phasegate.internal.spi.BoundKeys;
 import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.Envelope;
@@ -183,9 +184,14 @@ public record StoredResiduals(Stores stores, String format, Supplier<FleetState>
             data.getDependenciesList().stream()
                 .filter(dependency -> !fields.contains(getFieldName(dependency.getPathList())))
                 .toList();
-        if (!kept.isEmpty()) {
+        List<WrittenDefault> defaults =
+            data.getWrittenDefaultsList().stream()
+                .filter(written -> !fields.contains(written.getPattern().split("[.\\[]", 2)[0]))
+                .toList();
+        if (!kept.isEmpty() || !defaults.isEmpty()) {
           ResidualData.Builder remaining = data.toBuilder().clearFields().clearDependencies();
           remaining.addAllFields(kept).addAllDependencies(dependencies).clearNullableSources();
+          remaining.clearWrittenDefaults().addAllWrittenDefaults(defaults);
           data.getNullableSourcesList().stream()
               .filter(source -> !fields.contains(getFieldName(source.getPathList())))
               .forEach(remaining::addNullableSources);

@@ -1,0 +1,86 @@
+package io.phasegate.core.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.protocol.Envelope;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A corrected converter changes the values that were derived, and none that were written. */
+class CorrectedConverterTest {
+  record OldShop(String country) {}
+
+  record Shop(String country, String currency) {}
+
+  private static final Format<OldShop> OLD = Format.define("shop", 1, JsonCodec.of(OldShop.class));
+  private static final Format<Shop> FAULTY = createBuild(0, country -> "USD");
+  private static final Format<Shop> CORRECTED =
+      createBuild(1, country -> "NO".equals(country) ? "NOK" : "USD");
+  private static final Shop DOLLAR_SHOP = new Shop("NO", "USD");
+  private static final Envelope OLD_RECORD = OLD.encode(new OldShop("NO"), States.ONLY_V1, null);
+
+  @Test
+  void keepsWrittenValueThatEqualsTheDefault() {
+    Envelope written = FAULTY.encode(DOLLAR_SHOP, States.ONLY_V1, null);
+    Envelope put = FAULTY.addHiddenFields(written, States.ONLY_V1, OLD_RECORD);
+    Envelope updated = FAULTY.encode(FAULTY.decode(put), States.ONLY_V1, put);
+    Envelope rewritten = OLD.encode(OLD.decode(updated), States.ONLY_V1, updated);
+
+    for (Format<Shop> build : List.of(CORRECTED, createBuild(0, country -> "EUR"))) {
+      assertThat(build.decode(build.convert(rewritten, States.CONTRACTED))).isEqualTo(DOLLAR_SHOP);
+    }
+  }
+
+  @Test
+  void correctsDefaultThatAnUpdateLeftUnchanged() {
+    Envelope updated = FAULTY.encode(FAULTY.decode(OLD_RECORD), States.ONLY_V1, OLD_RECORD);
+
+    assertThat(CORRECTED.decode(updated).currency()).isEqualTo("NOK");
+  }
+
+  @Test
+  void rollbackKeepsNoValueThatOtherConvertersDerived() {
+    Envelope migrated = FAULTY.convert(OLD_RECORD, States.SWITCHED);
+
+    assertThat(CORRECTED.convert(migrated, States.EXPANDED)).isEqualTo(OLD_RECORD);
+  }
+
+  @Test
+  void rollbackKeepsPayloadThatWasReplacedUnderItsDerivation() {
+    Shop edited = new Shop("NO", "EUR");
+    Envelope replaced =
+        FAULTY.convert(OLD_RECORD, States.SWITCHED).toBuilder()
+            .setPayload(FAULTY.encode(edited, States.SWITCHED, null).getPayload())
+            .build();
+
+    assertThat(FAULTY.decode(FAULTY.convert(replaced, States.EXPANDED))).isEqualTo(edited);
+  }
+
+  @Test
+  @ExpectedToFail("a record in the new version does not name the defaults that were written")
+  void keepsDefaultThatWasWrittenAfterTheSwitch() {
+    Envelope written = FAULTY.encode(DOLLAR_SHOP, States.SWITCHED, null);
+
+    assertThat(CORRECTED.decode(FAULTY.convert(written, States.EXPANDED))).isEqualTo(DOLLAR_SHOP);
+  }
+
+  @Test
+  @ExpectedToFail("a written value that equals the derived one follows its source")
+  void keepsWrittenValueWhenItsSourceIsEdited() {
+    assertThat(
+            new Upgrade<>(OLD, CORRECTED).readAfterEdit(new Shop("NO", "NOK"), new OldShop("SE")))
+        .isEqualTo(new Shop("SE", "NOK"));
+  }
+
+  private static Format<Shop> createBuild(int revision, UnaryOperator<String> getCurrency) {
+    return OLD.addVersion(
+        2,
+        JsonCodec.of(Shop.class),
+        Converter.<OldShop, Shop>of(
+                old -> new Shop(old.country(), getCurrency.apply(old.country())))
+            .withRevision(revision),
+        Converter.of(shop -> new OldShop(shop.country())));
+  }
+}

@@ -1,0 +1,21 @@
+# Overwritten digits and enums stayed in residuals
+
+Listed by a model's review of the documents (K8 and K9), and of the tests that an earlier change had removed (T8).
+
+**Symptom.** Old code set a birth year to 0, and the date stayed in the stored bytes. It changed CANCELLED to PAID and back, and new code read REFUNDED.
+
+**Cause.** Erasure knew only null sources, after a rule that inferred from samples had lost fields.
+
+**Fix.** `OverwrittenSources` tries 0 for each number, and every constant of each enum and boolean, beside a lost field of this record. It names a
+value only if the field depends on that one source, and restoring the field would bring back the source's present value. Old code removes the field
+when it writes a named value. The counterexamples in `ErasureTest` still hold: a duration has two sources, and a sentinel is not 0.
+
+**Still open**, with tests that are expected to fail in `ErasureTest`: the digits of a number that gets another value than 0, which the sentinel test shows
+to be indistinguishable for a build without the converter; and renamed objects. Parts of an opaque value stay too: old code cannot decode them.
+
+**No fix is possible** for a write of the value that old code already sees. It passes the same bytes as a write of what it has read, which must change nothing.
+
+**Cost.** A write with a refined number runs `up` once for each number beside it, and `down` once; an enum costs that for each constant. The residual grows by
+about 30 bytes, and an old build's put of it needs a read.
+
+**Test.** `ErasureTest.removesRefinement*`.
