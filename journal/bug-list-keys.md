@@ -5,13 +5,19 @@ Found by an independent tester (a model), area "client": `list-key-changed-by-ho
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A hotfix with another key read no notes | A path has the hash of a key, and not its field | The residual names its keys, and the merge uses those. For a stored residual, the key is the field whose hashes match all paths, if the declared one matches none |
+| A hotfix with another key read no notes | A path has the hash of a key, and not its field | The residual names its keys, and the merge uses those. A residual of 0.2.0 reveals its key only if it holds a whole element |
 | One edit lost the IDs and notes of all lines | The key was null after a round trip, so the residual held whole elements | `addVersion` refuses a key that is constant after the samples' round trips, and a write whose keys become equal fails. If `up` derives another key from the element, the elements are paired by index, and the assigned key is an ordinary hidden field |
 | A new photo got a removed photo's caption | A renamed list was recognized only by shared field names | `addVersion` refuses a list that keeps its size in a round trip while a field of its elements becomes constant. An edited element is matched by index only if it keeps a text or number |
 
 **Rejected by reasoning.** Refusing each key that differs after a round trip would refuse correct builds: a list that is hidden or
 widened from one value, and a key that `up` derives, which random samples never have. A key in the converter identity would not be
 checked before the switch, where the loss occurred.
+
+**Failed attempts**, found by an independent tester (a model) of the fix. Inferring the key of a 0.2.0 residual from a field that matches all its paths gave a
+deleted comment's note to the reply that names it as its parent (`inferred-list-key-moves-fields`). A list that 0.2.0 stored whole was not merged once it
+had the demanded key (`required-list-key-loses-stored-fields`). A key that the converters look up is constant on samples, and was refused
+(`mapped-list-key-refused`); the samples now prove nothing if the elements of both versions seem to have a hidden part. And 0 did not count as a kept
+number (`renamed-element-loses-cents`).
 
 **Cost.** `addVersion` converts 72 more samples in a direction with a list of objects. A residual in such a list names the keys.
 

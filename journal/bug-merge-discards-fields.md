@@ -14,6 +14,9 @@ Found by an independent tester (a model), area "client": `long-hidden-list`, `sh
 hidden-fields digest with each write, so that puts of a hot key conflict. Refusing every change that `up` cannot see would
 lose the written constant when the payload has a constant that the old version's residual restored.
 
+**Failed attempt.** An ignored field that is stored with its constant counts as edited. Numbers were exempt, because a total was 0 in samples without
+elements, and so an edit between two status codes was undone (`old-edit-undone-by-status-code`). Now the samples must have the record's elements.
+
 **Limit.** In a list of more than 64 conflicting elements, the retry on the whole record stops after 128 trials.
 
 **Cost.** A conflict runs `up` on up to 24 probe values for each kind of changed field. A residual with an enum grows by about 25 bytes.

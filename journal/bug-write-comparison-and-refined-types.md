@@ -5,7 +5,10 @@ Found by an independent tester (a model), area "client": `omitted-property-reads
 **Omitted property.** With `@JsonInclude(NON_EMPTY)`, an empty list was acknowledged and read as the field's initializer. The check compared
 the payload with its re-encoding, where an absent property is a notation. `JsonOmissions` now compares the written value with the decoded one,
 also for a subclass of the root type. A converter's null still gets the initializer, now also in a read, so that an `update` can write back
-what it read. Cost: one more comparison for each write of a bean or annotated record.
+what it read. Cost: one more comparison for each write of a type with `@JsonInclude`.
+
+The first version refused every difference, also 19.90 read as 19.9 and a null `JsonNode` (`untyped-decimal-write-refused`,
+`null-json-node-write-refused`). Only a null, empty or zero value can be omitted, so only those are compared.
 
 **Refined type.** A field added to the class of `@JsonDeserialize(as = ...)` left the fingerprint unchanged, and the running build could not
 decode the new rows. Describing that class in the extended fingerprint would refuse every registered build that has such a property. So

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ final class ConversionSamples {
    * The facts that the samples show.
    *
    * @param values encodings that the source version can have
+   * @param returnedPatterns parts that some round trip returns
    * @param constantDigests for parts that a round trip replaces by one value, that value's digest
    * @param hiddenPatterns those constant parts that no sample of the target version affects either
    * @param defaults the hidden parts that have no hidden parent, with their encodings
@@ -47,6 +49,7 @@ final class ConversionSamples {
    */
   private record Summary(
       Map<String, List<ByteString>> values,
+      Set<String> returnedPatterns,
       Map<String, Long> constantDigests,
       Set<String> hiddenPatterns,
       Map<String, Optional<ByteString>> defaults,
@@ -83,6 +86,10 @@ final class ConversionSamples {
   /** Returns the constant that the opposite converter gives each hidden part; empty for null. */
   Map<String, Optional<ByteString>> getDefaults() {
     return getSummary().defaults();
+  }
+
+  boolean hasRoundTrip(String pattern) {
+    return getSummary().returnedPatterns().contains(pattern);
   }
 
   boolean isLossy() {
@@ -160,6 +167,7 @@ final class ConversionSamples {
                     computeDigest(trip.original().get("")) != computeDigest(trip.result().get("")));
     return new Summary(
         values,
+        results.stream().flatMap(parts -> parts.keySet().stream()).collect(Collectors.toSet()),
         constantDigests,
         hiddenPatterns,
         listDefaults(hiddenPatterns, results),

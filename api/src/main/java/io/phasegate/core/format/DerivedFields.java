@@ -33,15 +33,18 @@ final class DerivedFields {
    */
   boolean isDerived(List<String> path, boolean isStored) {
     String pattern = ValuePatterns.findPattern(sourceForm, path);
-    ValueNode node = sourceForm.findNode(path);
-    // A computed number, such as a total of 0, can equal that constant by chance.
-    boolean isNumber =
-        node != null
-            && (node.getValue() instanceof Number
-                || node.getValue() instanceof JsonTrees.NumberText);
     return pattern != null
         && ignoredByPattern.computeIfAbsent(pattern, unused -> isIgnored(path, pattern))
-        && !(isStored && !isNumber && conversion.samples().isConstant(pattern, node));
+        && !(isStored && isConstant(path, pattern));
+  }
+
+  /** A total is constant in samples that lack the elements from which it is computed. */
+  private boolean isConstant(List<String> path, String pattern) {
+    ConversionSamples samples = conversion.samples();
+    return samples.isConstant(pattern, sourceForm.findNode(path))
+        && ValuePatterns.listParts(sourceForm.getShape(), sourceForm.getValue()).keySet().stream()
+            .filter(part -> part.endsWith(StructuredCodec.ELEMENT_SUFFIX))
+            .allMatch(samples::hasRoundTrip);
   }
 
   private boolean isIgnored(List<String> path, String pattern) {

@@ -1,5 +1,6 @@
 package io.phasegate.core.format;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import io.phasegate.internal.protocol.ResidualField;
@@ -36,13 +37,16 @@ final class JsonOmissions {
         return loss;
       }
     }
+    if (!codec.omitsProperties()) {
+      return Optional.empty();
+    }
     ValueNode written = new ValueNode(shape, value);
     ValueNode read = new ValueNode(shape, decoded);
     for (ResidualField field : FieldDiff.findDifferencesByIndex(shape, value, decoded)) {
       ValueNode writtenPart = written.findNode(field.getPathList());
       if (FieldDiff.isOrder(field)
           || (acceptsDefaults && writtenPart == null)
-          || (isEmpty(writtenPart) && isEmpty(read.findNode(field.getPathList())))) {
+          || !isOmission(writtenPart, read.findNode(field.getPathList()))) {
         continue;
       }
       return Optional.of(
@@ -80,12 +84,37 @@ final class JsonOmissions {
         .findProperties();
   }
 
+  /** Any other difference is one of notation, which the comparison of the payloads has accepted. */
+  private static boolean isOmission(@Nullable ValueNode written, @Nullable ValueNode read) {
+    if (written != null && isZero(written.getValue())) {
+      return read == null || !isZero(read.getValue());
+    }
+    return isEmpty(written) && !isEmpty(read);
+  }
+
+  private static boolean isZero(Object value) {
+    return value.equals(false)
+        || (value instanceof Number number && number.doubleValue() == 0)
+        || (value instanceof JsonTrees.NumberText text && text.text().matches("-?0(\\.0*)?"));
+  }
+
+  /** An unwrapped object that is null reads as one with no field set. */
   private static boolean isEmpty(@Nullable ValueNode node) {
-    Object value = node == null ? null : node.getValue();
-    return value == null
-        || value == JsonTrees.Null.INSTANCE
+    if (node == null) {
+      return true;
+    }
+    Object value = node.getValue();
+    if (node.getShape() instanceof StructShape struct) {
+      return struct.getComparedFields().stream()
+          .map(field -> node.findNode(List.of(field.name())))
+          .allMatch(child -> child == null || isZero(child.getValue()) || isEmpty(child));
+    }
+    return value == JsonTrees.Null.INSTANCE
         || value.equals("")
-        || value.equals(Optional.empty())
+        || (value instanceof JsonNode tree
+            && (tree.isNull()
+                || tree.isMissingNode()
+                || (tree.isContainerNode() && tree.isEmpty())))
         || (value instanceof Collection<?> elements && elements.isEmpty())
         || (value instanceof Map<?, ?> entries && entries.isEmpty())
         || (value.getClass().isArray() && Array.getLength(value) == 0);

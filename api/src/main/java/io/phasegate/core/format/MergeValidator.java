@@ -58,7 +58,8 @@ final class MergeValidator {
               } else if (canLoseElementFields(source, path, target)
                   || (list.element() instanceof StructShape
                       && !target.getLists().containsKey(path)
-                      && hasHiddenElementField(conversion.samples(), source, path))) {
+                      && hasHiddenElementField(conversion.samples(), source, path)
+                      && !mayMapSamplesToDefault(conversion))) {
                 throw createRefusal(
                     format,
                     conversion,
@@ -74,13 +75,30 @@ final class MergeValidator {
       String format, Conversion conversion, String path, String keyField) {
     ConversionSamples samples = conversion.samples();
     String keyPath = StructuredCodec.appendName(path + StructuredCodec.ELEMENT_SUFFIX, keyField);
-    if (samples.isMappedList(path) && samples.getHiddenPatterns().contains(keyPath)) {
+    if (samples.isMappedList(path)
+        && samples.getHiddenPatterns().contains(keyPath)
+        && !mayMapSamplesToDefault(conversion)) {
       throw createRefusal(
           format,
           conversion,
           "keyField=%s of list=%s does not survive it; use a key that both versions have,"
               .formatted(keyField, path));
     }
+  }
+
+  /**
+   * Converters that look a value up give every sample their default, although real values survive.
+   * The elements of both versions then seem to have a hidden part.
+   */
+  private static boolean mayMapSamplesToDefault(Conversion conversion) {
+    ConversionSamples samples = conversion.reverseSamples();
+    return conversion.target().getLists().keySet().stream()
+        .filter(samples::isMappedList)
+        .map(path -> path + StructuredCodec.ELEMENT_SUFFIX)
+        .anyMatch(
+            element ->
+                samples.getHiddenPatterns().stream()
+                    .anyMatch(pattern -> ValuePatterns.isWithin(pattern, element)));
   }
 
   /** Finds a list that the target version has in any other form, such as a list of strings. */

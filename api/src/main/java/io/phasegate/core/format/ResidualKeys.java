@@ -69,7 +69,7 @@ final class ResidualKeys {
     return version.withListKeys(keys);
   }
 
-  /** Releases up to 0.2.0 did not store the keys, but the hashes in the paths reveal them. */
+  /** Releases up to 0.2.0 did not store the keys, but the hashes in the paths can reveal them. */
   private static void inferKeys(
       ValueNode node, String path, List<ResidualField> fields, int depth, Map<String, String> keys)
       throws IOException {
@@ -101,7 +101,7 @@ final class ResidualKeys {
     }
   }
 
-  /** Returns a field that matches every segment, unless the declared key matches one. */
+  /** Returns a field that matches every segment, if the declared key provably is not the one. */
   private static @Nullable String inferKey(
       ListShape list,
       StructShape element,
@@ -120,17 +120,15 @@ final class ResidualKeys {
         storedElements.put(hash, element.codec().decode(first.getValue()));
       }
     }
-    if (storedElements.isEmpty() && patchedSegments.isEmpty()) {
+    // An element that the declared key does not find may have been deleted.
+    if (storedElements.isEmpty() && (list.isKeyed() || patchedSegments.isEmpty())) {
       return null;
     }
     Predicate<StructShape.Field> matchesStored =
         key ->
             storedElements.entrySet().stream()
                 .allMatch(entry -> ListShape.hashKey(key, entry.getValue()).equals(entry.getKey()));
-    if (list.key() != null
-        && matchesStored.test(list.key().get())
-        && (!storedElements.isEmpty()
-            || !Collections.disjoint(list.toEntries(elements).keySet(), patchedSegments))) {
+    if (list.key() != null && matchesStored.test(list.key().get())) {
       return null;
     }
     return element.getFields().stream()

@@ -11,11 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Merges a list without a key after an edit. A residual has such a list whole, so its elements are
- * identified by the values that they have after a round trip.
+ * identified by the values that they have after a round trip. The list may have got a key since.
  */
 final class UnkeyedLists {
   private final Conversion conversion;
@@ -43,9 +44,7 @@ final class UnkeyedLists {
           field.hasValue() && !field.getValue().isEmpty()
               ? root.findNode(field.getPathList())
               : null;
-      if (node != null
-          && node.getShape() instanceof CollectionShape.ListShape shape
-          && !shape.isKeyed()) {
+      if (node != null && node.getShape() instanceof CollectionShape.ListShape shape) {
         Object stored = shape.codec().decode(field.getValue());
         if (!FieldDiff.findDifferences(shape, stored, node.getValue()).isEmpty()) {
           lists.add(new EditedList(field, shape, stored, node.getValue()));
@@ -99,12 +98,26 @@ final class UnkeyedLists {
         elements.set(index, stored.get(matches.remove()));
       }
     }
+    Supplier<StructShape.Field> key = list.shape().key();
+    Map<String, Integer> indexesByKey = new HashMap<>();
+    for (int index = 0; key != null && index < roundTripped.size(); index++) {
+      if (!matchedIndexes.contains(index)) {
+        indexesByKey.put(
+            CollectionShape.ListShape.hashKey(key.get(), roundTripped.get(index)), index);
+      }
+    }
     for (int index : editedIndexes) {
-      if (isAligned && index < stored.size() && !matchedIndexes.contains(index)) {
+      Object edited = elements.get(index);
+      int storedIndex =
+          key == null
+              ? index
+              : indexesByKey.getOrDefault(
+                  CollectionShape.ListShape.hashKey(key.get(), edited), stored.size());
+      if (isAligned && storedIndex < stored.size() && matchedIndexes.add(storedIndex)) {
         elements.set(
             index,
             restoreUneditedFields(
-                element, stored.get(index), roundTripped.get(index), elements.get(index)));
+                element, stored.get(storedIndex), roundTripped.get(storedIndex), edited));
       }
     }
     ResidualField withoutOmitted = createField(list, elements);
@@ -120,16 +133,24 @@ final class UnkeyedLists {
     if (stored == null || roundTripped == null || edited == null) {
       return edited;
     }
-    Set<String> sharedTexts = new HashSet<>(ValueTexts.listTexts(shape, roundTripped));
-    sharedTexts.retainAll(new HashSet<>(ValueTexts.listTexts(shape, edited)));
-    if (Set.of("", "0").containsAll(sharedTexts)) {
-      // Nothing shows that this is the same element.
-      return edited;
-    }
     List<ResidualField> fields =
         new ArrayList<>(FieldDiff.findDifferences(shape, stored, roundTripped));
     fields.retainAll(new HashSet<>(FieldDiff.findDifferences(shape, stored, edited)));
+    Set<String> sharedTexts = new HashSet<>(ValueTexts.listTexts(shape, roundTripped));
+    sharedTexts.retainAll(new HashSet<>(ValueTexts.listTexts(shape, edited)));
+    if (sharedTexts.stream().allMatch(String::isEmpty)
+        && !hasConstantField(new ValueNode(shape, edited), fields)) {
+      // Nothing shows that this is the same element.
+      return edited;
+    }
     return fields.isEmpty() ? edited : FieldPatch.applyFields(shape, edited, fields);
+  }
+
+  /** An enum has no text, so it can be all that an edited element keeps. */
+  private static boolean hasConstantField(ValueNode element, List<ResidualField> fields) {
+    return fields.stream()
+        .map(field -> element.findNode(field.getPathList()))
+        .anyMatch(node -> !EnumSources.listConstants(node).isEmpty());
   }
 
   /** Returns a key that matches no element if the round trip omits {@code element}. */

@@ -119,6 +119,23 @@ class EditMergeTest {
   }
 
   @Test
+  void keepsEditBetweenMergedNumbers() {
+    record OldTicket(int status) {}
+    record Ticket(String state) {}
+    Upgrade<OldTicket, Ticket> upgrade =
+        Upgrade.of(
+            OldTicket.class,
+            Ticket.class,
+            old -> new Ticket(old.status() == 900 ? "done" : "open"),
+            ticket ->
+                new OldTicket(
+                    Map.of("done", 900, "blocked", 300).getOrDefault(ticket.state(), 100)));
+
+    assertThat(upgrade.readAfterEdit(new Ticket("blocked"), new OldTicket(100)))
+        .isEqualTo(new Ticket("open"));
+  }
+
+  @Test
   void keepsUneditedConstantWhenDownIsCorrected() {
     Envelope stored =
         createUpgrade(OldStatus.PROCESSING, OldStatus.PROCESSING)

@@ -4,14 +4,21 @@ import static io.phasegate.core.format.Upgrade.mapElements;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.util.StdConverter;
+import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.protocol.ResidualData;
+import io.phasegate.internal.protocol.ResidualField;
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.Residual;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -109,10 +116,78 @@ class ListKeyTest {
                 new OldCart(
                     List.of(new OldLine("mug", "offer-2", 1), new OldLine("lamp", "offer-1", 1))));
 
-    for (Envelope envelope : List.of(stored, Upgrade.toReleasedForm(stored))) {
-      assertThat(createUpgrade("offerId", line -> null).newBuild().decode(envelope).lines())
-          .containsExactly(CART.lines().get(1), CART.lines().get(0));
-    }
+    assertThat(createUpgrade("offerId", line -> null).newBuild().decode(stored).lines())
+        .containsExactly(CART.lines().get(1), CART.lines().get(0));
+  }
+
+  @Test
+  void givesNoReleasedFieldToAnElementThatOnlyMentionsItsKey() {
+    Upgrade<OldCart, Cart> upgrade = createUpgrade("sku", line -> null);
+    Envelope stored =
+        upgrade.writeThenEdit(
+            new Cart(CART.lines().subList(0, 1)),
+            new OldCart(List.of(new OldLine("bulb", "lamp", 1))));
+
+    assertThat(upgrade.newBuild().decode(Upgrade.toReleasedForm(stored)).lines())
+        .containsExactly(new Line(null, "bulb", "lamp", 1, ""));
+  }
+
+  @Test
+  void mergesReleasedListWithoutKeyByItsNewKey() throws IOException {
+    Upgrade<OldCart, Cart> upgrade = createUpgrade("sku", line -> null);
+    OldCart edited =
+        new OldCart(List.of(new OldLine("mug", "offer-2", 5), new OldLine("rug", "offer-3", 1)));
+    ResidualData data =
+        ResidualData.newBuilder()
+            .setEncodingVersion(Residuals.ENCODING_VERSION)
+            .addFields(
+                ResidualField.newBuilder()
+                    .addPath("lines")
+                    .setValue(
+                        ByteString.copyFrom(new ObjectMapper().writeValueAsBytes(CART.lines()))))
+            .build();
+    Envelope stored =
+        upgrade.oldBuild().encode(edited, States.ONLY_V1, null).toBuilder()
+            .addResiduals(
+                Residual.newBuilder()
+                    .setVersion(2)
+                    .setConvertedVersion(1)
+                    .setData(data.toByteString()))
+            .build();
+
+    assertThat(upgrade.newBuild().decode(stored).lines())
+        .containsExactly(
+            new Line("L2", "mug", "offer-2", 5, "for Bo"), new Line(null, "rug", "offer-3", 1, ""));
+  }
+
+  @Test
+  void acceptsKeyThatTheConvertersLookUp() {
+    record OldRate(String country) {}
+    record Rate(String code, String note) {}
+    record OldTaxes(List<OldRate> rates) {}
+    record Taxes(List<Rate> rates) {}
+    Upgrade<OldTaxes, Taxes> upgrade =
+        Upgrade.of(
+            JsonCodec.of(OldTaxes.class).withListKey("rates", "country"),
+            JsonCodec.of(Taxes.class).withListKey("rates", "code"),
+            old ->
+                new Taxes(
+                    mapElements(
+                        old.rates(),
+                        rate ->
+                            new Rate(
+                                Map.of("Norway", "NO").getOrDefault(rate.country(), "XX"), ""))),
+            value ->
+                new OldTaxes(
+                    mapElements(
+                        value.rates(),
+                        rate ->
+                            new OldRate(
+                                Map.of("NO", "Norway").getOrDefault(rate.code(), "other")))));
+    Taxes written = new Taxes(List.of(new Rate("NO", "standard")));
+
+    assertThat(upgrade.readAfterEdit(written, new OldTaxes(List.of(new OldRate("Norway")))))
+        .isEqualTo(written);
   }
 
   @Test

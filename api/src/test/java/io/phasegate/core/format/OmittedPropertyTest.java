@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.phasegate.protocol.Envelope;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -56,6 +61,29 @@ class OmittedPropertyTest {
     value.tags = List.of();
 
     assertThat(FORMAT.decode(FORMAT.encode(value, States.ONLY_V1, null)).tags).isNull();
+  }
+
+  @Test
+  void acceptsValuesThatReadInAnotherNotation() {
+    record Size(int width, String unit) {}
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    record Item(
+        @JsonInclude JsonNode details,
+        ObjectNode options,
+        Map<String, Object> prices,
+        Object zero,
+        @JsonUnwrapped Size size) {}
+    Format<Item> format = Format.define("item", 1, JsonCodec.of(Item.class));
+    Item written =
+        new Item(
+            null,
+            JsonNodeFactory.instance.objectNode(),
+            Map.of("net", new BigDecimal("19.90")),
+            new BigDecimal("0.00"),
+            null);
+
+    assertThat(format.decode(format.encode(written, States.ONLY_V1, null)).prices())
+        .containsEntry("net", 19.9);
   }
 
   @Test

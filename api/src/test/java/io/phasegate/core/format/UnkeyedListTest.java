@@ -65,5 +65,9 @@ class UnkeyedListTest {
     Lines edited = new Lines(List.of(new Line("renamed", 19), new Line("b", 3), new Line("c", 7)));
     assertThat(upgrade.readAfterEdit(written, edited).lines())
         .containsExactly(new Line("renamed", 1999), new Line("b", 300), new Line("c", 725));
+    assertThat(
+            upgrade.readAfterEdit(
+                new Lines(List.of(new Line("a", 99))), new Lines(List.of(new Line("renamed", 0)))))
+        .isEqualTo(new Lines(List.of(new Line("renamed", 99))));
   }
 }
