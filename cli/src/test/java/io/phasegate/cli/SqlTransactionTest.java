@@ -483,7 +483,8 @@ class SqlTransactionTest {
         "autosave=always&cleanupSavepoints=true",
         "autosave=conservative",
         "preferQueryMode=extendedForPrepared",
-        "reWriteBatchedInserts=true"
+        "reWriteBatchedInserts=true",
+        "prepareThreshold=-1"
       })
   void worksWithDriverOption(String option) throws Exception {
     try (HikariDataSource configured = new HikariDataSource()) {
@@ -513,6 +514,7 @@ class SqlTransactionTest {
         joined.commit();
         assertThat(executeSql(joined, "SELECT title FROM items ORDER BY id"))
             .containsExactly("old+1", "library", "batch+1", "batch+1");
+        writer.getTable(ITEMS).put("3", new Item("unjoined")).getOrThrow();
       }
     }
     assertThat(getCachedTitle("1")).contains("old+1");

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** The writers of a SQL table other than a healthy application. */
@@ -258,6 +259,23 @@ class SqlWritersTest {
                   .contains("t"));
     }
     assertThat(getTitle()).contains("new");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the rows of a client without the library are invalidated after its commit returns",
+      withExceptions = AssertionError.class)
+  void invalidatesEditWithoutLibraryBeforeCommitReturns() throws Exception {
+    try (Connection connection = DriverManager.getConnection(cluster.server.getUri())) {
+      connection.setAutoCommit(false);
+      for (int round = 0; round < 20; round++) {
+        waitUntil(() -> getTitle().equals(cache.getIfPresent("1").map(Card::title)));
+        executeSql(connection, "SELECT phasegate.start_edit('products=1')");
+        executeSql(connection, "UPDATE products SET title = 'round " + round + "'");
+        connection.commit();
+        assertThat(getTitle()).contains("round " + round);
+      }
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import javax.sql.DataSource;
+import org.postgresql.jdbc.PgConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,7 +19,7 @@ final class ApplicationConnections implements ConnectionSource {
 
   private static final ThreadLocal<Connection> CALLER_CONNECTION = new ThreadLocal<>();
 
-  private record Settings(boolean autoCommit, int networkTimeoutMillis) {}
+  private record Settings(boolean autoCommit, int networkTimeoutMillis, Runnable restoreDescribe) {}
 
   private final DataSource dataSource;
   private final Map<Connection, Settings> formerSettings =
@@ -48,7 +49,11 @@ final class ApplicationConnections implements ConnectionSource {
     Connection connection =
         hasCallerConnection() ? CALLER_CONNECTION.get() : dataSource.getConnection();
     try {
-      Settings settings = new Settings(connection.getAutoCommit(), connection.getNetworkTimeout());
+      Settings settings =
+          new Settings(
+              connection.getAutoCommit(),
+              connection.getNetworkTimeout(),
+              ForcedDescribe.suspendMode(connection.unwrap(PgConnection.class)));
       connection.setAutoCommit(true);
       formerSettings.put(connection, settings);
       return connection;
@@ -61,6 +66,7 @@ final class ApplicationConnections implements ConnectionSource {
   @Override
   public void returnConnection(Connection connection) {
     Settings settings = requireNonNull(formerSettings.remove(connection));
+    settings.restoreDescribe().run();
     try {
       try {
         connection.setNetworkTimeout(Runnable::run, settings.networkTimeoutMillis());

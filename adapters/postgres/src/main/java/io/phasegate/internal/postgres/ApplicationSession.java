@@ -32,8 +32,8 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGStatement;
-import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.AutoSave;
+import org.postgresql.jdbc.PgConnection;
 import org.postgresql.jdbc.PreferQueryMode;
 import org.postgresql.util.PSQLState;
 
@@ -53,7 +53,7 @@ final class ApplicationSession implements SqlSession {
 
   private final PostgresTable table;
   private final Connection connection;
-  private final BaseConnection driverConnection;
+  private final PgConnection driverConnection;
   private final SortedMap<String, Integer> versions;
   private String columnTypesLabel = "";
 
@@ -62,7 +62,7 @@ final class ApplicationSession implements SqlSession {
       throws SQLException {
     this.table = table;
     this.connection = connection;
-    this.driverConnection = connection.unwrap(BaseConnection.class);
+    this.driverConnection = connection.unwrap(PgConnection.class);
     this.versions = versions;
     if (driverConnection.getPreferQueryMode() == PreferQueryMode.SIMPLE) {
       throw new SQLFeatureNotSupportedException(
@@ -277,10 +277,12 @@ final class ApplicationSession implements SqlSession {
   private <R, E extends Exception> R runWithoutAutosave(Call<R, E> call) throws E {
     AutoSave autosave = driverConnection.getAutosave();
     driverConnection.setAutosave(AutoSave.NEVER);
+    Runnable restoreDescribe = ForcedDescribe.suspendMode(driverConnection);
     try {
       return call.run();
     } finally {
       driverConnection.setAutosave(autosave);
+      restoreDescribe.run();
     }
   }
 
