@@ -16,8 +16,10 @@ import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.ContractChange;
 import io.phasegate.internal.protocol.DeregisterRequest;
 import io.phasegate.internal.protocol.Heartbeat;
+import io.phasegate.internal.protocol.LeaderForwardRequest;
 import io.phasegate.internal.protocol.MemberKind;
 import io.phasegate.internal.protocol.RegisterRequest;
+import io.phasegate.internal.rpc.LeaderMethods;
 import io.phasegate.internal.rpc.Priority;
 import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.internal.spi.Generations;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sends privileged requests to a TLS cluster with the certificate of each role. */
 class CertificateRolesTest {
@@ -97,6 +100,20 @@ class CertificateRolesTest {
     assertThatThrownBy(
             () -> callNode(Role.OPERATOR, "coordinator-1", AdminMethods.EXECUTE, contract))
         .hasMessageContaining("UNKNOWN_FORMAT");
+  }
+
+  @Test
+  @ExpectedToFail("The second hop of a forwarded request has only the follower's certificate")
+  void nodeCannotActAsApplicationThroughForwarding() {
+    LeaderForwardRequest request =
+        LeaderForwardRequest.newBuilder()
+            .setTargetNodeId("table-1")
+            .setMethodId(StoreMethods.SCAN_RECORDS.id())
+            .setTimeoutMillis(1000)
+            .build();
+
+    assertThatThrownBy(() -> callNode(Role.NODE, "table-1", LeaderMethods.FORWARD, request))
+        .hasMessageContaining("PERMISSION_DENIED");
   }
 
   @Test

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.client.Phasegate;
+import io.phasegate.client.cache.ReadThroughCache;
 import io.phasegate.client.result.WriteResult;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.harness.servers.FreePorts;
+import io.phasegate.harness.servers.RedisServer;
 import io.phasegate.internal.node.ClusterInitializer;
 import io.phasegate.internal.node.ClusterNode;
 import io.phasegate.protocol.StoreKind;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class ClusterIdentityTest {
@@ -208,6 +211,21 @@ class ClusterIdentityTest {
   }
 
   @Test
+  void refusesCacheReplacementThatNoMajorityCouldSeal() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      String address = "127.0.0.1:" + FreePorts.allocatePort();
+      cluster.stopNode("cache-1");
+      Path file = editFile(cluster, "(id: cache-1, address: ')[^']*", "$1" + address);
+      try (TestCluster moved = new TestCluster(file)) {
+        moved.startNode("cache-1");
+
+        assertThat(cluster.runCommand("cache replace cache-1 " + address).errors())
+            .contains("needs a majority of each cache group");
+      }
+    }
+  }
+
+  @Test
   void keepsServingBesideCoordinatorOfAnotherCluster() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory);
         Phasegate client = createBuilder().cluster(cluster.config).connect()) {
@@ -226,6 +244,44 @@ class ClusterIdentityTest {
         Thread.sleep(100);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail("Nothing fences a Redis server that the cluster file no longer names")
+  void readsNoFormerCacheWithoutCoordinator() throws Exception {
+    ServerAssumptions.assumeServersInstalled();
+    try (RedisServer former = new RedisServer(directory.resolve("former"));
+        RedisServer current = new RedisServer(directory.resolve("current"));
+        TestCluster cluster = new TestCluster(writeRedisClusterFile(former)).startAllNodes();
+        Phasegate missed =
+            createBuilder().cacheBinding(NOTE, NOTE, "row:").cluster(cluster.config).connect()) {
+      ReadThroughCache<Note> cache = missed.getReadThroughCache(NOTE, "row:");
+      missed.getTable(NOTE).put("key", new Note("replaced")).getOrThrow();
+      TestCluster.waitUntil(() -> cache.lookUpAsync("key").join().cacheHit());
+      cluster.stopNodes();
+
+      // The nodes get other ports, so the running process reaches none of them.
+      try (TestCluster changed = new TestCluster(writeRedisClusterFile(current))) {
+        changed.runSuccessfully("cluster reconfigure");
+        writeNote(changed.startAllNodes(), "current");
+
+        assertThat(cache.get("key").toString()).doesNotContain("replaced");
+      }
+    }
+  }
+
+  private Path writeRedisClusterFile(RedisServer server) throws IOException {
+    return Files.writeString(
+        directory.resolve("cluster.yaml"),
+        """
+        coordinator: {nodes: %s}
+        table: {nodes: %s}
+        cache: {type: redis, options: {servers: ["%s"]}}
+        """
+            .formatted(
+                TestCluster.formatNodes("coordinator", 1),
+                TestCluster.formatNodes("table", 1),
+                server.getUri()));
   }
 
   private TestCluster createClusterWithoutQueue() throws Exception {

@@ -55,7 +55,10 @@ public interface CacheStore extends FencedStore {
   /** Sends later requests to the addresses of {@code replicaMap}, unless a newer map is in use. */
   void adoptReplicaMap(CacheReplicaMap replicaMap);
 
-  /** Fails with FAILED_PRECONDITION unless the node {@code nodeId} answers at {@code address}. */
+  /**
+   * Fails with FAILED_PRECONDITION unless the node {@code nodeId} answers at {@code address}, and a
+   * majority of each group at its current addresses.
+   */
   @Internal
   default CompletableFuture<?> checkReplacement(String nodeId, Address address) {
     return CompletableFuture.allOf();

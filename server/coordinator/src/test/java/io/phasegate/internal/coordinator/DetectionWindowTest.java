@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The age of the evidence for forward decisions, in a fleet of 2,100 sessions. */
 class DetectionWindowTest extends FleetFixture {
@@ -63,6 +64,21 @@ class DetectionWindowTest extends FleetFixture {
     simulation.getNetwork().healPartitions();
     partitioned.table.unavailableShards.clear();
     waitForPhase(Phase.EXPANDED);
+  }
+
+  @Test
+  @ExpectedToFail("A decision rests on link checks that are up to 900 ms old")
+  void decidesNothingRightAfterLinkFails() {
+    Runnable endDelay = delayDecision(Decision.FENCE);
+    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
+    simulation.runFor(Duration.ofSeconds(1));
+    List<Long> expectedEpochs = getStageEpochs();
+
+    cutLink(applications.get(1234), Peer.LEADER);
+    endDelay.run();
+    simulation.runFor(DETECTION_WINDOW);
+
+    assertThat(getStageEpochs()).isEqualTo(expectedEpochs);
   }
 
   @Test

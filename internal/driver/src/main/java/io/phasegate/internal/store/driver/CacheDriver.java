@@ -23,10 +23,12 @@ import io.phasegate.protocol.RaiseFenceRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** The client side of the built-in cache. Shard {@code i} is node {@code i} of the cluster file. */
 public final class CacheDriver extends StoreDriver implements CacheStore {
@@ -75,7 +77,40 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
                                 : PhasegateException.from(error).getMessage()));
               }
               return answer;
-            });
+            })
+        .thenCompose(unused -> checkMajorityAnswers());
+  }
+
+  /** A seal that one group cannot store would stop every other group, and every later step. */
+  private CompletableFuture<?> checkMajorityAnswers() {
+    Set<Integer> answeredShards = ConcurrentHashMap.newKeySet();
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    CompletableFuture<?>[] calls =
+        IntStream.range(0, getShardCount())
+            .mapToObj(
+                shard ->
+                    call(shard, CacheMethods.GET_NODE_ID, Empty.getDefaultInstance())
+                        .thenRun(
+                            () -> {
+                              answeredShards.add(shard);
+                              if (isQuorum(answeredShards)) {
+                                result.complete(null);
+                              }
+                            }))
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.allOf(calls)
+        .whenComplete(
+            (unused, error) ->
+                result.completeExceptionally(
+                    new PhasegateException(
+                        ErrorCode.FAILED_PRECONDITION,
+                        "a replacement needs a majority of each cache group at its current addresses, but only nodeIds=%s answer; start the others there, or change the cache with `phasegate cluster reconfigure`"
+                            .formatted(
+                                answeredShards.stream()
+                                    .sorted()
+                                    .map(shard -> config.nodes().get(shard).id())
+                                    .toList()))));
+    return result;
   }
 
   private synchronized void replaceRoutes(Routes newRoutes) {

@@ -275,6 +275,12 @@ public final class Barrier {
             yield mayFence && Objects.requireNonNull(adoption).isOver();
           }
           case FENCE -> {
+            long fenceEpoch = steps.getFence().getEpoch();
+            if (!fenceSender.isFenceStored() && steps.findSeal(fenceEpoch).isPresent()) {
+              // A sealed cache serves nothing, so it must not wait for another store.
+              command.setSealedCacheEpoch(fenceEpoch);
+              yield fenceSender.isFenceStoredInCache();
+            }
             command.setComplete(
                 Completion.newBuilder()
                     .setEpoch(steps.getFence().getEpoch())

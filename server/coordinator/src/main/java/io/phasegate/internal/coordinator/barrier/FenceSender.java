@@ -54,6 +54,10 @@ final class FenceSender {
     return broadcast != null && broadcast.hasQuorum();
   }
 
+  boolean isFenceStoredInCache() {
+    return broadcast != null && broadcast.hasQuorumOf(StoreKind.CACHE);
+  }
+
   Optional<String> describeMissingShards() {
     return Optional.ofNullable(broadcast).flatMap(ShardBroadcast::describeMissingShards);
   }

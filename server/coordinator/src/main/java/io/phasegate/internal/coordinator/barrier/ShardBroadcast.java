@@ -52,6 +52,10 @@ final class ShardBroadcast {
     return succeededShards.isQuorum();
   }
 
+  boolean hasQuorumOf(StoreKind kind) {
+    return succeededShards.isQuorumOf(kind);
+  }
+
   /** Describes the shards that a quorum lacks, if it lacks any. */
   Optional<String> describeMissingShards() {
     return hasQuorum()

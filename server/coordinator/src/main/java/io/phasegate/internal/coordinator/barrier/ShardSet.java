@@ -37,6 +37,10 @@ final class ShardSet {
     return storesWithoutQuorum.isEmpty();
   }
 
+  boolean isQuorumOf(StoreKind kind) {
+    return !storesWithoutQuorum.containsKey(kind);
+  }
+
   String describeMissingShards(Map<StoreKind, String> lastFailures) {
     List<String> descriptions = new ArrayList<>();
     storesWithoutQuorum.forEach(

@@ -186,6 +186,7 @@ public final class CoordinatorState {
       case IMPORT_PROCESS -> admission.importProcess(command.getImportProcess());
       case DEREGISTER_SESSION_ID -> members.deregisterMember(command.getDeregisterSessionId());
       case EVICT -> evictMember(command.getEvict(), timeMillis);
+      case SEALED_CACHE_EPOCH -> transitions.completeSeal(command.getSealedCacheEpoch());
       case HEARD_PROCESS -> members.recordHeardProcess(command.getHeardProcess());
       case RESTORED_SERVER_ID -> members.restoreServer(command.getRestoredServerId());
       case CONTRACT_DELAY_PROGRESS ->

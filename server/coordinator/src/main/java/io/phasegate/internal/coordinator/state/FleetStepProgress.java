@@ -232,7 +232,14 @@ public final class FleetStepProgress {
     incompleteOperations.removeIf(operation -> operation.getChangeId() == change.getId());
   }
 
-  /** Drops an incomplete replacement of a cache replica, so that it publishes no address. */
+  /** Returns the incomplete seal of the replica map that the fence of {@code fenceEpoch} has. */
+  public Optional<Operation> findSeal(long fenceEpoch) {
+    return incompleteOperations.stream()
+        .filter(operation -> operation.hasReplacement() && operation.getEpoch() <= fenceEpoch)
+        .findFirst();
+  }
+
+  /** Drops an incomplete replacement of a cache replica, so that no step publishes its address. */
   void abandonReplacement() {
     incompleteOperations.removeIf(Operation::hasReplacement);
   }

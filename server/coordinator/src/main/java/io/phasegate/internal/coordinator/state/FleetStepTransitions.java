@@ -127,6 +127,19 @@ final class FleetStepTransitions {
                 .build()));
   }
 
+  /**
+   * Publishes the next map before the seal's step is complete, which needs every other store too.
+   */
+  void completeSeal(long fenceEpoch) {
+    steps
+        .findSeal(fenceEpoch)
+        .ifPresent(
+            seal -> {
+              steps.abandonReplacement();
+              publishReplicaMap(seal.getReplacement());
+            });
+  }
+
   private void publishReplicaMap(ReplaceCacheReplica replacement) {
     FleetState.Builder state = steps.getCommittedState().toBuilder();
     CacheReplicaMap.Builder replicaMap = state.getCacheReplicaMapBuilder();
