@@ -12,7 +12,7 @@ invalidated only the rows that existed, and none of a SQL table.
 stamp of each cached table: its OID, file, primary key and triggers. When it differs, the coordinator suspends the
 table's key prefixes in one step, gives them new keys in the next, and stores the stamp. `enforce` waits for that.
 
-**Cost.** The table's entries are lost after such DDL. They stay in the cache until they are evicted. The leader makes
+**Cost.** The table's entries are lost after such DDL. The leader makes
 two queries a second, and a fill of a SQL table reads more of the catalog.
 
 **Tests.** `SqlWritersTest.invalidatesRowsAfterEnforceWithQualifiedName`,

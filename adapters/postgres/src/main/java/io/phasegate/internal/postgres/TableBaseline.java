@@ -45,6 +45,7 @@ final class TableBaseline {
           mapping,
           TableProperties.listAdditionProblems(
               pipeline, mapping.toTableName(), RowTableChanges.METADATA_COLUMN_COUNT));
+      checkProblems(mapping, RowTypeUsers.listProblems(pipeline, mapping.toTableName()));
       TableDefinition definition = inspection.createDefinition();
       checkProblems(mapping, listKeyProblems(pipeline, definition));
       baselineAndEnforceTable(pipeline, catalog, definition);

@@ -44,6 +44,9 @@ record VersionColumns(Pipeline pipeline, Catalog catalog, TableDefinition defini
     problems.addAll(
         TableProperties.listAdditionProblems(
             pipeline, mapping.toTableName(), getMissingColumns(liveVersions).size()));
+    if (!getMissingColumns(liveVersions).isEmpty()) {
+      problems.addAll(RowTypeUsers.listProblems(pipeline, mapping.toTableName()));
+    }
     Set<String> droppedColumns =
         new TreeSet<>(mapping.subtractColumns(getFencedVersions(), liveVersions).keySet());
     droppedColumns.addAll(getReusedColumns(liveVersions));

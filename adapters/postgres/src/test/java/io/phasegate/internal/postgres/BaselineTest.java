@@ -42,6 +42,25 @@ class BaselineTest extends TableFixture {
   }
 
   @Test
+  void refusesTableWhoseTriggerNeedsItsColumnCount() throws SQLException {
+    executeSql(
+        """
+        CREATE TABLE cart_history (LIKE carts);
+        CREATE FUNCTION copy_cart() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO cart_history SELECT NEW.*;
+          RETURN NULL;
+        END $$;
+        CREATE TRIGGER copy_cart AFTER UPDATE ON carts FOR EACH ROW EXECUTE FUNCTION copy_cart()
+        """);
+
+    assertThat(
+            assertFailure(getStore().baselineTable(MAPPING), ErrorCode.INVALID_ARGUMENT)
+                .getMessage())
+        .contains("copy_cart");
+    executeSql("UPDATE carts SET body = '0'");
+  }
+
+  @Test
   void readsExistingRowsWithoutRewritingThem() throws SQLException {
     List<String> storage = executeSql(STORAGE_QUERY);
 

@@ -67,6 +67,7 @@ final class RedisCache implements CacheStore {
   private final int replicaCount;
   private final List<FencedReplica> replicas;
   private final List<EntryCopier> copiers;
+  private final List<EntrySweeper> sweepers;
   private final String serversDigest;
 
   /** That of the cluster's state, or empty. */
@@ -88,6 +89,7 @@ final class RedisCache implements CacheStore {
     this.batching = batching;
     this.environment = environment;
     this.replicas = connections.stream().map(FencedReplica::new).toList();
+    this.sweepers = replicas.stream().map(EntrySweeper::new).toList();
     this.copiers =
         IntStream.range(0, replicas.size())
             .mapToObj(
@@ -283,6 +285,7 @@ final class RedisCache implements CacheStore {
             state -> {
               ClusterIdentities.checkStore(state.fence(), clusterId);
               copiers.get(shard).resumeCopying(state);
+              sweepers.get(shard).resumeSweeps(state.fence());
               return EMPTY;
             });
   }

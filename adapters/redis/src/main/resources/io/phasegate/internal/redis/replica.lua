@@ -352,6 +352,24 @@ local function count_entries(control, pattern, cursor, count)
   return reply
 end
 
+-- Removes, from one SCAN page, the table-backed entries of a binding that lack its current_prefix. The
+-- control hash keeps the cursor. Returns whether the scan has ended.
+local function sweep_entries(control, pattern, current_prefix, count)
+  local progress = redis.call('HMGET', CONTROL, 'sweep_prefix:' .. pattern, 'sweep_cursor:' .. pattern)
+  if progress[1] == current_prefix and progress[2] == '0' then
+    return {1}
+  end
+  local page = redis.call('SCAN', progress[1] == current_prefix and progress[2] or 0, 'MATCH', pattern, 'COUNT', count)
+  for _, key in ipairs(page[2]) do
+    local entry = key:sub(1, #current_prefix) ~= current_prefix and get_entry(control, key)
+    if entry and entry.table_backed == '1' then
+      redis.call('DEL', key)
+    end
+  end
+  redis.call('HSET', CONTROL, 'sweep_prefix:' .. pattern, current_prefix, 'sweep_cursor:' .. pattern, page[1])
+  return {page[1] == '0' and 1 or 0}
+end
+
 local function inspect_entry(control, key)
   local entry = get_entry(control, key)
   return entry and entry.version ~= TOMBSTONE_VERSION and {entry.revision, get_envelope(key)} or {}
@@ -467,7 +485,7 @@ local OPERATIONS = {
   list_entries = list_entries, inspect_entry = inspect_entry, convert_entry = convert_entry,
   repair_entry = repair_entry, list_copy_keys = list_copy_keys, fetch_entry = fetch_entry,
   needs_copy = needs_copy, store_copy = store_copy, finish_copy = finish_copy,
-  count_entries = count_entries, repeat_write = write_entry,
+  count_entries = count_entries, repeat_write = write_entry, sweep_entries = sweep_entries,
 }
 
 -- The arguments are the name, argument count and arguments of each operation.

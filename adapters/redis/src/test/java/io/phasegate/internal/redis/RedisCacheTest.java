@@ -1,5 +1,6 @@
 package io.phasegate.internal.redis;
 
+import static io.phasegate.store.conformance.StoreFixtures.FORMAT;
 import static io.phasegate.store.conformance.StoreFixtures.createEnvelope;
 import static io.phasegate.store.conformance.StoreFixtures.createState;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
 import io.phasegate.core.PhasegateException;
@@ -16,6 +18,7 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.harness.servers.RedisServer;
+import io.phasegate.internal.spi.BoundKeys;
 import io.phasegate.internal.spi.EntryBatches;
 import io.phasegate.internal.spi.WriteOrders;
 import io.phasegate.protocol.Empty;
@@ -24,6 +27,7 @@ import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FillToken;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.RaiseFenceRequest;
@@ -257,6 +261,41 @@ class RedisCacheTest extends CacheConformance {
     awaitResult(sendCommand(createCommand(EntryCommand.Kind.INVALIDATE)));
     raiseFence(2, 1, 1);
     assertThat(awaitResult(sendRead(2, 1)).getRevision()).isZero();
+  }
+
+  @Test
+  void removesTableBackedEntriesWhoseKeysWereReplaced() throws Exception {
+    raiseFence(2, 1, 1);
+    FleetState.Builder state = createState(3, 1, 1).toBuilder().putPrefixKeyEpochs("[a]", 3);
+    state.addCacheBindingsBuilder().setCacheFormat(FORMAT).setKeyPrefix("[a]");
+    String currentKey = BoundKeys.createCacheKey(state.build(), "[a]", "row");
+    FillToken token =
+        awaitResult(
+                store.runBatch(
+                    EntryBatch.newBuilder()
+                        .addCommands(createCommand(EntryCommand.Kind.READ))
+                        .build()))
+            .getToken();
+    for (String key : List.of("[a]row", currentKey, "another")) {
+      awaitResult(
+          sendCommand(
+              createCommand(EntryCommand.Kind.FILL)
+                  .setKey(ByteString.copyFromUtf8(key))
+                  .setRevision(1)
+                  .setEnvelope(createEnvelope(1, "1"))
+                  .addTokens(token)));
+    }
+    awaitResult(writeRecord(2, "[a]set", createEnvelope(1, "1")));
+    assertThat(countVersions(0).getRecomputableCountsMap()).containsEntry(1, 3L);
+
+    awaitResult(store.raiseFence(createFenceRequest(0, state.build())));
+    restoreFence(0, state.build());
+
+    while (!server.sendCommand("EXISTS phasegate:v1:entry:" + FORMAT + ":[a]row").equals(":0")) {
+      Thread.sleep(5);
+    }
+    assertThat(countVersions(0).getRecomputableCountsMap()).containsEntry(1, 2L);
+    assertThat(countRecords()).containsEntry(1, 1L);
   }
 
   @Test

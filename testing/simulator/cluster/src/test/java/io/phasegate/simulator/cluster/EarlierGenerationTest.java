@@ -1,6 +1,7 @@
 package io.phasegate.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.client.queue.Message;
 import io.phasegate.client.queue.QueueConsumer;
@@ -34,6 +35,26 @@ class EarlierGenerationTest extends RecoveryFixture {
     waitUntil(() -> countPendingMessages("payments") == 0);
 
     assertThat(worker.getBalance("alice")).isEqualTo(100);
+  }
+
+  @Test
+  void refusesStepOfDeliveryThatQueueHasLost() {
+    SimulatedDisk image = createImage("queue");
+    worker.enqueuePayments(List.of(PAYMENT));
+    CompletableFuture<Message<Payment>> delivered = new CompletableFuture<>();
+    worker.payments.consumeAsync(
+        OPTIONS,
+        message -> {
+          delivered.complete(message);
+          return new CompletableFuture<>();
+        });
+    Message<Payment> message = simulation.awaitResult(delivered);
+
+    recoverFromImage("queue", image);
+
+    assertThatThrownBy(() -> simulation.awaitResult(applyPayment(message)))
+        .hasMessageContaining("no longer belongs to this delivery");
+    assertThat(worker.getBalance("alice")).isZero();
   }
 
   @Test

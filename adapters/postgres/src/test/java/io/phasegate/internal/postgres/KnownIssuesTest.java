@@ -1,0 +1,70 @@
+package io.phasegate.internal.postgres;
+
+import static io.phasegate.store.conformance.TableFixtures.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.harness.servers.PostgresServer;
+import io.phasegate.protocol.CommitResponse;
+import io.phasegate.protocol.Envelope;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The adapter's open bugs. Each test states the correct behaviour. */
+class KnownIssuesTest extends TableFixture {
+  @Test
+  @ExpectedToFail(
+      value = "every merging put of a hot key needs the latest revision, so one can time out",
+      withExceptions = AssertionError.class)
+  void acceptsPutOverRowWithSameHiddenFields() {
+    raiseFence(1, 1, 1);
+    ByteString digest = ByteString.copyFromUtf8("hidden");
+    Envelope record = OLD_RECORD.toBuilder().setHiddenFieldsDigest(digest).build();
+    long revision = awaitResult(sendWrite(1, createPut("a", record))).getRevision();
+    awaitResult(sendWrite(1, createPut("a", record)));
+
+    CommitResponse response =
+        awaitResult(
+            sendWrite(
+                1,
+                createPut("a", record).setExpectedRevision(revision).setEquivalentDigest(digest)));
+
+    assertThat(response.getOutcome()).isEqualTo(CommitResponse.Outcome.COMMITTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the coordinator can tell a restart from the start of a copy",
+      withExceptions = AssertionError.class)
+  void servesAfterCleanRestartWithoutCoordinator() throws Exception {
+    raiseFence(1, 1, 1);
+    awaitResult(getStore().getRecoveryState(0));
+
+    POSTGRES.database.server.stopCleanly();
+    POSTGRES.database.server.restart();
+
+    assertThatCode(() -> executeSql("SELECT phasegate.check_epoch(1, 0)"))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without a synchronous standby, a cut-off primary looks like a coordinator outage",
+      withExceptions = AssertionError.class)
+  void refusesProcessThatIsCutOffWithAsynchronousPrimary() throws Exception {
+    raiseFence(1, 1, 1);
+    awaitResult(getStore().getRecoveryState(0));
+    try (PostgresServer standby = POSTGRES.database.server.startStandby(directory, List.of());
+        Connection connection = DriverManager.getConnection(standby.getUri())) {
+      TestDatabase.executeSql(connection, "SELECT pg_promote()");
+      executeSql("UPDATE phasegate.primary_leases SET renewal_time = now() - interval '1 minute'");
+
+      assertThatThrownBy(() -> awaitResult(sendWrite(1, createPut("a", OLD_RECORD))));
+    }
+  }
+}
