@@ -110,8 +110,11 @@ record Version(int number, Codec<Object> codec, Shape shape, JsonComparison comp
       return value;
     }
     Object decoded = normalizeValue(value);
+    boolean getsDefault =
+        JsonOmissions.findLoss(json, value, decoded, /* acceptsDefaults= */ false).isPresent();
     // A value that cannot be stored is still the right result of a read.
-    return JsonOmissions.findLoss(json, value, decoded, /* acceptsDefaults= */ true).isEmpty()
+    return getsDefault
+            && JsonOmissions.findLoss(json, value, decoded, /* acceptsDefaults= */ true).isEmpty()
         ? decoded
         : value;
   }

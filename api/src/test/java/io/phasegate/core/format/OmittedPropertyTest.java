@@ -87,6 +87,25 @@ class OmittedPropertyTest {
   }
 
   @Test
+  void readsEmptyValueOfConverterAsEmpty() {
+    record Name(String name) {}
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    record Tagged(String name, List<String> tags) {}
+    Upgrade<Name, Tagged> upgrade =
+        Upgrade.of(
+            Name.class,
+            Tagged.class,
+            old -> new Tagged(old.name(), List.of()),
+            value -> new Name(value.name()));
+
+    assertThat(
+            upgrade
+                .newBuild()
+                .decode(upgrade.oldBuild().encode(new Name("a"), States.ONLY_V1, null)))
+        .isEqualTo(new Tagged("a", List.of()));
+  }
+
+  @Test
   void givesTheDefaultToNullOfConverterAndRefusesItsOtherOmissions() {
     record Channels(List<String> channels) {}
     Upgrade<Channels, Preferences> upgrade =

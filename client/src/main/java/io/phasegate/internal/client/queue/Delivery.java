@@ -118,6 +118,10 @@ final class Delivery {
             .build();
   }
 
+  boolean isLastAttempt() {
+    return getAttemptCount() >= options.maxAttempts();
+  }
+
   boolean isSuspect() {
     return QueueRules.isSuspect(message, options.maxAttempts());
   }

@@ -124,7 +124,11 @@ final class MessageReceiver<T> {
   private CompletableFuture<Settlement> startDelivery(Delivery delivery) {
     return delivery.isSuspect()
         ? isolation
-            .tryRunAlone(permits, options.visibilityTimeout(), () -> handleDelivery(delivery))
+            .tryRunAlone(
+                permits,
+                options.visibilityTimeout(),
+                delivery.isLastAttempt(),
+                () -> handleDelivery(delivery))
             .orElseGet(() -> CompletableFuture.completedFuture(postponeMessage(delivery)))
         : handleDelivery(delivery);
   }

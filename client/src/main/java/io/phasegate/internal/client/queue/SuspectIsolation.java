@@ -41,9 +41,14 @@ final class SuspectIsolation {
    * @param owner the consumer of which the suspect holds a permit
    * @param maxPause bounds the wait for the running handlers, and then the time for which the
    *     suspect runs alone, so that a slow job does not stop the consumers
+   * @param isLastAttempt whether a crash would make the suspect a dead letter. No other suspect
+   *     then starts until it ends.
    */
   <R> Optional<CompletableFuture<R>> tryRunAlone(
-      Permits owner, Duration maxPause, Supplier<CompletableFuture<R>> handling) {
+      Permits owner,
+      Duration maxPause,
+      boolean isLastAttempt,
+      Supplier<CompletableFuture<R>> handling) {
     Pause pause = new Pause();
     if (!currentPause.compareAndSet(null, pause)) {
       return Optional.empty();
@@ -68,6 +73,9 @@ final class SuspectIsolation {
                       maxPause,
                       () -> {
                         pause.markHandlersOverdue();
+                        if (!isLastAttempt) {
+                          currentPause.compareAndSet(pause, null);
+                        }
                         pause.resumeConsumers();
                       });
               return handling
@@ -75,12 +83,13 @@ final class SuspectIsolation {
                   .whenComplete(
                       (result, error) -> {
                         runTimeout.cancel();
+                        currentPause.compareAndSet(pause, null);
                         pause.resumeConsumers();
                       });
             }));
   }
 
-  private final class Pause {
+  private static final class Pause {
     final Map<Permits, CompletableFuture<Void>> drains = new LinkedHashMap<>();
 
     void markHandlersOverdue() {
@@ -88,7 +97,6 @@ final class SuspectIsolation {
     }
 
     void resumeConsumers() {
-      currentPause.compareAndSet(this, null);
       drains.forEach(Permits::resumeGrants);
     }
   }

@@ -22,7 +22,7 @@ class SuspectIsolationTest {
   void pausesEveryConsumerOfTheSession() {
     startHandler(first);
     CompletableFuture<String> handling = new CompletableFuture<>();
-    isolation.tryRunAlone(first, MAX_PAUSE, () -> handling);
+    isolation.tryRunAlone(first, MAX_PAUSE, /* isLastAttempt= */ false, () -> handling);
 
     CompletableFuture<Integer> grant = second.acquire(PARTITION);
 
@@ -34,14 +34,30 @@ class SuspectIsolationTest {
   @Test
   void runsAnotherSuspectBesideOneThatOutlastsItsPause() {
     startHandler(first);
-    isolation.tryRunAlone(first, MAX_PAUSE, CompletableFuture::new);
+    isolation.tryRunAlone(first, MAX_PAUSE, /* isLastAttempt= */ false, CompletableFuture::new);
     simulation.runFor(MAX_PAUSE.multipliedBy(2));
     startHandler(second);
 
     assertThat(
             isolation.tryRunAlone(
-                second, MAX_PAUSE, () -> CompletableFuture.completedFuture("handled")))
+                second,
+                MAX_PAUSE,
+                /* isLastAttempt= */ false,
+                () -> CompletableFuture.completedFuture("handled")))
         .hasValueSatisfying(result -> assertThat(result).isCompletedWithValue("handled"));
+  }
+
+  @Test
+  void runsNoOtherSuspectBesideALastAttempt() {
+    startHandler(first);
+    isolation.tryRunAlone(first, MAX_PAUSE, /* isLastAttempt= */ true, CompletableFuture::new);
+    simulation.runFor(MAX_PAUSE.multipliedBy(2));
+    startHandler(second);
+
+    assertThat(
+            isolation.tryRunAlone(
+                second, MAX_PAUSE, /* isLastAttempt= */ false, CompletableFuture::new))
+        .isEmpty();
   }
 
   private Permits addConsumer() {
