@@ -11,6 +11,7 @@ import io.phasegate.client.cache.ReadThroughCache;
 import io.phasegate.client.queue.ConsumerOptions;
 import io.phasegate.client.queue.Queue;
 import io.phasegate.client.queue.QueueConsumer;
+import io.phasegate.client.result.WriteResult;
 import io.phasegate.client.table.RowMutation;
 import io.phasegate.client.table.Table;
 import io.phasegate.core.format.Format;
@@ -51,6 +52,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** An application's SQL through {@link Phasegate#getDataSource}, on a running cluster. */
@@ -488,7 +490,10 @@ class SqlTransactionTest {
       })
   void worksWithDriverOption(String option) throws Exception {
     try (HikariDataSource configured = new HikariDataSource()) {
-      configured.setJdbcUrl(pool.getJdbcUrl() + "&" + option);
+      // PgBouncer before release 1.21 needs prepareThreshold=0.
+      String url = option.startsWith("prepare") ? cluster.server.getUri() : pool.getJdbcUrl();
+      String observer = url.contains("socketFactory") ? "" : ObservedSocketFactory.URL_PARAMETER;
+      configured.setJdbcUrl(url + observer + "&" + option);
       try (Phasegate writer =
               cluster
                   .createBuilder("1")
@@ -841,6 +846,33 @@ class SqlTransactionTest {
         .getOrThrow();
     connection.rollback();
     assertThat(cluster.executeSql("SELECT title FROM items WHERE id > 1")).containsExactly("other");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a joined batch of over 64 rows locks its whole format until the commit",
+      withExceptions = AssertionError.class)
+  void blocksNoOtherKeyAfterLargeJoinedBatch() throws Exception {
+    joinTransaction();
+    client
+        .writeBatch(
+            IntStream.range(100, 165)
+                .mapToObj(id -> RowMutation.put(ITEMS, Integer.toString(id), new Item("import")))
+                .toList())
+        .getOrThrow();
+    try (Connection other = client.getDataSource().getConnection()) {
+      other.setAutoCommit(false);
+      executeSql(other, "SET LOCAL lock_timeout = '1s'");
+      WriteResult result =
+          CompletableFuture.supplyAsync(
+                  () -> {
+                    client.joinTransaction(other);
+                    return items.put("2", new Item("other"));
+                  },
+                  task -> new Thread(task).start())
+              .join();
+      assertThat(result).isInstanceOf(WriteResult.Acknowledged.class);
+    }
   }
 
   @Test
