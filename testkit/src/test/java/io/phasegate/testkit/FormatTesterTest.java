@@ -80,21 +80,22 @@ class FormatTesterTest {
     record Secret(
         @JsonSerialize(converter = NonceAppender.class)
             @JsonDeserialize(converter = NonceRemover.class)
-            String name) {}
-    Format<Secret> oldFormat = Format.define("user", 1, JsonCodec.of(Secret.class));
-    Format<UserV2> newFormat =
+            String name,
+        long amount) {}
+    Format<Secret> oldFormat = Format.define("secret", 1, JsonCodec.of(Secret.class));
+    Format<Secret> newFormat =
         oldFormat.addVersion(
             2,
-            JsonCodec.of(UserV2.class),
-            Converter.<Secret, UserV2>of(user -> new UserV2(user.name(), List.of()))
+            JsonCodec.of(Secret.class),
+            Converter.<Secret, Secret>of(old -> new Secret(old.name(), old.amount() * 100))
                 .withMerge((converted, previous) -> previous),
-            Converter.of(user -> new Secret(user.displayName().toLowerCase(Locale.ROOT))));
+            Converter.of(value -> new Secret(value.name(), value.amount() / 100)));
 
     assertThatThrownBy(
             () ->
                 tester.checkChange(
-                    Build.of(oldFormat, Secret.class), Build.of(newFormat, UserV2.class)))
-        .hasMessageContaining("'name'");
+                    Build.of(oldFormat, Secret.class), Build.of(newFormat, Secret.class)))
+        .hasMessageContaining("'amount'");
   }
 
   @Test

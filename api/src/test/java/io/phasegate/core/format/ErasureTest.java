@@ -153,6 +153,15 @@ class ErasureTest {
   }
 
   @Test
+  @ExpectedToFail("a write of the visible value has the same bytes as a write of what was read")
+  void keepsWriteOfTheValueThatOldCodeAlreadySees() {
+    assertThat(
+            createPaymentUpgrade()
+                .readAfterEdit(new Payment(State.REFUNDED), new OldPayment(OldState.CANCELLED)))
+        .isEqualTo(new Payment(State.CANCELLED));
+  }
+
+  @Test
   @ExpectedToFail("old code cannot tell an edit of a number from a value with a special meaning")
   void removesDigitsOfNumberThatIsChangedAndChangedBack() {
     Envelope stored =

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A list key identifies an element whatever its form, or the change is refused. */
 class ListKeyTest {
@@ -118,6 +119,19 @@ class ListKeyTest {
 
     assertThat(createUpgrade("offerId", line -> null).newBuild().decode(stored).lines())
         .containsExactly(CART.lines().get(1), CART.lines().get(0));
+  }
+
+  @Test
+  @ExpectedToFail("a residual of release 0.2.0 does not name the key of its paths")
+  void mergesReleasedResidualOfBuildWithAnotherKey() {
+    Envelope stored =
+        createUpgrade("sku", line -> null).newBuild().encode(CART, States.ONLY_V1, null);
+
+    assertThat(
+            createUpgrade("offerId", line -> null)
+                .newBuild()
+                .decode(Upgrade.toReleasedForm(stored)))
+        .isEqualTo(CART);
   }
 
   @Test

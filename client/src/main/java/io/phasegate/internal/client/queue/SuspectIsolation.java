@@ -29,6 +29,10 @@ final class SuspectIsolation {
 
   void addConsumer(Permits permits) {
     consumers.add(permits);
+    Pause pause = currentPause.get();
+    if (pause != null) {
+      pause.pauseConsumer(permits, /* heldCount= */ 0);
+    }
   }
 
   void removeConsumer(Permits permits) {
@@ -53,10 +57,11 @@ final class SuspectIsolation {
     if (!currentPause.compareAndSet(null, pause)) {
       return Optional.empty();
     }
-    consumers.forEach(
-        permits -> pause.drains.put(permits, permits.pauseGrants(permits.equals(owner) ? 1 : 0)));
     CompletableFuture<Void> drained =
-        CompletableFuture.allOf(pause.drains.values().toArray(CompletableFuture<?>[]::new));
+        CompletableFuture.allOf(
+            consumers.stream()
+                .map(permits -> pause.pauseConsumer(permits, permits.equals(owner) ? 1 : 0))
+                .toArray(CompletableFuture<?>[]::new));
     Cancellable drainTimeout =
         environment.schedule(
             maxPause,
@@ -90,13 +95,25 @@ final class SuspectIsolation {
   }
 
   private static final class Pause {
-    final Map<Permits, CompletableFuture<Void>> drains = new LinkedHashMap<>();
+    private final Map<Permits, CompletableFuture<Void>> drains = new LinkedHashMap<>();
+    private boolean resumed;
 
-    void markHandlersOverdue() {
+    /** Returns a future that completes when the consumer's other handlers have ended. */
+    synchronized CompletableFuture<Void> pauseConsumer(Permits permits, int heldCount) {
+      return resumed
+          ? CompletableFuture.allOf()
+          : drains.computeIfAbsent(permits, unused -> permits.pauseGrants(heldCount));
+    }
+
+    synchronized void markHandlersOverdue() {
       drains.keySet().forEach(Permits::markHandlersOverdue);
     }
 
     void resumeConsumers() {
+      synchronized (this) {
+        resumed = true;
+      }
+      // No consumer is added any more, and a grant runs its receive outside the lock.
       drains.forEach(Permits::resumeGrants);
     }
   }

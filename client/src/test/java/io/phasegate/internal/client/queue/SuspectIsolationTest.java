@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.simulator.Simulation;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -25,10 +26,11 @@ class SuspectIsolationTest {
     isolation.tryRunAlone(first, MAX_PAUSE, /* isLastAttempt= */ false, () -> handling);
 
     CompletableFuture<Integer> grant = second.acquire(PARTITION);
+    CompletableFuture<Integer> laterGrant = addConsumer().acquire(PARTITION);
 
-    assertThat(grant).isNotDone();
+    assertThat(List.of(grant, laterGrant)).noneMatch(CompletableFuture::isDone);
     handling.complete("handled");
-    assertThat(grant).isDone();
+    assertThat(List.of(grant, laterGrant)).allMatch(CompletableFuture::isDone);
   }
 
   @Test
