@@ -243,7 +243,7 @@ class SqlTableChangeTest {
     startCluster(1);
     applyBuild(ORIGINAL);
     new Build(ORIGINAL).close();
-    Path backup = cluster.server.createBackup(directory);
+    Path backup = createBackup();
     applyBuild(NewestBuild.PRODUCTS);
 
     try (Phasegate client = cluster.connectSqlBuild(NewestBuild.PRODUCTS)) {
@@ -285,7 +285,7 @@ class SqlTableChangeTest {
     cluster.nodes.runSuccessfully("record-build " + cluster.writeManifest(RENAMED));
     cluster.nodes.runSuccessfully("start products --hold before-backfill");
     waitForColumns("id", "title", "price", "name");
-    Path backup = cluster.server.createBackup(directory);
+    Path backup = createBackup();
     cluster.nodes.runSuccessfully("promote products --hold before-backfill");
     applyBuild(RENAMED);
 
@@ -343,6 +343,18 @@ class SqlTableChangeTest {
     assertThat(runRefused("remove format products")).contains("table=products has rows");
     cluster.executeSql("DROP TABLE products");
     cluster.nodes.runSuccessfully("remove format products");
+  }
+
+  /** A backup from before the first heartbeat is restored only with accept_data_loss(). */
+  private Path createBackup() throws IOException {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () ->
+                cluster.executeSql(
+                    "SELECT store FROM phasegate.heartbeats WHERE heartbeat_count = 0"),
+            List::isEmpty);
+    return cluster.server.createBackup(directory);
   }
 
   private static List<String> executeUntilAccepted(Phasegate client, String sql) {
