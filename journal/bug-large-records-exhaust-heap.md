@@ -10,7 +10,7 @@ Found by an independent tester (a model), area client. Cases: `batch-of-large-ro
 **Fix.**
 
 - A transaction keeps 4 MiB of read values, and a commit 4 MiB of current rows; the rest is read again. No result changes, so a log that crashed 0.2.0 now replays.
-- A commit may keep 8 MiB of residuals, which bounds its writes and its response. Logged commands of layout 4 have no such limit.
+- A commit may keep 64 MiB of residuals, and returns its merged rows only up to 8 MiB. A first limit of 8 MiB refused batches of old builds that had worked. Logged commands of layout 4 have no such limit.
 - A large record gets its own page, so deleting a small one does not copy it.
 - The transport counts large responses until they are written. Above its limits a read gets `OVERLOADED`, and a write an unknown outcome.
 - A group releases each result when it has delivered it. With only the transport's limit the nodes still crashed, because a round of reads kept all its results.
@@ -18,6 +18,6 @@ Found by an independent tester (a model), area client. Cases: `batch-of-large-ro
 
 A limit on a transaction's mutations was rejected: replicas can have different pages, so they would refuse different commands.
 
-**Cost.** Large rows of a large commit are read up to three times. A commit that keeps more than 8 MiB of residuals is refused.
+**Cost.** Large rows of a large commit are read up to three times. A commit that keeps more than 64 MiB of residuals is refused.
 
 **Tests.** `ShardStateMachineTest.transactionKeepsOnlyItsFirstLargeValuesOnTheHeap`, `LargeRowTest`, `NettyTransportTest.refusesReadsWhoseResponsesExceedMemoryLimit`.

@@ -21,6 +21,9 @@ final class RowWrites {
 
   private static final int FIRST_LAYOUT_WITH_RESIDUAL_LIMIT = 5;
 
+  /** Every replica holds the merged rows of a commit on its heap, twice. */
+  private static final int MAX_KEPT_RESIDUAL_BYTES = 64 << 20;
+
   /** Further rows of a commit are read twice instead of staying on the heap. */
   private static final int MAX_RETAINED_ROW_BYTES = 4 << 20;
 
@@ -69,7 +72,7 @@ final class RowWrites {
       }
     }
     if (transaction.getLayoutVersion() >= FIRST_LAYOUT_WITH_RESIDUAL_LIMIT) {
-      Limits.checkSize("keptResidualBytes", keptResidualBytes, Limits.MAX_BATCH_BYTES);
+      Limits.checkSize("keptResidualBytes", keptResidualBytes, MAX_KEPT_RESIDUAL_BYTES);
     }
     boolean keepsResiduals = false;
     for (int index = 0; index < request.getWritesCount(); index++) {
@@ -79,7 +82,10 @@ final class RowWrites {
       applyWrite(transaction, write, row);
       if (keepsAnyResidual(write, row)) {
         keepsResiduals = true;
-        if (write.hasPut() && request.getInvalidationsCount() > 0) {
+        // Without the merged rows, the cache drops their entries.
+        if (write.hasPut()
+            && request.getInvalidationsCount() > 0
+            && keptResidualBytes <= Limits.MAX_BATCH_BYTES) {
           response.putMergedPuts(index, addKeptResiduals(write, row.orElseThrow().getEnvelope()));
         }
       }

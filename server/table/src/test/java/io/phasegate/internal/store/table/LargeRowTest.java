@@ -8,6 +8,7 @@ import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.CommitRequest;
 import io.phasegate.protocol.CommitResponse;
 import io.phasegate.protocol.Envelope;
@@ -31,7 +32,7 @@ class LargeRowTest extends SimulatedTableFixture {
   void writeRows() {
     table = SimulatedTable.startInMemory(1);
     raiseFence(1, 1, 1);
-    for (int index = 0; index < 10; index++) {
+    for (int index = 0; index < 75; index++) {
       awaitResult(
           table.driver.commit(
               createCommit(table.driver, 1, createPut("{a}" + index, LARGE_ROW)).build()));
@@ -39,21 +40,24 @@ class LargeRowTest extends SimulatedTableFixture {
   }
 
   @Test
-  void refusesCommitThatKeepsMoreResidualsThanOneBatchHolds() {
-    assertThat(assertFailure(commitMergingPuts(10), ErrorCode.LIMIT_EXCEEDED).getMessage())
+  void refusesCommitThatKeepsTooManyResidualsAndReturnsOnlyFewMergedRows() {
+    assertThat(assertFailure(commitMergingPuts(75), ErrorCode.LIMIT_EXCEEDED).getMessage())
         .contains("keptResidualBytes");
     assertThat(readRow(0)).isEqualTo(LARGE_ROW);
 
-    awaitResult(commitMergingPuts(9));
+    assertThat(awaitResult(commitMergingPuts(2)).getMergedPutsCount()).isEqualTo(2);
+    assertThat(awaitResult(commitMergingPuts(10)).getMergedPutsCount()).isZero();
 
-    for (int index = 0; index < 9; index++) {
+    for (int index = 0; index < 10; index++) {
       assertThat(readRow(index))
           .isEqualTo(LARGE_ROW.toBuilder().setPayload(ByteString.copyFromUtf8("new")).build());
     }
   }
 
   private CompletableFuture<CommitResponse> commitMergingPuts(int rowCount) {
-    CommitRequest.Builder commit = createCommit(table.driver, 1, createDelete("{a}absent"));
+    CommitRequest.Builder commit =
+        createCommit(table.driver, 1, createDelete("{a}absent"))
+            .addInvalidations(CacheKey.newBuilder().setFormat("card").setKey("{a}0"));
     for (int index = 0; index < rowCount; index++) {
       commit.addWrites(
           createPut("{a}" + index, createEnvelope(1, "new"))
