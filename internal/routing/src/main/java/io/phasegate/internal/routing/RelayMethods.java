@@ -31,6 +31,9 @@ public final class RelayMethods {
           Priority.CONTROL,
           Set.of(Role.APPLICATION));
 
+  /** That of {@code queue.awaitMessages}, which a healthy node holds for up to 10 s. */
+  public static final int LONG_POLL_METHOD_ID = 503;
+
   private RelayMethods() {}
 
   private static RpcMethod<ForwardRequest, Empty> createMethod(

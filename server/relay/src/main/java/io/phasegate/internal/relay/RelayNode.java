@@ -42,6 +42,9 @@ public final class RelayNode implements NodeService {
    */
   static final int MAX_PENDING_CALLS_PER_NODE = 1024;
 
+  /** For all nodes together. They take half of the relay's admission limit. */
+  private static final int MAX_LONG_POLL_COUNT = 16_384;
+
   /** Each priority has its own permits, so that a peer check passes a node's queued requests. */
   private record Target(RpcChannel channel, Map<Priority, Semaphore> permitsByPriority) {
     Semaphore getCallPermits(Priority priority) {
@@ -53,6 +56,7 @@ public final class RelayNode implements NodeService {
   private final ChannelPool channels;
   private final Map<String, Target> targetsByAddress = new LinkedHashMap<>();
   private final LinkKeepalive keepalive;
+  private final Semaphore longPollPermits = new Semaphore(MAX_LONG_POLL_COUNT);
 
   private RelayNode(NodeContext context) {
     RelayConfig relay = context.cluster().relay();
@@ -104,14 +108,19 @@ public final class RelayNode implements NodeService {
           "methodId=" + request.getMethodId() + " must be from 1 to " + MAX_METHOD_ID);
     }
     Empty message = parseRequest(request);
-    Semaphore callPermits = target.getCallPermits(forward.priority());
+    Semaphore callPermits =
+        request.getMethodId() == RelayMethods.LONG_POLL_METHOD_ID
+            ? longPollPermits
+            : target.getCallPermits(forward.priority());
     if (!callPermits.tryAcquire()) {
       throw new PhasegateException(
           ErrorCode.UNAVAILABLE,
           "address="
               + request.getAddress()
               + " has not answered pendingCallCount="
-              + MAX_PENDING_CALLS_PER_NODE);
+              + (callPermits.equals(longPollPermits)
+                  ? MAX_LONG_POLL_COUNT
+                  : MAX_PENDING_CALLS_PER_NODE));
     }
     CompletableFuture<Empty> response =
         target.channel.call(

@@ -300,6 +300,31 @@ class RelayTransportTest {
   }
 
   @Test
+  void longPollsTakeNoPermitOfOtherCalls() {
+    RpcMethod<Empty, Empty> longPoll =
+        new RpcMethod<>(
+            RelayMethods.LONG_POLL_METHOD_ID,
+            "longPoll",
+            Empty.parser(),
+            Empty.parser(),
+            Priority.FOREGROUND,
+            Set.of(Role.APPLICATION));
+    processes.get("cache-0").pause();
+    for (int index = 0; index < RelayNode.MAX_PENDING_CALLS_PER_NODE; index++) {
+      transport
+          .openChannel(nodes.get(0).address())
+          .call(longPoll, Empty.getDefaultInstance(), Duration.ofSeconds(5));
+    }
+    CompletableFuture<?> call = callNode(nodes.get(0), REQUEST);
+    simulation.runFor(Duration.ofMillis(100));
+
+    processes.get("cache-0").resume();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(call).isCompleted();
+  }
+
+  @Test
   void linkCheckPassesThroughAlternateRelayAndFindsNodeThatNoRelayReaches() {
     simulation.getNetwork().dropTraffic("relay-0", "cache-0");
     relays.forEach(relay -> simulation.getNetwork().dropTraffic(relay.id(), "cache-29"));

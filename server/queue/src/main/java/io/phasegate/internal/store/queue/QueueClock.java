@@ -66,11 +66,18 @@ final class QueueClock {
     return queueMillis;
   }
 
-  /** Returns whether the queue time stands still until a write stores this leader's clock. */
-  static boolean isStopped(ShardTransaction transaction) {
+  /**
+   * Returns whether the wall clock is behind the queue time, so that only a write keeps the time
+   * that passes: it starts a new leader's clock, or saves this leader's from a leader change.
+   */
+  static boolean needsWrite(ShardTransaction transaction) {
     ClockState stored = loadState(transaction);
-    return stored.getClockId() != transaction.getMonotonicTime().getClockId()
-        && transaction.getWallClockMillis() < stored.getQueueMillis() - MAX_SKEW_MILLIS;
+    MonotonicTime now = transaction.getMonotonicTime();
+    boolean isSameClock = stored.getClockId() == now.getClockId();
+    long elapsedMillis = isSameClock ? now.getMillis() - stored.getMonotonicMillis() : 0;
+    return (!isSameClock || elapsedMillis > MAX_SKEW_MILLIS)
+        && transaction.getWallClockMillis()
+            < stored.getQueueMillis() + elapsedMillis - MAX_SKEW_MILLIS;
   }
 
   private static ClockState loadState(ShardTransaction transaction) {

@@ -51,7 +51,7 @@ final class QueueOperations {
 
   Predicate<ConsumerProfile> computeReadiness(
       ShardTransaction transaction, QueuePartition partition) {
-    return QueueClock.isStopped(transaction)
+    return QueueClock.needsWrite(transaction)
         ? consumer -> true
         : new Partition(transaction, partition).computeReadiness();
   }

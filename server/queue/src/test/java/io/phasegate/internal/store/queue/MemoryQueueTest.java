@@ -110,6 +110,27 @@ class MemoryQueueTest extends RocksQueueTest {
   }
 
   @Test
+  void leaderChangeLosesNoIdleTimeAfterClocksWereSetBack() {
+    raiseFence(1, 1, 1);
+    EnqueueRequest.Builder request = createEnqueue(openProducer(), 0, "1").setDelayMillis(40_000);
+    sendEnqueue(request);
+    queue.shiftWallClocks(Duration.ofHours(-1));
+    long startNanos = queue.simulation.getNowNanos();
+    while (queue.simulation.getNowNanos() - startNanos < Duration.ofSeconds(30).toNanos()) {
+      if (awaitResult(getStore().awaitMessages(createAwait(1_000))).getReady()) {
+        assertThat(receiveMessages(createReceive(1))).isEmpty();
+      }
+    }
+
+    queue.cluster.killNode(
+        queue.cluster.getStoreConfig().getReplicas(request.getPartition().getShard()).get(0));
+    assertThat(receiveMessages(createReceive(1))).isEmpty();
+    advanceTime(Duration.ofSeconds(13));
+
+    assertThat(receiveMessages(createReceive(1))).hasSize(1);
+  }
+
+  @Test
   void wakesOneWaiterPerEnqueue() {
     raiseFence(1, 1, 1);
     List<CompletableFuture<AwaitMessagesResponse>> waiters =
