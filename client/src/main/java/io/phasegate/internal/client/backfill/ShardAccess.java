@@ -20,6 +20,7 @@ import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.VersionLayout;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,13 +70,16 @@ final class ShardAccess implements LeaseWork {
 
   /**
    * A message of a version that this build's converters skip is quarantined, so it hides no other
-   * record.
+   * record. A restored record of a rolled-back version fails the scan, and so waits for a worker
+   * with its codec.
    */
   private List<Integer> listScannedVersions() {
+    int newestLiveVersion = Collections.max(lease.getExpectedState().getLiveVersionsList());
     return Stream.concat(
             format.getVersions().stream(),
             lease.getExpectedState().getRegisteredVersionsList().stream()
-                .map(VersionLayout::getVersion))
+                .map(VersionLayout::getVersion)
+                .filter(version -> lease.hasPass() || version <= newestLiveVersion))
         .distinct()
         .toList();
   }

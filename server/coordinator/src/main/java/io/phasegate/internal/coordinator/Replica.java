@@ -142,11 +142,18 @@ final class Replica implements CommandLog {
     CoordinatorRecovery.Builder recovery =
         CoordinatorRecovery.newBuilder()
             .setRecoveryId(replicatedState.getLogRecoveryId())
-            .setSkipsLostEpochs(true)
-            .setHoldsContracts(host.isRestoredWithoutTrust());
+            .setSkipsLostEpochs(true);
     FenceSurvey.readHighestFence(stores, replicatedState.getState().getSteps().getCommittedState())
+        .thenAccept(recovery::setFence)
         .thenCompose(
-            fence -> appendCommand(LogCommand.newBuilder().setRecovery(recovery.setFence(fence))))
+            unused ->
+                host.isRestoredWithoutTrust()
+                    ? FenceSurvey.isAnyStoreSuspended(stores)
+                    : CompletableFuture.completedFuture(false))
+        .thenCompose(
+            isFullRestore ->
+                appendCommand(
+                    LogCommand.newBuilder().setRecovery(recovery.setHoldsContracts(isFullRestore))))
         .whenCompleteAsync(
             (result, error) -> {
               if (error != null && changeCount == leadershipChangeCount) {

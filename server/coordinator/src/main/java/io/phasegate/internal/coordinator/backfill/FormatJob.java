@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -176,6 +177,16 @@ final class FormatJob {
 
   Collection<ShardJob> getShards() {
     return shards.values();
+  }
+
+  /** Returns the versions of the records that the shards of {@code store} have last counted. */
+  Set<Integer> listCountedVersions(StoreKind store) {
+    return shards.values().stream()
+        .filter(shard -> shard.id.store() == store)
+        .flatMap(shard -> shard.getCounts().getRecordCountsMap().entrySet().stream())
+        .filter(count -> count.getValue() > 0)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   ShardJob getShard(ShardId id) {

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,10 @@ final class WorkerQueue {
 
   /** Removes the longest-waiting capable worker. Requires {@link #hasWaiter}. */
   Waiter takeWaiter(FormatJob job, StoreKind store) {
-    return Objects.requireNonNull(findQueue(job, store)).remove();
+    // A restored shard can hold versions that are no longer live.
+    Set<Integer> storedVersions = job.listCountedVersions(store);
+    Deque<Waiter> preferred = findQueue(job, store, storedVersions);
+    return (preferred != null ? preferred : Objects.requireNonNull(findQueue(job, store))).remove();
   }
 
   /** Has a worker convert {@code envelope} to the job's write version. */
@@ -149,14 +153,22 @@ final class WorkerQueue {
   }
 
   private @Nullable Deque<Waiter> findQueue(FormatJob job, StoreKind store) {
+    return findQueue(job, store, Set.of());
+  }
+
+  private @Nullable Deque<Waiter> findQueue(
+      FormatJob job, StoreKind store, Set<Integer> extraVersions) {
     return waiters.entrySet().stream()
-        .filter(entry -> !entry.getValue().isEmpty() && isCapable(entry.getKey(), job, store))
+        .filter(
+            entry ->
+                !entry.getValue().isEmpty() && isCapable(entry.getKey(), job, store, extraVersions))
         .map(Map.Entry::getValue)
         .min(Comparator.comparingLong(queue -> queue.element().arrivalNanos()))
         .orElse(null);
   }
 
-  private static boolean isCapable(AcquireTaskRequest worker, FormatJob job, StoreKind store) {
+  private static boolean isCapable(
+      AcquireTaskRequest worker, FormatJob job, StoreKind store, Set<Integer> extraVersions) {
     return worker.getStoresList().contains(store)
         && worker.getFormatsList().stream()
             .anyMatch(
@@ -165,6 +177,7 @@ final class WorkerQueue {
                         && (job.pass == null
                             || format.getPassNamesList().contains(job.pass.getName()))
                         && format.getVersionsList().containsAll(job.target.getLiveVersionsList())
+                        && format.getVersionsList().containsAll(extraVersions)
                         && hasEarlyConverters(format, job));
   }
 

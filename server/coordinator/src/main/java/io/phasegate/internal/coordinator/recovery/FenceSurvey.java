@@ -5,6 +5,7 @@ import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.internal.config.ClusterIdentities;
+import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RecoveryState;
@@ -67,5 +68,15 @@ public final class FenceSurvey {
       throw new PhasegateException(ErrorCode.UNAVAILABLE, lastFailure);
     }
     return highest;
+  }
+
+  /** Returns whether the table or the queue was recovered from older state too. */
+  public static CompletableFuture<Boolean> isAnyStoreSuspended(Stores stores) {
+    return Futures.collectResults(
+            stores.getAll().entrySet().stream()
+                .filter(store -> store.getKey() != StoreKind.CACHE)
+                .map(store -> store.getValue().getRecoveryState(0))
+                .toList())
+        .thenApply(states -> states.stream().anyMatch(RecoveryState::getSuspended));
   }
 }

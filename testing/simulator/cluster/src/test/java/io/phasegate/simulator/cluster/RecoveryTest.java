@@ -345,6 +345,40 @@ class RecoveryTest extends RecoveryFixture {
   }
 
   @Test
+  void restoreOfOnlyTheCoordinatorPausesItsChangesWithoutTrustDisk() {
+    cluster.startChange(FORMAT, 2, Hold.BEFORE_EXPAND);
+
+    createAllImages("coordinator")
+        .forEach(
+            (nodeId, image) -> {
+              RaftHost.markRestored(image, cluster.getConfig().dataDirectory().resolve(nodeId));
+              cluster.getNode(nodeId).restart(image);
+            });
+    awaitRecovery();
+
+    assertThat(cluster.getChangeStatus(FORMAT).getChange().getPauseReason())
+        .contains("recovered from older state");
+  }
+
+  @Test
+  void workerWithoutCodecQuarantinesNoRestoredRowOfRolledBackVersion() {
+    cluster.startChange(FORMAT, 2);
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
+    putPaymentRows(worker);
+    SimulatedDisk image = createImage("table");
+    cluster.rollBackChange(FORMAT);
+    cluster.runUntilPhase(FORMAT, Phase.ROLLED_BACK);
+    worker.stop();
+    new Worker<>(OLD_BUILD);
+
+    recoverFromImage("table", image);
+    new Worker<>(DUAL_BUILD);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(countRecords(StoreKind.TABLE, FORMAT)).isEqualTo(Map.of(1, (long) KEY_COUNT));
+  }
+
+  @Test
   void copiedDirectoryOfOneReplicaKeepsTheGeneration() {
     for (SimulatedNode node : cluster.getNodes()) {
       RaftHost.markRestored(
