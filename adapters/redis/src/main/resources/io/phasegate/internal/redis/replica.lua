@@ -250,7 +250,8 @@ local function reserve_order(control, key, slot, order, min_sequence, writer_ver
     reservation.sequence + 1, get_sequence(get_slot_order(control, slot)) + 1, tonumber(min_sequence))
   local granted = reservation.writer_version == writer_version or reservation.priority < priority
   if granted then
-    store_reservation(slot, reservation, sequence, writer_version, math.max(reservation.priority, priority),
+    store_reservation(slot, reservation, sequence, writer_version,
+      priority == 0 and 0 or math.max(reservation.priority, priority),
       math.min(tonumber(revoked_sequence), sequence - 1))
   end
   local entry = get_entry(control, key, 'merged_writes')

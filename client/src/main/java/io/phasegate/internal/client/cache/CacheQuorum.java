@@ -253,8 +253,7 @@ public final class CacheQuorum {
             reservation,
             writeFactory,
             lastRevision::incrementAndGet,
-            current -> readChosenEntry(attempt, format, key, current),
-            priority -> rewriteEntry(attempt, format, key, priority),
+            entry -> createCopy(attempt, format, key, entry),
             attempt.getFormatState(format.getName()).getLiveVersions(0))
         .start()
         .thenApply(

@@ -112,7 +112,10 @@ final class EntrySettlement {
     refusedRevision = entry.getRevision();
     CompletableFuture<?> progress =
         unchangedRoundCount % UNCHANGED_ROUNDS_BEFORE_REWRITE == 0
-            ? rewriter.apply(roundCount - UNCHANGED_ROUNDS_BEFORE_REWRITE + 1)
+            ? rewriter.apply(
+                WritePriority.computePriority(
+                    unchangedRoundCount / WritePriority.UNCHANGED_ROUNDS_BEFORE_PREEMPTION,
+                    environment.getWallClockMillis()))
             : backoff.createDelay();
     return progress.thenCompose(unused -> readChosenEntry());
   }

@@ -1,6 +1,7 @@
 package io.phasegate.internal.client.cache;
 
 import com.google.protobuf.ByteString;
+import io.phasegate.internal.spi.WriteOrders;
 import io.phasegate.internal.store.driver.Messages;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.MergedWrites;
@@ -58,6 +59,31 @@ final class MergeHistory {
       }
     }
     return history.build().toByteString();
+  }
+
+  /**
+   * Returns whether another writer version made the last write of {@code reply}, or one from {@code
+   * minOrder} on.
+   */
+  static boolean hasOtherWriter(EntryReply reply, int writerVersion, WriteOrder minOrder) {
+    return listWrites(reply).stream()
+        .filter(
+            write ->
+                write.getWriterVersion() > DELETE_WRITER_VERSION
+                    && write.getWriterVersion() != writerVersion)
+        .anyMatch(
+            write ->
+                write.getOrder().equals(reply.getOrder())
+                    || WriteOrders.compareOrders(write.getOrder(), minOrder) >= 0);
+  }
+
+  /** Adds a write that its entry's writer version does not name. */
+  static ByteString addWrite(ByteString history, int writerVersion, WriteOrder order) {
+    return history.concat(
+        MergedWrites.newBuilder()
+            .addWrites(createWrite(writerVersion, order))
+            .build()
+            .toByteString());
   }
 
   private static ByteString startHistory(Replies replies) {

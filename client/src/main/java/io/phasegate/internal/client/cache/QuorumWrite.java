@@ -1,19 +1,18 @@
 package io.phasegate.internal.client.cache;
 
+import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.spi.WriteOrders;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
+import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.WriteOrder;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,25 +23,46 @@ import org.jspecify.annotations.Nullable;
  * lower writes of other writer versions, whose fields the merge has not seen. Writes of one writer
  * version never refuse each other.
  *
+ * <p>A write that is refused again continues <em>exclusively</em>, under a random writer version.
+ * No other write then shares its reservation, so it can merge an entry that is not chosen.
+ *
  * <p>A <em>rewrite</em> stores the current entry again, under a writer version of its own, so that
  * it becomes {@linkplain ReadRules#isChosen chosen}.
  */
 final class QuorumWrite {
-  private static final int MAX_ATTEMPT_COUNT = 32;
-  private static final int IMMEDIATE_ATTEMPT_COUNT = 3;
+  private static final int MAX_ATTEMPT_COUNT = 128;
+  private static final int MAX_REWRITE_ATTEMPT_COUNT = 3;
+  private static final int MAX_SHARED_ATTEMPT_COUNT = 3;
+
+  /** Times the squared attempt count, so that the oldest write asks for the highest sequence. */
+  private static final long SEQUENCE_STEP = 256;
 
   private final Environment environment;
   private final ReplicaGroup group;
   private final EntryCommand.Builder reservation;
   private final Function<@Nullable EntryReply, EntryCommand.Builder> writeFactory;
   private final LongSupplier revisionFactory;
-  private final Function<EntryReply, CompletableFuture<Optional<EntryReply>>> chosenEntryReader;
-  private final IntFunction<CompletableFuture<?>> rewriter;
+
+  private final Function<EntryReply, EntryCommand.Builder> copyFactory;
   private final int oldestLiveVersion;
   private final WriteProgress progress;
   private final Backoff backoff;
 
   private int attemptCount = 1;
+
+  /** The chosen entry that has completed this write, if any. */
+  private EntryReply finalEntry = EntryReply.getDefaultInstance();
+
+  private @Nullable WriteOrder lastSentOrder;
+
+  /** The writer version of this write's exclusive rounds, or 0 before the first. */
+  private int exclusiveVersion;
+
+  /** Whether a majority has granted the previous round's reservation, and no write has used it. */
+  private boolean holdsReservation;
+
+  /** The reply with the highest order in the last round of reservations. */
+  private EntryReply latestReply = EntryReply.getDefaultInstance();
 
   /** Whether {@link ContendingWrites} has selected this write. */
   private boolean selected;
@@ -51,8 +71,7 @@ final class QuorumWrite {
    * Creates a write that starts with the RESERVE command {@code reservation}.
    *
    * @param writeFactory given the entry to merge, if any, creates the DELETE or SET
-   * @param chosenEntryReader given a current entry, runs an {@link EntrySettlement}
-   * @param rewriter tries a rewrite with a given priority
+   * @param copyFactory creates a SET or DELETE with the content and expiry of an entry
    */
   QuorumWrite(
       Environment environment,
@@ -61,11 +80,10 @@ final class QuorumWrite {
       EntryCommand.Builder reservation,
       Function<@Nullable EntryReply, EntryCommand.Builder> writeFactory,
       LongSupplier revisionFactory,
-      Function<EntryReply, CompletableFuture<Optional<EntryReply>>> chosenEntryReader,
-      IntFunction<CompletableFuture<?>> rewriter,
+      Function<EntryReply, EntryCommand.Builder> copyFactory,
       int oldestLiveVersion) {
-    this.rewriter = rewriter;
-    this.chosenEntryReader = chosenEntryReader;
+    this.copyFactory = copyFactory;
+
     this.oldestLiveVersion = oldestLiveVersion;
     this.environment = environment;
     this.group = group;
@@ -78,24 +96,6 @@ final class QuorumWrite {
 
   /** Completes with the revision that a majority has applied. */
   CompletableFuture<Long> start() {
-    CompletableFuture<Long> shared =
-        progress.minOrder == null
-            ? group.contendingWrites.joinNextWrite(reservation, this::startAsSelected)
-            : null;
-    if (shared == null) {
-      return runWrite();
-    }
-    // The failure of another write, for example of its conversion, does not apply to this one.
-    return shared.exceptionallyCompose(
-        error -> selected ? CompletableFuture.failedFuture(error) : runWrite());
-  }
-
-  private CompletableFuture<Long> startAsSelected() {
-    selected = true;
-    return runWrite();
-  }
-
-  private CompletableFuture<Long> runWrite() {
     WriteProgress.SentWrite sent = progress.lastWrite;
     CompletableFuture<Long> result =
         sent != null
@@ -105,24 +105,52 @@ final class QuorumWrite {
             : runRounds();
     return result.whenComplete(
         (revision, error) -> {
+          if (exclusiveVersion != 0) {
+            // Priority 0 ends an unused reservation, which would delay the next writer.
+            group.startCall(
+                QuorumCall.of(
+                    reservation
+                        .clone()
+                        .setWriterVersion(exclusiveVersion)
+                        .clearMergeBelowVersion()
+                        .clearRevokedSequence()
+                        .clearOrder()
+                        .clearPriority()
+                        .build()));
+          }
           if (selected) {
-            group.contendingWrites.releaseSelection(reservation);
+            group.contendingWrites.releaseSelection(reservation, finalEntry);
           }
         });
   }
 
   private CompletableFuture<Long> runRounds() {
-    if (progress.lastWrite != null) {
+    WriteOrder sentOrder =
+        lastSentOrder != null || progress.lastWrite == null
+            ? lastSentOrder
+            : progress.lastWrite.order();
+    if (sentOrder != null) {
       // Otherwise a delayed copy could be chosen, and be replaced, before the next send.
-      reservation.setRevokedSequence(progress.lastWrite.order().getSequence());
-      raiseRequestedOrder(progress.lastWrite.order());
+      reservation.setRevokedSequence(sentOrder.getSequence());
+      raiseRequestedOrder(sentOrder);
     }
     return group.startCall(
         new QuorumCall<>(
-            reservation.setPriority(progress.priority).build(),
+            createReservation(),
             this::isReservationDecided,
             this::handleReservations,
             this::handleFailure));
+  }
+
+  private EntryCommand createReservation() {
+    reservation.setPriority(progress.priority);
+    return exclusiveVersion == 0
+        ? reservation.build()
+        : reservation
+            .clone()
+            .setWriterVersion(exclusiveVersion)
+            .setMergeBelowVersion(Integer.MAX_VALUE)
+            .build();
   }
 
   private boolean isReservationDecided(Replies replies) {
@@ -156,6 +184,7 @@ final class QuorumWrite {
    */
   private boolean isMergeUnsafe(Replies replies, @Nullable EntryReply previous) {
     return reservation.getWriterVersion() > 0
+        && exclusiveVersion == 0
         && previous != null
         && ReadRules.isEntry(previous)
         && previous.getWriterVersion() != reservation.getWriterVersion()
@@ -176,12 +205,16 @@ final class QuorumWrite {
     RetryRules retryRules = createRetryRules();
     EntryReply successor = retryRules.findSuccessor(replies);
     if (successor != null) {
-      return CompletableFuture.completedFuture(successor.getRevision());
+      return finishWrite(successor);
     }
     if (isRewrite() && ReadRules.findReadResult(replies, /* earlier= */ null) != null) {
       return CompletableFuture.completedFuture(0L);
     }
+    latestReply =
+        Objects.requireNonNull(replies.findHighest(reply -> true, Replies::compareOrders));
     WriteOrder order = ReservationRules.findGrantedOrder(replies);
+    boolean heldReservation = holdsReservation;
+    holdsReservation = order != null;
     if (order == null) {
       return retryReservation(ReservationRules.getHighestOrder(replies));
     }
@@ -207,45 +240,81 @@ final class QuorumWrite {
             && previous != null
             && ReadRules.isEntry(previous)
             && retryRules.isSuccessor(previous);
-    if (mayHaveTakenEffect || isMergeUnsafe(replies, previous)) {
-      // This reservation refuses the unfinished write, and a settlement's rewrite of lower
-      // priority.
-      CompletableFuture<?> rewrite =
-          selected
-              ? rewriter
-                  .apply(++progress.priority)
-                  .exceptionallyCompose(error -> handleFailure(PhasegateException.from(error)))
-              : CompletableFuture.allOf();
-      return rewrite.thenCompose(
-          unused ->
-              finishOrContinue(
-                  Objects.requireNonNull(previous), () -> retryReservation(highestOrder)));
+    if (exclusiveVersion == 0 && (mayHaveTakenEffect || isMergeUnsafe(replies, previous))) {
+      becomeExclusive();
+      return retryReservation(highestOrder);
     }
-    if (retryRules.isSuccessorLost(replies, previous)) {
+    // The copy gets an order above the last send, so that send does not matter here.
+    boolean copiesPrevious =
+        exclusiveVersion != 0
+            && previous != null
+            && ReadRules.isEntry(previous)
+            && new RetryRules(reservation.getWriterVersion(), minOrder, /* lastWrite= */ null)
+                .isSuccessor(previous);
+    if (!copiesPrevious && retryRules.isSuccessorLost(replies, previous)) {
       throw new PhasegateException(
           ErrorCode.UNAVAILABLE,
           "the cache replicas that answered have lost the entry that shows whether the write took effect");
     }
-    return writeEntry(
-        new WriteProgress.SentWrite(
-            order,
-            revisionFactory.getAsLong(),
-            previous != null && (isRewrite() || Replies.hasEnvelope(previous)) ? previous : null,
-            MergeHistory.extendHistory(
-                replies, previous, reservation.getWriterVersion(), oldestLiveVersion),
-            reservation.getMergeBelowVersion()),
-        highestOrder);
+    if (attemptCount > 1
+        && !heldReservation
+        && !granted.hasMajority(reply -> reply.getReservedOrder().equals(order))) {
+      // The replica that reserved a higher order may have given this one to the previous holder.
+      raiseRequestedOrder(highestOrder);
+      return runRounds();
+    }
+    holdsReservation = false;
+    return writeEntry(createWrite(replies, order, previous, copiesPrevious), highestOrder);
+  }
+
+  private WriteProgress.SentWrite createWrite(
+      Replies replies, WriteOrder order, @Nullable EntryReply previous, boolean copiesPrevious) {
+    int ownVersion = reservation.getWriterVersion();
+    ByteString history =
+        MergeHistory.extendHistory(
+            replies, previous, copiesPrevious ? exclusiveVersion : ownVersion, oldestLiveVersion);
+    return new WriteProgress.SentWrite(
+        order,
+        revisionFactory.getAsLong(),
+        previous != null && (isRewrite() || copiesPrevious || isMergeRequired(previous))
+            ? previous
+            : null,
+        exclusiveVersion == 0 || copiesPrevious
+            ? history
+            : MergeHistory.addWrite(history, ownVersion, order),
+        reservation.getMergeBelowVersion(),
+        exclusiveVersion == 0 ? ownVersion : exclusiveVersion,
+        copiesPrevious);
+  }
+
+  /** An exclusive reservation returns every entry, also one without fields to keep. */
+  private boolean isMergeRequired(EntryReply previous) {
+    if (exclusiveVersion == 0 || !Replies.hasEnvelope(previous)) {
+      return Replies.hasEnvelope(previous);
+    }
+    Envelope envelope = Replies.parseEnvelope(previous);
+    return reservation.getMergeBelowVersion() != 0
+        && (envelope.getVersion() < reservation.getMergeBelowVersion()
+            || envelope.getResidualsCount() > 0);
+  }
+
+  private void becomeExclusive() {
+    exclusiveVersion = (int) environment.nextRandomLong() | Integer.MIN_VALUE;
+    holdsReservation = false;
   }
 
   /** After a refusal, the next reservation is above {@code highestOrder}. */
   private CompletableFuture<Long> writeEntry(
       WriteProgress.SentWrite sent, WriteOrder highestOrder) {
-    if (sent.previous() == null) {
+    EntryReply previous = sent.previous();
+    if (previous == null) {
       return sendWrite(writeFactory.apply(null), sent, highestOrder);
     }
     // The merge runs converters.
     return CompletableFuture.supplyAsync(
-            () -> writeFactory.apply(sent.previous()), environment.getApplicationExecutor())
+            () ->
+                sent.copiesPrevious() ? copyFactory.apply(previous) : writeFactory.apply(previous),
+            environment.getApplicationExecutor())
         .thenCompose(write -> sendWrite(write, sent, highestOrder));
   }
 
@@ -254,11 +323,16 @@ final class QuorumWrite {
     EntryCommand write =
         command
             .setOrder(sent.order())
+            .setWriterVersion(sent.writerVersion())
             .setRevision(sent.revision())
             .setMergedWrites(sent.mergedWrites())
             .build();
-    progress.lastWrite = sent;
-    progress.lastWriteUndecided = true;
+    lastSentOrder = sent.order();
+    // A copy has no effect of its own, so the rules for a repeated send do not apply to it.
+    if (!sent.copiesPrevious()) {
+      progress.lastWrite = sent;
+      progress.lastWriteUndecided = true;
+    }
     return group.startCall(
         new QuorumCall<>(
             write,
@@ -267,27 +341,22 @@ final class QuorumWrite {
               progress.lastWriteUndecided = false;
 
               return outcomes.hasMajority(EntryReply::getApplied)
-                  ? CompletableFuture.completedFuture(write.getRevision())
+                  ? finishWrite(
+                      EntryReply.newBuilder()
+                          .setOrder(write.getOrder())
+                          .setRevision(write.getRevision())
+                          .setWriterVersion(write.getWriterVersion())
+                          .setMergedWrites(write.getMergedWrites())
+                          .build())
                   : retryReservation(highestOrder);
             },
             this::handleFailure));
   }
 
-  /**
-   * Completes if a chosen entry includes this write. Unlike a reservation, that read preempts no
-   * writer.
-   */
-  private CompletableFuture<Long> finishOrContinue(
-      EntryReply current, Supplier<CompletableFuture<Long>> continuation) {
-    return chosenEntryReader
-        .apply(current)
-        .exceptionallyCompose(error -> handleFailure(PhasegateException.from(error)))
-        .thenCompose(
-            chosen ->
-                chosen
-                    .filter(createRetryRules()::isSuccessor)
-                    .map(entry -> CompletableFuture.completedFuture(entry.getRevision()))
-                    .orElseGet(continuation));
+  /** Completes with the revision of {@code chosen}, which includes this write. */
+  private CompletableFuture<Long> finishWrite(EntryReply chosen) {
+    finalEntry = chosen;
+    return CompletableFuture.completedFuture(chosen.getRevision());
   }
 
   static boolean isWriteDecided(Replies replies) {
@@ -300,8 +369,8 @@ final class QuorumWrite {
   }
 
   private CompletableFuture<Long> retryReservation(WriteOrder highestOrder) {
-    if (isRewrite() && attemptCount == IMMEDIATE_ATTEMPT_COUNT) {
-      // Rewrites preempt each other. The settlement waits, and often finds that one has succeeded.
+    if (isRewrite() && attemptCount == MAX_REWRITE_ATTEMPT_COUNT) {
+      // The settlement waits, and often finds that another write has succeeded.
       return CompletableFuture.completedFuture(0L);
     }
     if (attemptCount == MAX_ATTEMPT_COUNT) {
@@ -309,22 +378,45 @@ final class QuorumWrite {
           ErrorCode.UNAVAILABLE,
           "no majority of cache replicas applied the write in attemptCount=" + attemptCount);
     }
-    progress.priority++;
-    raiseRequestedOrder(highestOrder);
-    attemptCount++;
-    EntryReply anyEntry = EntryReply.getDefaultInstance();
-    if (!selected && !isRewrite()) {
-      CompletableFuture<?> otherWrite = group.contendingWrites.selectIfAbsent(reservation);
+    raiseRequestedOrder(
+        highestOrder.toBuilder()
+            .setSequence(highestOrder.getSequence() + SEQUENCE_STEP * attemptCount * attemptCount)
+            .build());
+    // Exclusive writes refuse each other, so those of a key that one build writes stay shared
+    // longer.
+    boolean needsExclusion =
+        attemptCount++ >= MAX_SHARED_ATTEMPT_COUNT
+            || MergeHistory.hasOtherWriter(
+                latestReply,
+                reservation.getWriterVersion(),
+                Objects.requireNonNull(progress.minOrder));
+    if (needsExclusion && exclusiveVersion == 0 && !isRewrite()) {
+      becomeExclusive();
+    }
+    if (isRewrite()) {
+      return runRounds();
+    }
+    if (progress.contendedPriority == null) {
+      progress.contendedPriority = new WritePriority(environment.getWallClockMillis());
+    }
+    WritePriority priority = progress.contendedPriority;
+    priority.recordRound(latestReply.getRevision());
+    // An exclusive round must preempt this write's own shared reservation.
+    progress.priority = priority.getPriority() + (exclusiveVersion == 0 ? 0 : 1);
+    if (!selected) {
+      CompletableFuture<EntryReply> otherWrite = group.contendingWrites.selectIfAbsent(reservation);
       if (otherWrite != null) {
         return otherWrite.thenCompose(
-            unused -> finishOrContinue(anyEntry, () -> retryReservation(highestOrder)));
+            entry ->
+                ReadRules.isEntry(entry) && createRetryRules().isSuccessor(entry)
+                    ? finishWrite(entry)
+                    : retryReservation(highestOrder));
       }
       selected = true;
     }
-    if (attemptCount <= IMMEDIATE_ATTEMPT_COUNT) {
-      return runRounds();
-    }
-    return backoff.createDelay().thenCompose(unused -> finishOrContinue(anyEntry, this::runRounds));
+    return priority.needsBackoff()
+        ? backoff.createDelay().thenCompose(unused -> runRounds())
+        : runRounds();
   }
 
   /** Replicas apply a write independently, so a refusal by some does not exclude an effect. */

@@ -29,11 +29,9 @@ record RetryRules(
         Replies::compareOrders);
   }
 
-  /** Returns whether another reply could show that an earlier send has taken effect. */
+  /** Returns whether another reply could show that the write is complete. */
   boolean isSuccessorDisputed(Replies replies) {
-    return lastWrite != null
-        && replies.countReplies(this::isSuccessor) > 0
-        && findSuccessor(replies) == null;
+    return replies.countReplies(this::isSuccessor) > 0 && findSuccessor(replies) == null;
   }
 
   /**

@@ -16,19 +16,25 @@ final class WriteProgress {
    *
    * @param previous the entry that it merged
    * @param mergeBelowVersion that of its reservation
+   * @param writerVersion that of its reservation
+   * @param copiesPrevious whether it stores {@code previous} again, which includes this write
    */
   record SentWrite(
       WriteOrder order,
       long revision,
       @Nullable EntryReply previous,
       ByteString mergedWrites,
-      int mergeBelowVersion) {}
+      int mergeBelowVersion,
+      int writerVersion,
+      boolean copiesPrevious) {}
 
   /** Above the order of every write that a replica had stored when this one began. */
   @Nullable WriteOrder minOrder;
 
-  /** Rises with each refusal, so that it overtakes an abandoned reservation. */
   int priority = 1;
+
+  /** Null until the first refusal. */
+  @Nullable WritePriority contendedPriority;
 
   @Nullable SentWrite lastWrite;
 

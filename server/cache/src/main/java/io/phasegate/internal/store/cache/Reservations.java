@@ -39,6 +39,7 @@ final class Reservations {
 
   /**
    * Reserves {@code sequence}, unless another writer version with that priority is about to write.
+   * Priority 0 tells that the current writer version will not write.
    */
   boolean tryReserve(long keyHash, long sequence, int writerVersion, int priority) {
     int index = allocateSlot(keyHash);
@@ -47,7 +48,8 @@ final class Reservations {
       return false;
     }
     raiseSequence(index, sequence, writerVersion);
-    slots[index + PRIORITY_OFFSET] = Math.max(slots[index + PRIORITY_OFFSET], priority);
+    slots[index + PRIORITY_OFFSET] =
+        priority == 0 ? 0 : Math.max(slots[index + PRIORITY_OFFSET], priority);
     return true;
   }
 

@@ -22,6 +22,7 @@ class CacheDeleteContentionTest extends AccountFixture {
   private static final int CLIENT_COUNT = 3;
   private static final int OPERATION_COUNT = 2000;
   private static final String ABSENT = "";
+  private static final Duration MAX_WRITE_DURATION = Duration.ofSeconds(5);
 
   private final Map<String, List<Write>> writesByField =
       Map.of("balance", new ArrayList<>(), "fax", new ArrayList<>(), "email", new ArrayList<>());
@@ -49,11 +50,7 @@ class CacheDeleteContentionTest extends AccountFixture {
   private record Read(long startNanos, long endNanos, String field, String value) {}
 
   static IntStream listSeeds() {
-    // The first 24 seeds cover each combination of faults and rates.
-    return IntStream.concat(
-            IntStream.range(0, Integer.getInteger("cacheSeedCount", 24)),
-            IntStream.of(45, 69, 86, 117, 141, 163, 175, 189, 297, 569))
-        .distinct();
+    return IntStream.range(0, Integer.getInteger("cacheSeedCount", 240));
   }
 
   @ParameterizedTest
@@ -180,6 +177,8 @@ class CacheDeleteContentionTest extends AccountFixture {
         outcome -> {
           outcome.getOrThrow();
           write.acknowledgedNanos = simulation.getNowNanos();
+          assertThat(Duration.ofNanos(write.acknowledgedNanos - write.startNanos))
+              .isLessThan(MAX_WRITE_DURATION);
           write.appliedByNanos = Math.min(write.appliedByNanos, write.acknowledgedNanos);
         });
   }

@@ -6,6 +6,7 @@ import io.phasegate.client.cache.Cache;
 import io.phasegate.client.result.WriteResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -16,17 +17,18 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Two builds write one key many times within each round trip, and neither starves the other. */
 class CacheSlowNetworkTest extends AccountFixture {
   private static final int WRITE_COUNT = 2400;
+  private static final Duration MAX_SIMULATED_DURATION = Duration.ofSeconds(15);
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("cacheSeedCount", 4));
+    return IntStream.range(0, Integer.getInteger("cacheSeedCount", 24));
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void acknowledgesEverySetOfBothBuilds(int seed) {
     Random random = new Random(seed);
-    int clientCount = seed % 2 == 0 ? 1 : 4;
-    Duration maxSimulatedDuration = Duration.ofSeconds(15L * clientCount);
+    int clientCount = 1 << (seed % 3 * 2);
+    List<Duration> durations = new ArrayList<>();
     List<Cache<AccountV1>> oldCaches =
         IntStream.range(0, clientCount)
             .mapToObj(index -> startCache("old-" + index, OLD_BUILD))
@@ -51,17 +53,21 @@ class CacheSlowNetworkTest extends AccountFixture {
           write.thenAccept(
               result -> {
                 result.getOrThrow();
-                assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
-                    .isLessThan(maxSimulatedDuration);
+                durations.add(Duration.ofNanos(simulation.getNowNanos() - startNanos));
               }));
       operations.add(
           (id % 2 == 0 ? newCache : oldCache)
               .getAsync("key")
-              .thenApply(result -> result.getOrThrow()));
+              .thenAccept(
+                  result -> {
+                    result.getOrThrow();
+                    durations.add(Duration.ofNanos(simulation.getNowNanos() - startNanos));
+                  }));
       simulation.runFor(Duration.ofMillis(random.nextInt(25)));
     }
 
     operations.forEach(simulation::awaitResult);
+    assertThat(Collections.max(durations)).isLessThan(MAX_SIMULATED_DURATION);
     assertThat(simulation.awaitResult(oldCaches.get(0).getAsync("key")).getOrThrow())
         .map(AccountV1::fax)
         .contains("fax");

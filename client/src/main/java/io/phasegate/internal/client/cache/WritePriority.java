@@ -1,0 +1,52 @@
+package io.phasegate.internal.client.cache;
+
+/**
+ * The priority of a refused write. The oldest write wins on every replica, so contending writes do
+ * not preempt each other in turn. The wall clock affects only which write that is.
+ */
+final class WritePriority {
+  private static final int TIME_BITS = 24;
+  private static final int MAX_LEVEL = (Integer.MAX_VALUE >> TIME_BITS) - 1;
+
+  /** A holder needs up to three rounds for its write, so after this many it may have stopped. */
+  static final int UNCHANGED_ROUNDS_BEFORE_PREEMPTION = 8;
+
+  /** Bounds the wait of a write whose clock is ahead. */
+  private static final int ROUNDS_PER_LEVEL = 24;
+
+  private final long startMillis;
+  private long lastRevision;
+  private int unchangedRoundCount;
+  private int roundCount;
+
+  WritePriority(long startMillis) {
+    this.startMillis = startMillis;
+  }
+
+  /** Counts a round that has found the entry with {@code revision}. */
+  void recordRound(long revision) {
+    unchangedRoundCount = revision == lastRevision ? unchangedRoundCount + 1 : 0;
+    lastRevision = revision;
+    roundCount++;
+  }
+
+  /**
+   * Returns whether a preemption has not ended the contention, as when a merge outlasts many
+   * rounds.
+   */
+  boolean needsBackoff() {
+    return unchangedRoundCount >= 2 * UNCHANGED_ROUNDS_BEFORE_PREEMPTION;
+  }
+
+  int getPriority() {
+    return computePriority(
+        unchangedRoundCount / UNCHANGED_ROUNDS_BEFORE_PREEMPTION + roundCount / ROUNDS_PER_LEVEL,
+        startMillis);
+  }
+
+  /** Returns a priority above those of each lower {@code level}, and of a first attempt. */
+  static int computePriority(int level, long startMillis) {
+    return (Math.min(MAX_LEVEL, level + 1) << TIME_BITS)
+        | (int) (-startMillis & ((1 << TIME_BITS) - 1));
+  }
+}
