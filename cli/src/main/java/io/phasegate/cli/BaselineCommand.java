@@ -31,6 +31,11 @@ final class BaselineCommand extends OperatorCommand {
   private Path mappingFile;
 
   @Override
+  boolean mayCreateSchema() {
+    return true;
+  }
+
+  @Override
   int runCommand(AdminClient admin) throws IOException {
     TableMapping mapping = YamlFiles.readFile(mappingFile, TableMapping.class);
     callStores((environment, stores) -> getPostgresTable(stores).baselineTable(mapping).join());

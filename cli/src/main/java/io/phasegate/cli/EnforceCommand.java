@@ -19,6 +19,11 @@ final class EnforceCommand extends OperatorCommand {
   private String format;
 
   @Override
+  boolean mayCreateSchema() {
+    return true;
+  }
+
+  @Override
   int runCommand(AdminClient admin) throws IOException {
     callStores(
         (environment, stores) -> {

@@ -45,6 +45,11 @@ abstract class OperatorCommand implements Callable<Integer> {
   /** Runs the command and returns its exit code. */
   abstract int runCommand(AdminClient admin) throws IOException, InterruptedException;
 
+  /** Returns whether the command may set up a database before the coordinator's first start. */
+  boolean mayCreateSchema() {
+    return false;
+  }
+
   /** Returns the time limit of one call, retries included. */
   Duration getCallTimeout() {
     return options.getTimeout(DEFAULT_CALL_TIMEOUT);
@@ -86,6 +91,7 @@ abstract class OperatorCommand implements Callable<Integer> {
       ClusterConfig cluster = local.stores().isEmpty() ? discoverStores(environment, local) : local;
       try (NettyTransport transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
           Stores stores = StoreConnector.openStores(cluster, environment, transport)) {
+        ExpectedDatabase.adoptState(environment, transport, cluster, stores, mayCreateSchema());
         // A built-in node compares the layouts in its handshake.
         if (stores.getAll().get(StoreKind.TABLE) instanceof PostgresTable table) {
           checkLayout(cluster, table.readFence().join());

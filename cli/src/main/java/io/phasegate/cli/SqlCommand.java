@@ -119,7 +119,7 @@ final class SqlCommand extends OperatorCommand {
                     .invalidate(runner.getState(), keys));
     StoreConfig config = requireNonNull(options.loadCluster().stores().get(StoreKind.TABLE));
     try (Connection delegate =
-        PostgresProvider.openConnection(SecretReferences.resolveOptions(config))) {
+        PostgresProvider.openConnection(SecretReferences.resolveOptions(config), table)) {
       SqlSession session = table.openSqlSession(delegate, new TreeMap<>());
       if (session.tagStatements(sql, null).properties().contains(Property.ENDS_TRANSACTION)) {
         throw new PhasegateException(

@@ -149,6 +149,33 @@ class SqlWritersTest {
   }
 
   @Test
+  void dropsEntriesWhenColumnIsReplacedButNotWhenOneIsAdded() throws Exception {
+    cluster.nodes.runSuccessfully(
+        "sql --file " + cluster.writeFile("ALTER TABLE products ADD name text DEFAULT 'new'"));
+    assertThat(client.getState().getPrefixKeyEpochsMap()).isEmpty();
+
+    cluster.nodes.runSuccessfully(
+        "sql --file "
+            + cluster.writeFile(
+                "ALTER TABLE products DROP title; ALTER TABLE products RENAME name TO title"));
+
+    assertThat(getTitle()).contains("new");
+  }
+
+  @Test
+  void refusesCommandInDatabaseOfAnotherCluster() throws Exception {
+    cluster.executeSql("UPDATE phasegate.heartbeats SET cluster_id = cluster_id # 2");
+
+    cluster
+        .nodes
+        .runCommand("sql --file " + cluster.writeFile("DELETE FROM products"))
+        .expectExitCode(ExitCode.REFUSED);
+    cluster.nodes.runCommand("enforce products").expectExitCode(ExitCode.REFUSED);
+
+    assertThat(cluster.executeSql("SELECT title FROM products")).containsExactly("old");
+  }
+
+  @Test
   void dropsEntriesOfRewrittenTable() throws Exception {
     cluster.nodes.runSuccessfully(
         "sql --file "

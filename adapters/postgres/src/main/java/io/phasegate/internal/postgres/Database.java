@@ -280,6 +280,9 @@ final class Database implements AutoCloseable {
             || (SqlErrors.isOlderGeneration(e) && failureCount >= FENCE_WAIT_ATTEMPT_COUNT)) {
           prepared = false;
           connections.reportWrongServer(connection);
+        } else if (SqlErrors.isUndefinedObject(e)) {
+          // The database can have been replaced without the loss of this connection.
+          prepared = false;
         } else if (SqlErrors.isLockTimeout(e)) {
           terminateStalledTransactions(connection);
         }

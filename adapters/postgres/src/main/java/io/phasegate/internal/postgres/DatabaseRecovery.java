@@ -87,6 +87,15 @@ final class DatabaseRecovery {
     return createServingCheck(clusterId, Math.max(storedEpoch.get(), adoptedEpoch.get()));
   }
 
+  /** Like {@link #createServingCheck()}, and accepts a suspended store. */
+  Sql createIdentityCheck() {
+    return Sql.of(
+        "SELECT phasegate.check_identity(store, cluster_id, $1, $2) FROM phasegate.heartbeats WHERE store = $3",
+        clusterId,
+        adoptedEpoch.get(),
+        kind.name());
+  }
+
   Sql createServingCheck(long callerClusterId, long epoch) {
     return Sql.of(
         "SELECT phasegate.check_serving($1, $2, $3)", kind.name(), callerClusterId, epoch);
@@ -148,9 +157,12 @@ final class DatabaseRecovery {
         .build();
   }
 
-  /** Throws if the database is another cluster's, or serves although the cluster has left it. */
-  void checkDatabase(Pipeline pipeline) throws SQLException {
-    loadCheckedSnapshot(pipeline);
+  /**
+   * Throws if the database is another cluster's, or serves although the cluster has left it.
+   * Returns whether it has a heartbeat.
+   */
+  boolean checkDatabase(Pipeline pipeline) throws SQLException {
+    return loadCheckedSnapshot(pipeline).stored().count() > 0;
   }
 
   /** Lets the server answer reads by itself for some seconds. Follows {@link #checkDatabase}. */

@@ -85,6 +85,12 @@ final class JdbcUrl {
         new org.postgresql.Driver().connect(rotatedAddress + addressQuery, properties));
   }
 
+  /** Returns the number of hosts in the address, and at least 1. */
+  int getHostCount() {
+    Matcher hostList = HOST_LIST.matcher(address);
+    return hostList.find() ? hostList.group().split(",", -1).length : 1;
+  }
+
   private static String decodeValue(String value) {
     try {
       return URLDecoder.decode(value, UTF_8);

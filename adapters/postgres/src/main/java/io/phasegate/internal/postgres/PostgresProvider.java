@@ -9,8 +9,10 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import javax.sql.DataSource;
 
 /** Opens a table or a queue of {@code type: postgres}. docs/postgresql.md lists the options. */
@@ -38,10 +40,28 @@ public final class PostgresProvider implements StoreProvider {
     JdbcUrl unused = new JdbcUrl(PostgresOptions.parse(config.options()).url());
   }
 
-  /** Opens a connection to the database of {@code config}, outside any pool. */
-  public static Connection openConnection(StoreConfig config) throws SQLException {
-    return new JdbcUrl(PostgresOptions.parse(config.options()).url())
-        .openConnection(Map.of("targetServerType", "primary"));
+  /** Opens a connection to the database of {@code table}, outside any pool. */
+  public static Connection openConnection(StoreConfig config, PostgresTable table)
+      throws SQLException {
+    JdbcUrl url = new JdbcUrl(PostgresOptions.parse(config.options()).url());
+    for (int hostIndex = 0; ; hostIndex++) {
+      Connection connection = url.openConnection(Map.of("targetServerType", "primary"), hostIndex);
+      try {
+        new Pipeline(connection, List.of(table.createIdentityCheck())).commit();
+        return connection;
+      } catch (SQLException e) {
+        connection.close();
+        if (hostIndex + 1 == url.getHostCount()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Returns the highest fence of the servers in the URL, or 0 if it has only one. Blocks. */
+  public static long readHighestEpoch(StoreConfig config) {
+    return ServerSurvey.readHighestEpoch(
+        new JdbcUrl(PostgresOptions.parse(config.options()).url()));
   }
 
   private static FencedStore openStore(
@@ -53,9 +73,10 @@ public final class PostgresProvider implements StoreProvider {
     PostgresOptions options = PostgresOptions.parse(config.options());
     Database database =
         new Database(connectionFactory.apply(options), options.connections(), environment);
+    LongSupplier serverSurvey = () -> readHighestEpoch(config);
     return kind == StoreKind.TABLE
-        ? new PostgresTable(database)
-        : new PostgresQueue(database, environment);
+        ? new PostgresTable(database, serverSurvey)
+        : new PostgresQueue(database, serverSurvey, environment);
   }
 
   private static void checkKindAndShards(StoreKind kind, StoreConfig config) {

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 
 /** The queue store on one PostgreSQL database. */
 final class PostgresQueue extends PostgresStore implements QueueStore {
@@ -45,8 +46,8 @@ final class PostgresQueue extends PostgresStore implements QueueStore {
   private final Environment environment;
   private final AtomicBoolean upgradeStarted = new AtomicBoolean();
 
-  PostgresQueue(Database database, Environment environment) {
-    super(database, StoreKind.QUEUE, SchemaChanges.NONE);
+  PostgresQueue(Database database, LongSupplier serverSurvey, Environment environment) {
+    super(database, serverSurvey, StoreKind.QUEUE, SchemaChanges.NONE);
     this.environment = environment;
   }
 

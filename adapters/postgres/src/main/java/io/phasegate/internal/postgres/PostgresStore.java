@@ -33,18 +33,24 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the table and the queue share: one shard, its fence, and the backfill's operations. */
 abstract class PostgresStore implements FencedStore {
   private final Database database;
+  private final LongSupplier serverSurvey;
   private final ControlOperations control;
   private final DatabaseRecovery recovery;
   private final HeapScanner scanner = new HeapScanner();
   private volatile @Nullable Catalog cachedCatalog;
-  private volatile CompletableFuture<?> schemaCreation = CompletableFuture.allOf();
+  private volatile boolean hasAdoptedState;
 
-  PostgresStore(Database database, StoreKind kind, SchemaChanges schemaChanges) {
+  /** {@code serverSurvey} is {@link ServerSurvey#readHighestEpoch} of the store's URL. */
+  PostgresStore(
+      Database database, LongSupplier serverSurvey, StoreKind kind, SchemaChanges schemaChanges) {
+    this.serverSurvey = serverSurvey;
     this.database = database;
     this.control = new ControlOperations(kind, schemaChanges);
     this.recovery = new DatabaseRecovery(kind, database.getEnvironment());
@@ -65,6 +71,7 @@ abstract class PostgresStore implements FencedStore {
 
   @Override
   public final void adoptState(FleetState state) {
+    hasAdoptedState = true;
     recovery.recordAdoptedState(state);
     database.forbidSchemaCreation();
   }
@@ -102,32 +109,25 @@ abstract class PostgresStore implements FencedStore {
   public final CompletableFuture<Empty> raiseFence(RaiseFenceRequest request) {
     recovery.recordFenceRequest(request);
     database.forbidSchemaCreation();
-    boolean isFirstFence = !recovery.hasHadFence();
-    CompletableFuture<Empty> raised =
-        database.submitCall(
-            CallClass.CONTROL,
-            Repetition.IDEMPOTENT,
-            /* mayCreateSchema= */ isFirstFence,
-            connection -> {
-              Pipeline pipeline = new Pipeline(connection, List.of());
-              recovery.checkDatabase(pipeline);
-              control.raiseFence(pipeline, request.getState());
-              recovery.recordStoredEpoch(request.getState().getEpoch());
-              return Empty.getDefaultInstance();
-            });
-    if (isFirstFence) {
-      schemaCreation = raised.exceptionally(error -> Empty.getDefaultInstance());
-    }
-    return raised;
+    return database.submitCall(
+        CallClass.CONTROL,
+        Repetition.IDEMPOTENT,
+        /* mayCreateSchema= */ !recovery.hasHadFence(),
+        connection -> {
+          Pipeline pipeline = new Pipeline(connection, List.of());
+          boolean hasHeartbeat = recovery.checkDatabase(pipeline);
+          control.raiseFence(pipeline, request.getState());
+          recovery.recordStoredEpoch(request.getState().getEpoch());
+          if (hasAdoptedState && !hasHeartbeat) {
+            // A copy without a heartbeat could not be told from an empty database.
+            recovery.commitHeartbeat(pipeline);
+          }
+          return Empty.getDefaultInstance();
+        });
   }
 
   @Override
   public final CompletableFuture<RecoveryState> getRecoveryState(int shard) {
-    // No copy can be recognized until the first heartbeat, so it follows the first fence at once.
-    return schemaCreation.thenCompose(unused -> commitHeartbeat());
-  }
-
-  private CompletableFuture<RecoveryState> commitHeartbeat() {
     return recovery
         .trackPoll(
             () ->
@@ -214,8 +214,18 @@ abstract class PostgresStore implements FencedStore {
 
   @Override
   public final CompletableFuture<FleetState> admitProcess(AdmitProcessRequest request) {
+    // A starting process has no generation, and the first primary of the URL can be a former one.
+    AtomicLong highestEpoch = new AtomicLong(-1);
     return callUnfenced(
-        CallClass.CONTROL, pipeline -> control.admitProcess(pipeline, request.getProcess()));
+        CallClass.CONTROL,
+        pipeline -> {
+          if (highestEpoch.get() < 0) {
+            highestEpoch.set(serverSurvey.getAsLong());
+          }
+          return control.admitProcess(
+              pipeline.withPreamble(recovery.createServingCheck(0, highestEpoch.get())),
+              request.getProcess());
+        });
   }
 
   @Override
@@ -299,6 +309,18 @@ abstract class PostgresStore implements FencedStore {
                     .withPreamble(recovery.createServingCheck())));
   }
 
+  /** Like {@link #callUnchecked}, but only in the database of the adopted state. */
+  final <R> CompletableFuture<R> callIdentified(CallClass callClass, Work<Pipeline, R> work) {
+    return callUnchecked(
+        callClass,
+        Repetition.IDEMPOTENT,
+        pipeline -> work.run(pipeline.withPreamble(createIdentityCheck())));
+  }
+
+  final Sql createIdentityCheck() {
+    return recovery.createIdentityCheck();
+  }
+
   /** Runs {@code work} also while the store is suspended. */
   final <R> CompletableFuture<R> callUnchecked(
       CallClass callClass, Repetition repetition, Work<Pipeline, R> work) {
@@ -341,7 +363,7 @@ abstract class PostgresStore implements FencedStore {
       }
     }
     Sql check = recovery.createServingCheck(header.getClusterId(), header.getEpoch());
-    catalog = loadAndCacheCatalog(new Pipeline(connection, List.of(check)));
+    catalog = loadAndCacheCatalog(new Pipeline(connection, List.of(check, createIdentityCheck())));
     return work.run(
         FencedSession.open(
             database.restrictPipeline(new Pipeline(connection, List.of())), catalog, header));

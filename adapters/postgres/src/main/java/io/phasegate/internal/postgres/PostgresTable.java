@@ -5,7 +5,6 @@ import io.phasegate.core.store.SchemaStore;
 import io.phasegate.core.store.SqlSession;
 import io.phasegate.core.store.SqlStore;
 import io.phasegate.internal.postgres.Database.CallClass;
-import io.phasegate.internal.postgres.Database.Repetition;
 import io.phasegate.internal.postgres.Database.Work;
 import io.phasegate.protocol.AdvanceColumnsRequest;
 import io.phasegate.protocol.AdvanceColumnsResponse;
@@ -41,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** The table store on one PostgreSQL database, and the adoption of its existing tables. */
@@ -53,8 +53,8 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
   private final SqlTableColumns sqlTables;
   final ColumnReadiness columnReadiness;
 
-  PostgresTable(Database database) {
-    super(database, StoreKind.TABLE, new RowTableChanges());
+  PostgresTable(Database database, LongSupplier serverSurvey) {
+    super(database, serverSurvey, StoreKind.TABLE, new RowTableChanges());
     sqlTables = new SqlTableColumns(database);
     columnReadiness = new ColumnReadiness(database.getEnvironment()::getMonotonicNanos);
   }
@@ -64,26 +64,20 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
    * this table already, it adds the mapping's new versions.
    */
   public CompletableFuture<Empty> baselineTable(TableMapping mapping) {
-    return callUnchecked(
-        CallClass.COUNT,
-        Repetition.IDEMPOTENT,
-        pipeline -> TableBaseline.baselineTable(pipeline, mapping));
+    return callIdentified(
+        CallClass.COUNT, pipeline -> TableBaseline.baselineTable(pipeline, mapping));
   }
 
   /** Returns the fence, also while the store is suspended. Changes nothing. */
   public CompletableFuture<FleetState> readFence() {
-    return callUnchecked(
-        CallClass.CONTROL,
-        Repetition.IDEMPOTENT,
-        pipeline -> Catalog.load(pipeline, StoreKind.TABLE).getFence());
+    return callIdentified(
+        CallClass.CONTROL, pipeline -> Catalog.load(pipeline, StoreKind.TABLE).getFence());
   }
 
   /** Makes the table of {@code format} refuse writers without an epoch, and returns the fence. */
   public CompletableFuture<FleetState> enforceTable(String format) {
-    return callUnchecked(
-        CallClass.COUNT,
-        Repetition.IDEMPOTENT,
-        pipeline -> TableBaseline.enforceTable(pipeline, format));
+    return callIdentified(
+        CallClass.COUNT, pipeline -> TableBaseline.enforceTable(pipeline, format));
   }
 
   /**

@@ -103,6 +103,11 @@ final class SqlErrors {
     return List.of(UNDEFINED_FUNCTION, INVALID_SCHEMA_NAME).contains(getState(error));
   }
 
+  static boolean isUndefinedObject(SQLException error) {
+    return isUndefinedFunction(error)
+        || List.of(UNDEFINED_COLUMN, UNDEFINED_TABLE).contains(getState(error));
+  }
+
   static boolean isReadOnlyViolation(SQLException error) {
     return getState(error).equals(READ_ONLY_TRANSACTION);
   }

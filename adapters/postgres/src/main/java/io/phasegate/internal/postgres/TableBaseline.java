@@ -80,6 +80,9 @@ final class TableBaseline {
       }
       pipeline.commit();
     }
+    if (stored.enforced()) {
+      TableStamps.deleteStamp(pipeline, format);
+    }
     return Catalog.load(pipeline, StoreKind.TABLE).getFence();
   }
 

@@ -10,7 +10,8 @@ import java.util.TreeMap;
 
 /**
  * Finds the cached tables whose rows may have changed without an invalidation. A table's stamp
- * changes when it is replaced or rewritten, and with its primary key and its triggers.
+ * changes when it is replaced or rewritten, with its primary key and its triggers, and when a name
+ * passes to another column.
  */
 final class TableStamps {
   private static final String UPSERT_TEMPLATE =
@@ -22,12 +23,22 @@ final class TableStamps {
   static Map<String, String> findAlteredTables(Pipeline pipeline, List<String> formats)
       throws SQLException {
     Map<String, String> stamps = new TreeMap<>();
+    // The stored stamp learns of new columns, and keeps the dropped ones, whose names can return.
+    pipeline.addStatement(
+        Sql.of(
+            """
+            UPDATE phasegate.table_stamps SET stamp = current_stamp || stamp
+            FROM unnest($1) name, phasegate.compute_table_stamp(name) current_stamp
+            WHERE format = name AND stamp <> current_stamp || stamp
+            """,
+            Sql.bindTexts(formats)));
     pipeline
         .commitQuery(
             Sql.of(
                 """
                 SELECT name, current_stamp FROM unnest($1) name, phasegate.compute_table_stamp(name) current_stamp
-                WHERE NOT EXISTS (SELECT FROM phasegate.table_stamps WHERE format = name AND stamp = current_stamp)
+                WHERE NOT EXISTS (SELECT FROM phasegate.table_stamps
+                  WHERE format = name AND phasegate.are_stamps_compatible(stamp, current_stamp))
                 """,
                 Sql.bindTexts(formats)),
             row -> Map.entry(row.getString(1), row.getString(2)))
@@ -36,9 +47,15 @@ final class TableStamps {
   }
 
   static Empty recordStamp(Pipeline pipeline, String format, String stamp) throws SQLException {
-    pipeline.addStatement(Sql.of(UPSERT_TEMPLATE, Sql.of("VALUES ($1, $2)", format, stamp)));
+    pipeline.addStatement(Sql.of(UPSERT_TEMPLATE, Sql.of("VALUES ($1, $2::jsonb)", format, stamp)));
     pipeline.commit();
     return Empty.getDefaultInstance();
+  }
+
+  /** Makes the coordinator drop the entries of {@code format}. */
+  static void deleteStamp(Pipeline pipeline, String format) throws SQLException {
+    pipeline.addStatement(Sql.of("DELETE FROM phasegate.table_stamps WHERE format = $1", format));
+    pipeline.commit();
   }
 
   /** Stores the stamps of the tables that get their first binding, and so have no entry yet. */
@@ -62,12 +79,12 @@ final class TableStamps {
   static void addHarmlessAlteration(Pipeline pipeline, String format, Runnable alteration) {
     pipeline.addStatement(
         Sql.of(
-            "DELETE FROM phasegate.table_stamps WHERE format = $1 AND stamp <> phasegate.compute_table_stamp($1)",
+            "DELETE FROM phasegate.table_stamps WHERE format = $1 AND NOT phasegate.are_stamps_compatible(stamp, phasegate.compute_table_stamp($1))",
             format));
     alteration.run();
     pipeline.addStatement(
         Sql.of(
-            "UPDATE phasegate.table_stamps SET stamp = phasegate.compute_table_stamp($1) WHERE format = $1",
+            "UPDATE phasegate.table_stamps SET stamp = stamp || phasegate.compute_table_stamp($1) WHERE format = $1",
             format));
   }
 

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.AdmitProcessRequest;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.ErrorCode;
@@ -163,6 +164,39 @@ class DatabaseRecoveryTest extends TableFixture {
   }
 
   @Test
+  void admitsStartingProcessOnNewestServerOfUrl() throws Exception {
+    PostgresServer primary = POSTGRES.database.server;
+    raiseFence(1, 1, 1);
+    pollStore(getStore());
+    try (PostgresServer standby = primary.startStandby(directory, List.of());
+        Connection connection = DriverManager.getConnection(standby.getUri());
+        PostgresTable promoted = openTable(standby.getUri());
+        PostgresTable application =
+            openTable(
+                primary
+                    .getUri()
+                    .replaceFirst("(:\\d+)/", "$1," + standby.getUri().split("/", -1)[2] + "/"))) {
+      TestDatabase.executeSql(connection, "SELECT pg_promote()");
+      resumeStore(promoted, pollStore(promoted));
+
+      FleetState fence =
+          awaitResult(application.admitProcess(AdmitProcessRequest.getDefaultInstance()));
+
+      assertThat(fence.getEpoch()).isEqualTo(NEXT_EPOCH);
+    }
+  }
+
+  @Test
+  void acceptsEmptyDatabaseThatReplacedSchemaBehindOpenConnections() throws Exception {
+    raiseFence(1, 1, 1);
+
+    executeSql(
+        "DROP SCHEMA phasegate CASCADE; CREATE SCHEMA phasegate; COMMENT ON SCHEMA phasegate IS 'accept_data_loss'");
+
+    assertThat(pollStore(getStore()).getSuspended()).isTrue();
+  }
+
+  @Test
   void waitsUntilRestoreOfDumpHasEnded() throws Exception {
     raiseFence(1, 1, 1);
     pollStore(getStore());
@@ -185,6 +219,8 @@ class DatabaseRecoveryTest extends TableFixture {
     assertThat(pollStore(getStore()).hasFence()).isFalse();
     assertThat(executeSql("SELECT nspname FROM pg_namespace")).doesNotContain("phasegate");
     raiseFence(1, 1, 1);
+    assertThat(executeSql("SELECT heartbeat_count FROM phasegate.heartbeats WHERE store = 'TABLE'"))
+        .containsExactly("1");
     assertThat(pollStore(getStore()).getFence().getEpoch()).isOne();
   }
 

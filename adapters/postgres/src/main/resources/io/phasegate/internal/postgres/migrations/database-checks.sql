@@ -134,21 +134,31 @@ END $$;
 -- Tables whose rows may have changed without an invalidation
 
 -- The stamp of each cached table when its entries were last known to be valid.
-CREATE TABLE phasegate.table_stamps (format text PRIMARY KEY, stamp text NOT NULL);
+CREATE TABLE phasegate.table_stamps (format text PRIMARY KEY, stamp jsonb NOT NULL);
 
--- Changes when the table is replaced or rewritten, and with its primary key and its triggers.
-CREATE FUNCTION phasegate.compute_table_stamp(format_name text) RETURNS text
+-- Has a value for each column name, and one under the empty name that changes when the table is replaced
+-- or rewritten, and with its primary key and its triggers.
+CREATE FUNCTION phasegate.compute_table_stamp(format_name text) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
   table_id regclass := coalesce(
     (SELECT phasegate.find_table(definition) FROM phasegate.formats WHERE format = format_name),
     phasegate.find_sql_table(format_name));
 BEGIN
-  RETURN concat_ws(' ', table_id::oid, pg_relation_filenode(table_id),
-    (SELECT conkey FROM pg_constraint WHERE conrelid = table_id AND contype = 'p'),
-    (SELECT string_agg(oid || '/' || xmin, ' ' ORDER BY oid) FROM pg_trigger
-      WHERE tgrelid = table_id AND tgname IN ('phasegate_fence', 'phasegate_write', 'phasegate_delete')));
+  RETURN jsonb_build_object('', concat_ws(' ', table_id::oid, pg_relation_filenode(table_id),
+      (SELECT conkey FROM pg_constraint WHERE conrelid = table_id AND contype = 'p'),
+      (SELECT string_agg(oid || '/' || xmin, ' ' ORDER BY oid) FROM pg_trigger
+        WHERE tgrelid = table_id AND tgname IN ('phasegate_fence', 'phasegate_write', 'phasegate_delete'))))
+    || (SELECT coalesce(jsonb_object_agg(attname, concat_ws(' ', attnum,
+        (SELECT md5(string_agg(enumlabel, ' ' ORDER BY oid)) FROM pg_enum WHERE enumtypid = atttypid))), '{}')
+      FROM pg_attribute WHERE attrelid = table_id AND attnum > 0 AND NOT attisdropped);
 END $$;
+
+-- A column that only one of the stamps has changes no value that a query could read in both.
+CREATE FUNCTION phasegate.are_stamps_compatible(first jsonb, second jsonb) RETURNS boolean
+LANGUAGE sql IMMUTABLE AS $$
+  SELECT first || second = second || first
+$$;
 
 -- Returns whether each write of a SQL table records its rows under this format and the primary key.
 CREATE FUNCTION phasegate.is_recorded(format_name text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
