@@ -459,6 +459,9 @@ public final class Format<T> {
     Envelope.Builder builder = Envelope.newBuilder().setVersion(version).setPayload(payload);
     residuals.toList().forEach(builder::addResiduals);
     Envelope envelope = builder.build();
+    if (envelope.getSerializedSize() > Limits.MAX_ENVELOPE_BYTES) {
+      envelope = builder.clearResiduals().addAllResiduals(residuals.listWithoutSources()).build();
+    }
     Limits.checkEnvelope(envelope);
     return envelope;
   }

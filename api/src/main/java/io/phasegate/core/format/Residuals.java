@@ -240,6 +240,24 @@ final class Residuals {
     }
   }
 
+  /** Omits what lets old code erase objects and refinements, which can double a record's size. */
+  List<Residual> listWithoutSources() {
+    List<Residual> reduced = new ArrayList<>();
+    for (Residual residual : residuals) {
+      try {
+        ResidualData data = parseData(residual).toBuilder().clearNullableSources().build();
+        reduced.add(
+            residual.toBuilder()
+                .setData(data.toByteString())
+                .setHasDependencies(hasDependencies(data))
+                .build());
+      } catch (IOException unreadable) {
+        reduced.add(residual);
+      }
+    }
+    return reduced;
+  }
+
   List<Residual> toList() {
     return residuals;
   }

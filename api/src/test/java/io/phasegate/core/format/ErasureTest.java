@@ -2,12 +2,14 @@ package io.phasegate.core.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.internal.protocol.Limits;
 import io.phasegate.protocol.Envelope;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -173,7 +175,6 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedToFail("erasure follows only objects with the same path in both versions")
   void removesHiddenFieldOfRenamedObject() {
     record OldTenant(Address address) {}
     record Tenant(FullAddress home) {}
@@ -190,6 +191,70 @@ class ErasureTest {
 
     assertThat(stored.toByteString().toString(StandardCharsets.ISO_8859_1))
         .doesNotContain("Kaigata");
+  }
+
+  @Test
+  void removesHiddenFieldOfErasedElementOfRenamedList() {
+    record OldCircle(List<Friend> friends, List<Friend> blocked) {}
+    record Circle(List<NamedFriend> members) {}
+    Upgrade<OldCircle, Circle> upgrade =
+        Upgrade.of(
+            JsonCodec.of(OldCircle.class).withListKey("friends", "id"),
+            JsonCodec.of(Circle.class).withListKey("members", "id"),
+            old ->
+                new Circle(
+                    Upgrade.mapElements(old.friends(), friend -> new NamedFriend(friend.id(), ""))),
+            circle ->
+                new OldCircle(
+                    Upgrade.mapElements(circle.members(), member -> new Friend(member.id())),
+                    List.of(new Friend("spam"))));
+
+    Envelope stored =
+        upgrade.writeThenEdit(
+            new Circle(PERSON.friends()), new OldCircle(List.of(new Friend("b")), List.of()));
+
+    assertThat(stored.toByteString().toString(StandardCharsets.ISO_8859_1)).doesNotContain("Bobby");
+    assertThat(upgrade.newBuild().decode(stored).members())
+        .containsExactly(new NamedFriend("b", "Kimmy"));
+  }
+
+  @Test
+  void storesRecordThatFitsOnlyWithoutItsErasureSources() {
+    Function<Integer, Person> createPerson =
+        length ->
+            new Person(
+                "", "", "", PERSON.birthDate(), PERSON.address(), List.of(), "c".repeat(length));
+    int length = Limits.MAX_ENVELOPE_BYTES - 1000;
+    int size =
+        PEOPLE
+            .newBuild()
+            .encode(createPerson.apply(length), States.ONLY_V1, null)
+            .getSerializedSize();
+    Person written = createPerson.apply(length + Limits.MAX_ENVELOPE_BYTES - size + 1);
+
+    assertThat(PEOPLE.newBuild().decode(PEOPLE.newBuild().encode(written, States.ONLY_V1, null)))
+        .isEqualTo(written);
+  }
+
+  @Test
+  @ExpectedToFail("old code cannot decode a value that the residual holds whole")
+  void removesErasedPartOfOpaqueValue() {
+    Format<Address> oldBuild = Format.define("address", 1, JsonCodec.of(Address.class));
+    Format<FullAddress> newBuild =
+        oldBuild.addVersion(
+            2,
+            new NonceCodecTest.NonceCodec<>(JsonCodec.of(FullAddress.class)),
+            Converter.<Address, FullAddress>of(old -> new FullAddress(old.city(), ""))
+                .withMerge(
+                    (converted, previous) -> new FullAddress(converted.city(), previous.street())),
+            Converter.<FullAddress, Address>of(value -> new Address(value.city()))
+                .withMerge((converted, previous) -> converted));
+
+    Envelope stored =
+        new Upgrade<>(oldBuild, newBuild)
+            .writeThenEdit(new FullAddress("Oslo", "Kaigata"), new Address(null));
+
+    assertThat(stored.toByteString().toString(StandardCharsets.ISO_8859_1)).doesNotContain("Oslo");
   }
 
   enum OldState {
