@@ -1,6 +1,7 @@
 package io.phasegate.internal.coordinator.backfill;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.store.CacheStore;
 import io.phasegate.internal.protocol.BackfillCommand;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.protocol.QuarantineRequest;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One operator request to show, repair, retry or discard quarantined records. */
@@ -145,10 +147,30 @@ record QuarantineAction(
                 record.getRevision());
     return recordAudit(description)
         .thenCompose(unused -> context.getStore(record.getStore()).repairRecord(repair.build()))
+        .thenCompose(unused -> repairOtherReplicas(record.getStore(), repair.build()))
         .thenComposeAsync(
             unused -> job.quarantine.releaseRecords(List.of(record)), context.executor())
         .thenApply(
             unused -> found.toBuilder().addAllInvalidations(repair.getInvalidationsList()).build());
+  }
+
+  /**
+   * Each cache replica has its own copy. One that misses the repair keeps its own quarantine entry.
+   */
+  private CompletableFuture<?> repairOtherReplicas(StoreKind kind, RepairRecordRequest repair) {
+    if (!(context.getStore(kind) instanceof CacheStore cache)) {
+      return CompletableFuture.allOf();
+    }
+    int firstShard = repair.getShard() - repair.getShard() % cache.getReplicaCount();
+    return CompletableFuture.allOf(
+        IntStream.range(firstShard, firstShard + cache.getReplicaCount())
+            .filter(shard -> shard != repair.getShard())
+            .mapToObj(
+                shard ->
+                    cache
+                        .repairRecord(repair.toBuilder().setShard(shard).build())
+                        .handle((unused, error) -> shard))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<?> recordAudit(String description) {

@@ -16,6 +16,7 @@ import java.util.Optional;
 final class ProducerHistory {
   static final int DEFAULT_CAPACITY = 1_000_000;
 
+  private static final int FIRST_LAYOUT_WITH_GENERATION_CLEANUP = 5;
   private static final byte[] LAST_ID_KEY = Keys.createKey(QueueKeys.LAST_PRODUCER_ID);
 
   private final int capacity;
@@ -32,6 +33,13 @@ final class ProducerHistory {
     transaction.put(createKey(producer), new byte[0]);
     if (id > capacity) {
       transaction.delete(createKey(createAssignedId(id - capacity)));
+    }
+    long floor = transaction.getSequenceFloor();
+    if (floor > 0
+        && id == floor + capacity
+        && transaction.getLayoutVersion() >= FIRST_LAYOUT_WITH_GENERATION_CLEANUP) {
+      // A recovery has skipped the IDs that would have displaced the earlier producers.
+      transaction.deleteRange(createKey(createAssignedId(0)), createKey(createAssignedId(floor)));
     }
     return producer;
   }

@@ -2,12 +2,15 @@ package io.phasegate.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.phasegate.client.Phasegate;
 import io.phasegate.client.table.Table;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.internal.membership.backfill.BackfillMethods;
 import io.phasegate.internal.protocol.ListQuarantineRequest;
+import io.phasegate.internal.protocol.Phase;
+import io.phasegate.internal.protocol.QuarantineRequest;
 import io.phasegate.internal.protocol.QuarantinedRecord;
 import io.phasegate.simulator.SimulatedDisk;
 import java.util.Collections;
@@ -52,6 +55,37 @@ class QuarantineRestoreTest extends RecoveryFixture {
     recoverFromImage("coordinator", image);
 
     assertThat(waitForKeysById(5)).isEqualTo(expectedKeys);
+  }
+
+  @Test
+  void repairOfCacheEntryReachesEveryReplica() {
+    Phasegate client =
+        cluster
+            .startApplication("new", builder -> builder.format(NUMERIC_BUILD).backfill(true))
+            .client();
+    SimulatedApplication old =
+        cluster.startApplication("old", builder -> builder.buildName("old").format(TEXT_BUILD));
+    simulation
+        .awaitResult(old.client().getCache(TEXT_BUILD).setAsync("key", new TextRating("none")))
+        .getOrThrow();
+    simulation.awaitResult(old.client().closeAsync());
+    cluster.startChange("rating", 2);
+    waitUntil(() -> listRecords().size() == 3);
+
+    simulation.awaitResult(
+        cluster
+            .getAdmin()
+            .manageQuarantine(
+                QuarantineRequest.newBuilder()
+                    .setAction(QuarantineRequest.Action.REPAIR)
+                    .setFormat("rating")
+                    .setId(listRecords().get(0).getId())
+                    .setPayload(ByteString.copyFromUtf8("{\"stars\":\"4\"}"))
+                    .build()));
+
+    cluster.runUntilPhase("rating", Phase.MIGRATED);
+    assertThat(simulation.awaitResult(client.getCache(NUMERIC_BUILD).getAsync("key")).getOrThrow())
+        .contains(new NumericRating(4));
   }
 
   private Map<Long, String> waitForKeysById(int recordCount) {
