@@ -14,6 +14,8 @@ Found by independent testers (models), areas releases and operator's tools. Case
 
 **Rejected.** Refusing at a shard whenever the fence has diverging versions would also keep the fleet's own build from starting during an outage.
 
-**Cost.** After versions [1, 3], a build with [1, 2, 3] needs a new number for version 3. `ConverterAdmissionTest` had expected that build to be admitted.
+**Not tried.** A build with [1, 2, 4] is admitted, and reads the residuals of version 2 and not those of version 3, as after any revert (X25).
+
+**Cost.** After versions [1, 3], a build with [1, 2, 3] is refused. `ConverterAdmissionTest` had expected that build to be admitted.
 
 **Test.** `ConverterAdmissionTest`: `buildsWithDifferentChainsAreRefusedTogether`, `laterBuildCannotSkipVersionThatHoldsResiduals`, `shardAdmitsOnlyChainInUseDuringOutage`.

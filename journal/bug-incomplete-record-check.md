@@ -11,6 +11,8 @@ that marked a change as checked. A check was named after the newest converter al
 **Fix.** The log has a scan number for each check. It rises when the last old build leaves, on `retry`, and when a full list shrinks; checkpoints of an earlier scan are ignored.
 The expand waits until one check that includes the target version has finished its latest scan. `promote` keeps the window with a duration of 0. The name covers all converters.
 
+**Failed attempt.** The first fix missed the rows of a build with other converters (`check-misses-row-of-other-converter`, by an independent tester (a model), area coordinator). Its departure now restarts the scan too.
+
 **Rejected.** Waiting for every check would stall on the check of a stopped service, which no worker runs. Waiting although no worker has ever run would stop fleets that start their worker after the switch.
 
 **Still open.** `can-deploy` exits with 0 before a check has ended, because the canary that runs the check must be deployable.

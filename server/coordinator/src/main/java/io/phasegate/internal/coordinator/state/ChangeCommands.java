@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The operator commands that act on changes. A command that throws has changed nothing. */
 final class ChangeCommands {
@@ -64,7 +65,7 @@ final class ChangeCommands {
       if (isAdvancing(change) || change.getPhase() == Phase.STABLE) {
         if (change.getTargetVersion() == targetVersion) {
           return isAdvancing(change) && !encoding.isLegacy()
-              ? restrictChange(change, request)
+              ? restrictChanges(change, command)
               : describeUnchanged(change);
         }
         fromVersion = Math.max(fromVersion, change.getTargetVersion());
@@ -100,18 +101,38 @@ final class ChangeCommands {
         .setChange(change);
   }
 
-  private AdminResult.Builder restrictChange(Change change, StartChange request) {
-    Change restricted =
-        ChangeHolds.addRequest(change, request, steps.getFormatState(change.getFormat()));
-    return restricted.equals(change)
-        ? describeUnchanged(change)
+  /**
+   * Also restricts the pending changes that {@code apply} started below {@code target}, because a
+   * {@code start} before {@code apply} would have covered their versions.
+   */
+  private AdminResult.Builder restrictChanges(Change target, StartChange command) {
+    FormatState format = steps.getFormatState(target.getFormat());
+    List<Change> restricted =
+        listAdvancingChanges(target.getFormat()).stream()
+            .filter(
+                change ->
+                    change.equals(target)
+                        || (target.hasRevertWindow()
+                            && change.getId() < target.getId()
+                            && change.hasRevertWindow()
+                            && change.getPhase() == Phase.PENDING))
+            .map(change -> ChangeHolds.addRequest(change, command, format))
+            .filter(change -> !change.equals(changes.getChange(change.getId())))
+            .toList();
+    restricted.forEach(changes::putChange);
+    return restricted.isEmpty()
+        ? describeUnchanged(target)
         : createChanged(
-                "the change to version=%d now has holds=%s and contractDelayMillis=%d"
-                    .formatted(
-                        change.getTargetVersion(),
-                        restricted.getHoldsList(),
-                        restricted.getContractDelayMillis()))
-            .setChange(changes.putChange(restricted));
+                restricted.stream()
+                    .map(
+                        change ->
+                            "the change to version=%d now has holds=%s and contractDelayMillis=%d"
+                                .formatted(
+                                    change.getTargetVersion(),
+                                    change.getHoldsList(),
+                                    change.getContractDelayMillis()))
+                    .collect(Collectors.joining("; ")))
+            .setChange(changes.getChange(target.getId()));
   }
 
   void checkChainLength(String format, int addedChangeCount) {
@@ -380,7 +401,10 @@ final class ChangeCommands {
 
   private Change.Builder releaseHold(Change change, Hold hold) {
     Change.Builder released = change.toBuilder();
-    if (hold == Hold.BEFORE_EXPAND && change.hasRevertWindow()) {
+    // A hold that `start` added to a change of `apply` is released without the window.
+    if (hold == Hold.BEFORE_EXPAND
+        && change.hasRevertWindow()
+        && (encoding.isLegacy() || !change.getHoldsList().contains(hold))) {
       if (encoding.isLegacy() || steps.isSqlTable(change.getFormat())) {
         released.clearRevertWindow();
       } else if (change.getPhase() == Phase.PENDING) {

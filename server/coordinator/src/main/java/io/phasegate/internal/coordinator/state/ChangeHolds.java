@@ -26,33 +26,41 @@ final class ChangeHolds {
   }
 
   /**
-   * Adds what {@code request} is the first to ask for, or throws if the change is past that point.
+   * Adds the restrictions of {@code command}. Throws if the change is past one of them, unless an
+   * earlier command had asked for it. The implicit hold is added only once.
    */
-  static Change addRequest(Change change, StartChange request, FormatState format) {
+  static Change addRequest(Change change, StartChange command, FormatState format) {
+    StartChange request = createRequest(command);
     StartChange earlier = change.getRequest();
     Set<Hold> newHolds = new TreeSet<>(request.getHoldsList());
     newHolds.removeAll(earlier.getHoldsList());
-    newHolds.removeAll(change.getHoldsList());
-    boolean hasLongerDelay =
-        request.getContractDelayMillis()
-            > Math.max(earlier.getContractDelayMillis(), change.getContractDelayMillis());
-    List<Hold> passedHolds =
-        mergeHolds(newHolds, hasLongerDelay ? List.of(Hold.BEFORE_CONTRACT) : List.of()).stream()
-            .filter(hold -> hasPassed(change, hold, format))
-            .toList();
+    if (request.getContractDelayMillis()
+        > Math.max(earlier.getContractDelayMillis(), change.getContractDelayMillis())) {
+      newHolds.add(Hold.BEFORE_CONTRACT);
+    }
+    List<Hold> missedHolds =
+        newHolds.stream().filter(hold -> hasPassed(change, hold, format)).toList();
     // Without the earlier request, a repeated command looks like a late one.
-    if (change.hasRequest() && !passedHolds.isEmpty()) {
+    if (change.hasRequest() && !missedHolds.isEmpty()) {
       throw AdminResults.createRefusal(
           "the change of format=%s to version=%d has already passed holds=%s"
-              .formatted(change.getFormat(), change.getTargetVersion(), passedHolds));
+              .formatted(change.getFormat(), change.getTargetVersion(), missedHolds));
     }
-    passedHolds.forEach(newHolds::remove);
-    if (newHolds.isEmpty() && !hasLongerDelay) {
+    List<Hold> addedHolds =
+        request.getHoldsList().stream()
+            .filter(hold -> command.getHoldsList().contains(hold) || newHolds.contains(hold))
+            .filter(
+                hold -> !change.getHoldsList().contains(hold) && !hasPassed(change, hold, format))
+            .toList();
+    boolean hasLongerDelay =
+        request.getContractDelayMillis() > change.getContractDelayMillis()
+            && !hasPassed(change, Hold.BEFORE_CONTRACT, format);
+    if (addedHolds.isEmpty() && !hasLongerDelay) {
       return change;
     }
     return change.toBuilder()
         .clearHolds()
-        .addAllHolds(mergeHolds(change.getHoldsList(), newHolds))
+        .addAllHolds(mergeHolds(change.getHoldsList(), addedHolds))
         .setContractDelayMillis(
             hasLongerDelay ? request.getContractDelayMillis() : change.getContractDelayMillis())
         .setRequest(

@@ -92,13 +92,8 @@ public final class ConverterRules {
         }
         if (predecessor != 0 && predecessor < chain.get(index - 1) && !encoding.isLegacy()) {
           return Optional.of(
-              "an earlier build converted format=%s to version=%d directly from version=%d, and its residuals do not fit a conversion from version=%d; skip that version too, or give version=%d a new number"
-                  .formatted(
-                      format,
-                      chain.get(index),
-                      predecessor,
-                      chain.get(index - 1),
-                      chain.get(index)));
+              "an earlier build converted format=%s to version=%d directly from version=%d, and its residuals do not fit a conversion from version=%d; skip that version too"
+                  .formatted(format, chain.get(index), predecessor, chain.get(index - 1)));
         }
       }
     }

@@ -170,12 +170,15 @@ public final class FleetStepPlanner {
     streamCheckedCapabilities(change).forEach(backfill::restartCheck);
   }
 
-  /** Gives the checks that release 0.2 stored their present names. */
+  /** Gives the checks that release 0.2 stored their present names, and their second scan. */
   void renameLegacyChecks() {
     members
         .streamBuilds()
         .flatMap(build -> build.getCapabilitiesList().stream())
         .forEach(capability -> backfill.copyCheck(keepNewestVersion(capability), capability));
+    changes.listChangesInRevertWindow().stream()
+        .filter(change -> !steps.isSqlTable(change.getFormat()))
+        .forEach(this::restartChecks);
   }
 
   private Stream<FormatCapability> streamCheckedCapabilities(Change change) {

@@ -153,6 +153,9 @@ final class Releases {
               .streamBuilds(change.getFormat())
               .noneMatch(
                   build -> Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion()));
+      boolean isChecked = running && !encoding.isLegacy() && !steps.isSqlTable(change.getFormat());
+      boolean convertersDiffer =
+          isChecked && !ConverterRules.findDisagreeingBuilds(members, change).isEmpty();
       if (running != window.getRunning()) {
         putWindow(
             change,
@@ -160,9 +163,17 @@ final class Releases {
                 .setRunning(running)
                 .clearElapsedMillis()
                 .setStartCount(window.getStartCount() + (running ? 1 : 0)));
-        if (running && !encoding.isLegacy() && !steps.isSqlTable(change.getFormat())) {
-          planner.restartChecks(change);
-        }
+      }
+      if (convertersDiffer != window.getConvertersDiffer()) {
+        Change current = changes.getChange(change.getId());
+        putWindow(
+            current, current.getRevertWindow().toBuilder().setConvertersDiffer(convertersDiffer));
+      }
+      // The builds that have just left can have written records that these converters fail on.
+      if (isChecked
+          && !convertersDiffer
+          && (!window.getRunning() || window.getConvertersDiffer())) {
+        planner.restartChecks(change);
       }
     }
   }

@@ -122,7 +122,7 @@ class ChangeRestrictionTest extends StateFixture {
   }
 
   @Test
-  void startAddsEachHoldOnceToAppliedChange() {
+  void startAddsAndRenewsHoldsOfAppliedChange() {
     registerVersions(1, 2);
     applyBuild("web", DAY_MILLIS, 1, 2);
     AdminCommand.Builder start = createDelayedStart(2, Hold.BEFORE_CONTRACT);
@@ -134,9 +134,30 @@ class ChangeRestrictionTest extends StateFixture {
         .hasMessageContaining("passed holds=[BEFORE_SWITCH]");
 
     executeCommand(createContract("cart"));
+    assertThat(executeCommand(start).getChanged()).isTrue();
     assertThat(executeCommand(start).getChanged()).isFalse();
     runReadySteps();
+    assertThat(listPhases("cart")).containsExactly(Phase.MIGRATED);
+
+    executeCommand(createContract("cart"));
+    runReadySteps();
+    assertThat(executeCommand(start).getChanged()).isFalse();
     assertThat(listPhases("cart")).containsExactly(Phase.STABLE);
+  }
+
+  @Test
+  void startHoldsEveryChangeOfAppliedBuildAndPromoteKeepsWindow() {
+    applyBuild("web", DAY_MILLIS, 1, 2, 3);
+    executeCommand(createStart("cart", 0, Hold.BEFORE_EXPAND));
+    assertThat(listChanges())
+        .hasSize(2)
+        .allMatch(change -> change.getHoldsList().contains(Hold.BEFORE_EXPAND));
+
+    executeCommand(createPromoteTo(2));
+    runReadySteps();
+
+    assertThat(listChanges().get(0).getHoldsList()).isEmpty();
+    assertThat(listLiveVersions("cart")).containsExactly(1);
   }
 
   @Test

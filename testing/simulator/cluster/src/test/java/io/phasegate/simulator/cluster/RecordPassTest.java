@@ -102,6 +102,29 @@ class RecordPassTest extends AccountFixture {
   }
 
   @Test
+  void rowWrittenByBuildWithOtherConverterKeepsAppliedChangeRevertible() {
+    Format<AccountV2> tolerant =
+        OLD_BUILD.addVersion(
+            2,
+            JsonCodec.of(AccountV2.class),
+            Converter.<AccountV1, AccountV2>of(row -> new AccountV2(row.balance(), ""))
+                .withRevision(1),
+            Converter.of(account -> new AccountV1(account.balance(), "")));
+    applyStrictBuild();
+    startApplication("hotfix", STRICT_BUILD);
+    Application<AccountV2> first = startApplication("first", tolerant);
+    old.stop();
+    simulation.runFor(Duration.ofSeconds(20));
+    first.put("broken", new AccountV2(Long.MAX_VALUE, "")).getOrThrow();
+    first.stop();
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getChangeStatus(FORMAT).getChange().getPhase()).isEqualTo(Phase.PENDING);
+    repairBalance(7);
+    cluster.runUntilPhase(FORMAT, Phase.STABLE);
+  }
+
+  @Test
   void correctedEarlierConverterIsCheckedAfresh() {
     JsonCodec<AccountV2> codec = JsonCodec.of(AccountV2.class);
     Format<AccountV2> faulty = STRICT_BUILD.addVersion(3, codec, row -> row, row -> row);
