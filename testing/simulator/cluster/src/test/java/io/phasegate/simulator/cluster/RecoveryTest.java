@@ -401,6 +401,8 @@ class RecoveryTest extends RecoveryFixture {
     worker.stop();
     cluster.startApplication("other", builder -> builder.buildName("other").format(AMOUNT));
     cluster.executeCommand(AdminCommand.newBuilder().setRemoveFormat(FORMAT));
+    // The command returns before the shards store the fence without the format.
+    simulation.runFor(Duration.ofSeconds(5));
 
     recoverFromImage("coordinator", image);
     new Worker<>(DUAL_BUILD);
