@@ -200,8 +200,11 @@ class ColumnTriggerTest extends SqlTableFixture {
         "CREATE TABLE items (title varchar(2)); INSERT INTO items VALUES ('a');"
             + formatTrigger("BEFORE UPDATE ON items FOR EACH ROW", "NEW.title := trim(NEW.title)"));
     try (Connection connection = POSTGRES.database.openConnection()) {
+      // The planning creates a temporary schema, which discards the plans of every session.
+      startChange(columns -> columns.widenColumn("title", "varchar(9)"));
+      advanceUntil("adding columns"::equals);
       TestDatabase.executeSql(connection, "UPDATE items SET title = 'b'");
-      applyChange(columns -> columns.widenColumn("title", "varchar(9)"));
+      finishChange();
       assertThat(
               TestDatabase.executeSql(
                   connection, "UPDATE items SET title = ' longer' RETURNING title"))
