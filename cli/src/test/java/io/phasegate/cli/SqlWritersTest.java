@@ -176,6 +176,18 @@ class SqlWritersTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "only the coordinator's next poll notices the DDL of another client",
+      withExceptions = AssertionError.class)
+  void servesNoRowThatAnotherClientHasRewritten() throws Exception {
+    cluster.nodes.stopNode("coordinator-1");
+
+    cluster.executeSql("ALTER TABLE products ALTER title TYPE text USING 'new'");
+
+    assertThat(getTitle()).contains("new");
+  }
+
+  @Test
   void dropsEntriesOfRewrittenTable() throws Exception {
     cluster.nodes.runSuccessfully(
         "sql --file "
