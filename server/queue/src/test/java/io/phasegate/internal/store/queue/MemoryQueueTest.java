@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The conformance suite on in-memory storage, and the behaviour specific to the built-in queue. */
 class MemoryQueueTest extends RocksQueueTest {
@@ -121,6 +122,23 @@ class MemoryQueueTest extends RocksQueueTest {
         assertThat(receiveMessages(createReceive(1))).isEmpty();
       }
     }
+
+    queue.cluster.killNode(
+        queue.cluster.getStoreConfig().getReplicas(request.getPartition().getShard()).get(0));
+    assertThat(receiveMessages(createReceive(1))).isEmpty();
+    advanceTime(Duration.ofSeconds(13));
+
+    assertThat(receiveMessages(createReceive(1))).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("Only a consumer's poll stores the idle time while the wall clock is behind")
+  void leaderChangeLosesNoIdleTimeOfShardWithoutConsumer() {
+    raiseFence(1, 1, 1);
+    EnqueueRequest.Builder request = createEnqueue(openProducer(), 0, "1").setDelayMillis(40_000);
+    sendEnqueue(request);
+    queue.shiftWallClocks(Duration.ofHours(-1));
+    advanceTime(Duration.ofSeconds(30));
 
     queue.cluster.killNode(
         queue.cluster.getStoreConfig().getReplicas(request.getPartition().getShard()).get(0));

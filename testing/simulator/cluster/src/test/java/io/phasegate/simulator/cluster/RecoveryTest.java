@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryTest extends RecoveryFixture {
   private final Worker<Payment> worker = new Worker<>(DUAL_BUILD);
@@ -342,6 +343,24 @@ class RecoveryTest extends RecoveryFixture {
     cluster.getNodes().forEach(SimulatedNode::restart);
     awaitRecovery();
     assertThat(getFenceEpoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  @ExpectedToFail("Without raft/restored, volume snapshots of all nodes look like a restart")
+  void restoreOfAllVolumeSnapshotsStartsGenerationWithoutMarkerFile() {
+    Map<String, SimulatedDisk> images = new TreeMap<>();
+    List.of("table", "queue", "coordinator")
+        .forEach(group -> images.putAll(createAllImages(group)));
+    checkCachedRows(worker);
+    worker.process.kill();
+
+    cluster.getNodes().forEach(node -> node.getProcess().kill());
+    cluster
+        .getNodes()
+        .forEach(node -> node.restart(images.getOrDefault(node.getId(), node.getDisk())));
+    awaitRecovery();
+
+    assertThat(Generations.getGeneration(getFenceEpoch())).isPositive();
   }
 
   @Test
