@@ -9,7 +9,7 @@ value that other converters would derive differently.
 
 **Fix.**
 
-- A put in the older version lists the hidden fields that it wrote with their constant default, by layout path, so a long list adds one entry.
+- A put in the older version lists the hidden fields that it wrote with their constant default, by layout path, with a hash of 4 bytes for each element.
   A build restores them only if its revision or its default differs. An update lists only the fields that the stored record had as written.
 - A conversion that merges no residual marks its result with the source version and a checksum of the payload. A rollback of such a record stores no
   residual of the new version. Any write drops the mark, and the checksum covers plain SQL.
@@ -18,10 +18,13 @@ value that other converters would derive differently.
 computes from a name that old code then edits, and would copy shared texts into residuals. Taking an unmarked record for a written one would make
 the documented correction keep the faulty values of rows that 0.2.0 converted.
 
+**Failed attempt.** Restoring a default at every path gave it to elements that old code had appended (`appended-element-keeps-faulty-default`), and over a value
+that `up` had looked up after an edit (`hotfix-restores-stale-lookup`). After an edit, it now replaces only the current converter's own default.
+
 **Still open**, with tests that are expected to fail in `CorrectedConverterTest`: a written value that equals a derived one follows later edits of
 its source, and a default that is written after the switch is not listed. The same holds for a derived value that is not a constant.
 
-**Cost.** A put before the switch now has a residual also if all its new fields are defaults, about 15 bytes a field. A converted record of a
+**Cost.** A put before the switch now has a residual also if all its new fields are defaults, about 25 bytes a field. A converted record of a
 change with new fields keeps a mark of 10 bytes until its next write.
 
 **Test.** `CorrectedConverterTest`. `ShapeMergeTest.mergesBeanWithoutEquals` asserted the absent residual, and now asserts its exact content.

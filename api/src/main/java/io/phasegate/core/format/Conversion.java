@@ -118,7 +118,7 @@ record Conversion(
     Version keyedTarget = ResidualKeys.applyKeys(target, residual, converted);
     Conversion keyed =
         new Conversion(source, keyedTarget, forward, backward, samples, reverseSamples);
-    ResidualData complete = WrittenDefaults.addFields(keyed, converted, residual);
+    ResidualData complete = WrittenDefaults.addFields(keyed, sourceValue, converted, residual);
     if (complete.getFieldsCount() == 0) {
       return converted;
     }

@@ -193,7 +193,7 @@ public final class Format<T> {
         Conversion down = converters.get(index).downConversion();
         Object newer = written.value();
         written = convertOnce(down, newer, residuals);
-        residuals.recordWrittenDefaults(down, newer, updated);
+        residuals.recordWrittenDefaults(down, newer, written.value(), updated);
       }
     } catch (IOException | RuntimeException | StackOverflowError e) {
       throw createFailure(getNewestVersion(), state.getWriteVersion(), e);

@@ -58,8 +58,8 @@ final class MergeValidator {
               } else if (canLoseElementFields(source, path, target)
                   || (list.element() instanceof StructShape
                       && !target.getLists().containsKey(path)
-                      && hasHiddenElementField(conversion.samples(), source, path)
-                      && !mayMapSamplesToDefault(conversion))) {
+                      && countHiddenElementFields(conversion.samples(), source, path)
+                          > countReverseHiddenParts(conversion))) {
                 throw createRefusal(
                     format,
                     conversion,
@@ -77,7 +77,7 @@ final class MergeValidator {
     String keyPath = StructuredCodec.appendName(path + StructuredCodec.ELEMENT_SUFFIX, keyField);
     if (samples.isMappedList(path)
         && samples.getHiddenPatterns().contains(keyPath)
-        && !mayMapSamplesToDefault(conversion)) {
+        && countReverseHiddenParts(conversion) == 0) {
       throw createRefusal(
           format,
           conversion,
@@ -88,26 +88,36 @@ final class MergeValidator {
 
   /**
    * Converters that look a value up give every sample their default, although real values survive.
-   * The elements of both versions then seem to have a hidden part.
+   * The elements of both versions then seem to have one more hidden part.
    */
-  private static boolean mayMapSamplesToDefault(Conversion conversion) {
+  private static long countReverseHiddenParts(Conversion conversion) {
     ConversionSamples samples = conversion.reverseSamples();
     return conversion.target().getLists().keySet().stream()
         .filter(samples::isMappedList)
         .map(path -> path + StructuredCodec.ELEMENT_SUFFIX)
-        .anyMatch(
+        .flatMap(
             element ->
                 samples.getHiddenPatterns().stream()
-                    .anyMatch(pattern -> ValuePatterns.isWithin(pattern, element)));
+                    .filter(pattern -> ValuePatterns.isWithin(pattern, element))
+                    .filter(
+                        pattern ->
+                            !pattern.equals(element)
+                                || samples.getHiddenPatterns().stream()
+                                    .noneMatch(other -> other.startsWith(element + "."))))
+        .distinct()
+        .count();
   }
 
   /** Finds a list that the target version has in any other form, such as a list of strings. */
-  private static boolean hasHiddenElementField(
+  private static long countHiddenElementFields(
       ConversionSamples samples, StructuredCodec<?> source, String path) {
     Set<String> fields = getElementLayout(source, path).keySet();
     String prefix = path + StructuredCodec.ELEMENT_SUFFIX;
     return samples.isMappedList(path)
-        && fields.stream().anyMatch(name -> samples.getHiddenPatterns().contains(prefix + name));
+        ? fields.stream()
+            .filter(name -> samples.getHiddenPatterns().contains(prefix + name))
+            .count()
+        : 0;
   }
 
   /**

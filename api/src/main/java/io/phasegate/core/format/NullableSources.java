@@ -3,7 +3,6 @@ package io.phasegate.core.format;
 import io.phasegate.internal.protocol.NullableSource;
 import io.phasegate.internal.protocol.ResidualData;
 import io.phasegate.internal.protocol.ResidualField;
-import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -59,8 +58,7 @@ final class NullableSources {
   }
 
   /** Returns {@code data} without the fields whose source is cleared in {@code written}. */
-  static ResidualData removeErasedFields(ResidualData data, int payloadVersion, ValueNode written)
-      throws IOException {
+  static ResidualData removeErasedFields(ResidualData data, int payloadVersion, ValueNode written) {
     if (data.getNullableSourcesCount() == 0) {
       return data;
     }

@@ -62,12 +62,27 @@ final class OverwrittenSources {
   }
 
   /** Returns whether {@code written} has one of the values that erase the fields of a source. */
-  static boolean isErased(NullableSource source, ValueNode written) throws IOException {
+  static boolean isErased(NullableSource source, ValueNode written) {
     List<String> path = source.getSourcePathList();
     return written.findNode(path.subList(0, path.size() - 1)) != null
-        && source
-            .getErasingChecksumsList()
-            .contains(FieldDiff.computeChecksum(written.findNode(path)));
+        && source.getErasingChecksumsList().contains(computeStateChecksum(written, path));
+  }
+
+  /** Covers the source's siblings, because a trial shows nothing about an edit of both. */
+  private static int computeStateChecksum(ValueNode root, List<String> sourcePath) {
+    ValueNode parent = root.findNode(sourcePath.subList(0, sourcePath.size() - 1));
+    long digest = 0;
+    if (parent != null && parent.getShape() instanceof StructShape struct) {
+      for (StructShape.Field field : struct.getComparedFields()) {
+        Object value = field.getter().apply(parent.getValue());
+        if (value != null && !(value instanceof String)) {
+          digest +=
+              ValueDigests.combineDigests(
+                  field.name().hashCode(), ValueDigests.computeDigest(field.shape(), value));
+        }
+      }
+    }
+    return Long.hashCode(digest);
   }
 
   private List<NullableSource> listSources(List<ResidualField> fields) {
@@ -162,7 +177,7 @@ final class OverwrittenSources {
       int currentChecksum = FieldDiff.computeChecksum(older.findNode(sourcePath));
       if (checksum != currentChecksum
           && FieldDiff.computeChecksum(restored.findNode(sourcePath)) == currentChecksum) {
-        refinement.erasingChecksums.add(checksum);
+        refinement.erasingChecksums.add(computeStateChecksum(written, sourcePath));
       }
     }
     return true;

@@ -116,13 +116,15 @@ final class Residuals {
    *
    * @param updated the record that an update has read, or null if the write states every field
    */
-  void recordWrittenDefaults(Conversion down, Object sourceValue, @Nullable Envelope updated)
+  void recordWrittenDefaults(
+      Conversion down, Object sourceValue, Object targetValue, @Nullable Envelope updated)
       throws IOException {
     int version = down.source().number();
     ResidualData previous =
         updated == null ? null : parseData(new Residuals(updated, 0).findResidual(version));
     ResidualData data = parseData(findResidual(version));
-    List<WrittenDefault> defaults = WrittenDefaults.listDefaults(down, sourceValue, data, previous);
+    List<WrittenDefault> defaults =
+        WrittenDefaults.listDefaults(down, sourceValue, targetValue, data, previous);
     if (!defaults.isEmpty()) {
       replaceResidual(
           down,

@@ -85,48 +85,17 @@ final class SourceCandidates {
     if (olderChild != null) {
       Source source =
           parent.appendSegment(segment, !namesKey && newer.getShape() instanceof CollectionShape);
-      // SharedCollections covers the fields within an outermost element at a lower cost, unless
-      // its collection is renamed.
+      // SharedCollections covers the fields within an outermost element at a lower cost.
       boolean isCandidate =
           source.isElement()
-              ? isLast
-                  || source.elementDepth() > 0
-                  || !startsWith(source.path(), path.subList(0, depth))
+              ? isLast || source.elementDepth() > 0
               : olderChild.getShape() instanceof StructShape
                   || (isLast && olderChild.getShape() instanceof CollectionShape);
       if (isCandidate) {
         addCandidate(path.subList(0, depth + 1), source);
       }
       addCandidates(olderChild, newerChild, path, depth + 1, source);
-    } else if (!(newerChild.getShape() instanceof Shape.Scalar)
-        && !newer.isCleared(List.of(segment))) {
-      addRenamedSources(older, newer, path, depth, parent);
     }
-  }
-
-  /** Each object or collection that only the older version has may be the part at {@code depth}. */
-  private void addRenamedSources(
-      ValueNode older, ValueNode newer, List<String> path, int depth, Source parent) {
-    if (!(older.getShape() instanceof StructShape olderStruct
-        && newer.getShape() instanceof StructShape newerStruct
-        && olderStruct.findField(path.get(depth)) == null)) {
-      return;
-    }
-    ValueNode newerChild = Objects.requireNonNull(newer.findNode(path.subList(depth, depth + 1)));
-    for (StructShape.Field field : olderStruct.getFields()) {
-      ValueNode olderChild = older.findNode(List.of(field.name()));
-      if (olderChild != null
-          && olderChild.getShape().getClass() == newerChild.getShape().getClass()
-          && newerStruct.findField(field.name()) == null) {
-        Source source = parent.appendSegment(field.name(), false);
-        addCandidate(path.subList(0, depth + 1), source);
-        addCandidates(olderChild, newerChild, path, depth + 1, source);
-      }
-    }
-  }
-
-  private static boolean startsWith(List<String> path, List<String> prefix) {
-    return path.size() >= prefix.size() && path.subList(0, prefix.size()).equals(prefix);
   }
 
   private void addScalarSources(

@@ -28,7 +28,11 @@ final class WrittenDefaults {
    *     record is still derived. Null for a write that states every field.
    */
   static List<WrittenDefault> listDefaults(
-      Conversion down, Object value, ResidualData residual, @Nullable ResidualData previous) {
+      Conversion down,
+      Object value,
+      Object payload,
+      ResidualData residual,
+      @Nullable ResidualData previous) {
     if (down.forward().lossless || down.samples().getDefaults().isEmpty()) {
       return List.of();
     }
@@ -38,18 +42,31 @@ final class WrittenDefaults {
     List<WrittenDefault> defaults = new ArrayList<>();
     for (Map.Entry<String, Optional<ByteString>> entry : down.samples().getDefaults().entrySet()) {
       String pattern = entry.getKey();
-      boolean isWritten =
-          previous == null
-              || previous.getWrittenDefaultsList().stream()
-                  .anyMatch(earlier -> earlier.getPattern().equals(pattern));
-      List<List<String>> paths =
+      Set<Integer> earlierHashes = new HashSet<>();
+      if (previous != null) {
+        previous
+            .getWrittenDefaultsList()
+            .forEach(earlier -> earlierHashes.addAll(earlier.getPathHashesList()));
+      }
+      List<Integer> pathHashes =
           ValuePatterns.listPaths(root, pattern).stream()
-              .filter(path -> !lostPaths.contains(path))
+              .filter(
+                  path ->
+                      !lostPaths.contains(path) && hasValue(root.findNode(path), entry.getValue()))
+              .filter(
+                  path ->
+                      previous == null
+                          || earlierPaths.contains(path)
+                          || earlierHashes.contains(path.hashCode()))
+              .map(List::hashCode)
               .toList();
-      if (paths.stream().anyMatch(path -> isWritten || earlierPaths.contains(path))
-          && paths.stream().allMatch(path -> hasValue(root.findNode(path), entry.getValue()))) {
+      if (!pathHashes.isEmpty()) {
         WrittenDefault.Builder written =
-            WrittenDefault.newBuilder().setPattern(pattern).setRevision(down.backward().revision);
+            WrittenDefault.newBuilder()
+                .setPattern(pattern)
+                .setRevision(down.backward().revision)
+                .addAllPathHashes(pathHashes)
+                .setPayloadDigest(computeDigest(down.target(), payload));
         entry.getValue().ifPresent(written::setValue);
         defaults.add(written.build());
       }
@@ -58,8 +75,8 @@ final class WrittenDefaults {
   }
 
   /** Returns {@code residual} with a field for each default that {@code up} may not reproduce. */
-  static ResidualData addFields(Conversion up, Object converted, ResidualData residual)
-      throws IOException {
+  static ResidualData addFields(
+      Conversion up, Object payload, Object converted, ResidualData residual) throws IOException {
     ResidualData.Builder result = null;
     for (WrittenDefault written : residual.getWrittenDefaultsList()) {
       Optional<ByteString> value =
@@ -72,8 +89,16 @@ final class WrittenDefaults {
       Set<List<String>> ancestors = listPathsAndAncestors(residual);
       Set<List<String>> subtrees = new HashSet<>();
       residual.getFieldsList().forEach(field -> subtrees.add(field.getPathList()));
+      Set<Integer> pathHashes = new HashSet<>(written.getPathHashesList());
+      boolean isEdited = written.getPayloadDigest() != computeDigest(up.source(), payload);
+      Optional<ByteString> currentDefault =
+          up.reverseSamples().getDefaults().getOrDefault(written.getPattern(), value);
       for (List<String> path : ValuePatterns.listPaths(root, written.getPattern())) {
-        if (!ancestors.contains(path) && !ResidualMerge.isCovered(path, subtrees)) {
+        // After an edit, a value that is not the converter's default may follow from that edit.
+        if (pathHashes.contains(path.hashCode())
+            && (!isEdited || hasValue(root.findNode(path), currentDefault))
+            && !ancestors.contains(path)
+            && !ResidualMerge.isCovered(path, subtrees)) {
           result = result == null ? residual.toBuilder() : result;
           ResidualField.Builder field = result.addFieldsBuilder().addAllPath(path);
           value.ifPresent(field::setValue);
@@ -83,6 +108,10 @@ final class WrittenDefaults {
       }
     }
     return result == null ? residual : result.build();
+  }
+
+  private static int computeDigest(Version version, Object payload) {
+    return Long.hashCode(ValueDigests.computeDigest(version.shape(), payload));
   }
 
   private static boolean hasValue(@Nullable ValueNode node, Optional<ByteString> expected) {

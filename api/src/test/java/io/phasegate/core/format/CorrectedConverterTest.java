@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.protocol.Envelope;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -31,6 +32,42 @@ class CorrectedConverterTest {
     for (Format<Shop> build : List.of(CORRECTED, createBuild(0, country -> "EUR"))) {
       assertThat(build.decode(build.convert(rewritten, States.CONTRACTED))).isEqualTo(DOLLAR_SHOP);
     }
+  }
+
+  @Test
+  void restoresNoDefaultOverAValueThatFollowsFromAnEdit() {
+    Envelope edited =
+        new Upgrade<>(OLD, CORRECTED).writeThenEdit(new Shop("US", "USD"), new OldShop("NO"));
+
+    assertThat(createBuild(2, country -> "NO".equals(country) ? "NOK" : "USD").decode(edited))
+        .isEqualTo(new Shop("NO", "NOK"));
+  }
+
+  @Test
+  void correctsDefaultOfElementThatOldCodeAppended() {
+    record OldChain(List<OldShop> shops) {}
+    record Chain(List<Shop> shops) {}
+    Function<String, Upgrade<OldChain, Chain>> createUpgrade =
+        currency ->
+            Upgrade.of(
+                JsonCodec.of(OldChain.class),
+                JsonCodec.of(Chain.class).withListKey("shops", "country"),
+                old ->
+                    new Chain(
+                        Upgrade.mapElements(
+                            old.shops(), shop -> new Shop(shop.country(), currency))),
+                chain ->
+                    new OldChain(
+                        Upgrade.mapElements(chain.shops(), shop -> new OldShop(shop.country()))));
+    Envelope stored =
+        createUpgrade
+            .apply("USD")
+            .writeThenEdit(
+                new Chain(List.of(DOLLAR_SHOP)),
+                new OldChain(List.of(new OldShop("NO"), new OldShop("DE"))));
+
+    assertThat(createUpgrade.apply("EUR").newBuild().decode(stored).shops())
+        .containsExactly(DOLLAR_SHOP, new Shop("DE", "EUR"));
   }
 
   @Test

@@ -175,6 +175,7 @@ class ErasureTest {
   }
 
   @Test
+  @ExpectedToFail("old code cannot tell the erasure of a renamed object from its move")
   void removesHiddenFieldOfRenamedObject() {
     record OldTenant(Address address) {}
     record Tenant(FullAddress home) {}
@@ -194,28 +195,43 @@ class ErasureTest {
   }
 
   @Test
-  void removesHiddenFieldOfErasedElementOfRenamedList() {
-    record OldCircle(List<Friend> friends, List<Friend> blocked) {}
-    record Circle(List<NamedFriend> members) {}
-    Upgrade<OldCircle, Circle> upgrade =
+  void keepsHiddenFieldOfRenamedObjectThatMovesWithAnEdit() {
+    record OldTenant(Address planned, Address current) {}
+    record Tenant(FullAddress home, boolean hasMoved) {}
+    Upgrade<OldTenant, Tenant> upgrade =
         Upgrade.of(
-            JsonCodec.of(OldCircle.class).withListKey("friends", "id"),
-            JsonCodec.of(Circle.class).withListKey("members", "id"),
-            old ->
-                new Circle(
-                    Upgrade.mapElements(old.friends(), friend -> new NamedFriend(friend.id(), ""))),
-            circle ->
-                new OldCircle(
-                    Upgrade.mapElements(circle.members(), member -> new Friend(member.id())),
-                    List.of(new Friend("spam"))));
+            OldTenant.class,
+            Tenant.class,
+            old -> {
+              Address address = old.current() == null ? old.planned() : old.current();
+              return new Tenant(
+                  address == null ? null : new FullAddress(address.city(), ""),
+                  old.current() != null);
+            },
+            value -> {
+              Address address = value.home() == null ? null : new Address(value.home().city());
+              return value.hasMoved() ? new OldTenant(null, address) : new OldTenant(address, null);
+            });
 
-    Envelope stored =
-        upgrade.writeThenEdit(
-            new Circle(PERSON.friends()), new OldCircle(List.of(new Friend("b")), List.of()));
+    assertThat(
+            upgrade.readAfterEdit(
+                new Tenant(new FullAddress("Olso", "Kaigata"), false),
+                new OldTenant(null, new Address("Oslo"))))
+        .isEqualTo(new Tenant(new FullAddress("Oslo", "Kaigata"), true));
+  }
 
-    assertThat(stored.toByteString().toString(StandardCharsets.ISO_8859_1)).doesNotContain("Bobby");
-    assertThat(upgrade.newBuild().decode(stored).members())
-        .containsExactly(new NamedFriend("b", "Kimmy"));
+  @Test
+  void keepsDigitsOfNumberThatMovesToAnotherField() {
+    record OldInvoice(long due, long paid) {}
+    record Invoice(long totalCents, long paid) {}
+    assertThat(
+            Upgrade.of(
+                    OldInvoice.class,
+                    Invoice.class,
+                    old -> new Invoice((old.due() + old.paid()) * 100, old.paid()),
+                    value -> new OldInvoice(value.totalCents() / 100 - value.paid(), value.paid()))
+                .readAfterEdit(new Invoice(1999, 0), new OldInvoice(0, 19)))
+        .isEqualTo(new Invoice(1999, 19));
   }
 
   @Test

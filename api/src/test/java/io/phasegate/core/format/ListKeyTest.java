@@ -249,6 +249,27 @@ class ListKeyTest {
         .hasMessageContainingAll("INVALID_ARGUMENT", "list=photos", "withListKey");
   }
 
+  @Test
+  void refusesRenamedListWithMoreHiddenFieldsThanItDrops() {
+    record Image(String url, String etag) {}
+    record Images(List<Image> images) {}
+    record Photo(String source, String caption, String format) {}
+    record Photos(List<Photo> photos) {}
+
+    assertThatThrownBy(
+            () ->
+                Upgrade.of(
+                    JsonCodec.of(Images.class).withListKey("images", "url"),
+                    JsonCodec.of(Photos.class),
+                    old ->
+                        new Photos(
+                            mapElements(old.images(), image -> new Photo(image.url(), "", ""))),
+                    value ->
+                        new Images(
+                            mapElements(value.photos(), photo -> new Image(photo.source(), "")))))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "list=photos");
+  }
+
   private static Upgrade<OldCart, Cart> createUpgrade(
       String keyField, Function<OldLine, String> deriveId) {
     return Upgrade.of(

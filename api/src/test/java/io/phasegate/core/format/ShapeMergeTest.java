@@ -74,7 +74,14 @@ class ShapeMergeTest {
         .isEqualTo(
             ResidualData.newBuilder()
                 .setEncodingVersion(Residuals.ENCODING_VERSION)
-                .addWrittenDefaults(WrittenDefault.newBuilder().setPattern("phone_number"))
+                .addWrittenDefaults(
+                    WrittenDefault.newBuilder()
+                        .setPattern("phone_number")
+                        .addPathHashes(List.of("phone_number").hashCode())
+                        .setPayloadDigest(
+                            Long.hashCode(
+                                ValueDigests.computeDigest(
+                                    JsonCodec.of(Email.class).getShape(), new Email("a")))))
                 .build());
   }
 
