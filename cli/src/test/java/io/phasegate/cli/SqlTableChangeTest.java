@@ -269,7 +269,8 @@ class SqlTableChangeTest {
               + cluster.writeManifest(
                   ORIGINAL.addVersion(
                       2, columns -> columns.addColumn("code", "integer", "title::integer"))));
-      cluster.server.restart();
+      // Unlike a restart, this always starts a generation.
+      cluster.server.restoreBackup(createBackup());
 
       assertThat(
               executeUntilAccepted(
