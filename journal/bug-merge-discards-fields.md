@@ -15,7 +15,8 @@ hidden-fields digest with each write, so that puts of a hot key conflict. Refusi
 lose the written constant when the payload has a constant that the old version's residual restored.
 
 **Failed attempt.** An ignored field that is stored with its constant counts as edited. Numbers were exempt, because a total was 0 in samples without
-elements, and so an edit between two status codes was undone (`old-edit-undone-by-status-code`). Now the samples must have the record's elements.
+elements, and so an edit between two status codes was undone (`old-edit-undone-by-status-code`). Now the samples must have the record's elements, down to
+the second level only, since they never have a deep tree (`old-edit-undone-beside-nested-list`).
 
 **Limit.** In a list of more than 64 conflicting elements, the retry on the whole record stops after 128 trials.
 

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * restored field can undo one.
  */
 final class DerivedFields {
+  private static final int MAX_SAMPLED_NESTING = 2;
+
   private final Conversion conversion;
   private final ValueNode sourceForm;
   private final Map<String, Boolean> ignoredByPattern = new HashMap<>();
@@ -44,6 +46,8 @@ final class DerivedFields {
     return samples.isConstant(pattern, sourceForm.findNode(path))
         && ValuePatterns.listParts(sourceForm.getShape(), sourceForm.getValue()).keySet().stream()
             .filter(part -> part.endsWith(StructuredCodec.ELEMENT_SUFFIX))
+            // Samples end at a fixed depth, so they lack the deeper elements of a recursive type.
+            .filter(part -> part.split("\\[]", -1).length <= MAX_SAMPLED_NESTING + 1)
             .allMatch(samples::hasRoundTrip);
   }
 

@@ -120,19 +120,26 @@ class EditMergeTest {
 
   @Test
   void keepsEditBetweenMergedNumbers() {
-    record OldTicket(int status) {}
-    record Ticket(String state) {}
+    record Comment(List<Comment> replies) {}
+    record OldTicket(int status, List<Comment> comments) {}
+    record Ticket(String state, List<Comment> comments) {}
     Upgrade<OldTicket, Ticket> upgrade =
         Upgrade.of(
             OldTicket.class,
             Ticket.class,
-            old -> new Ticket(old.status() == 900 ? "done" : "open"),
+            old -> new Ticket(old.status() == 900 ? "done" : "open", old.comments()),
             ticket ->
                 new OldTicket(
-                    Map.of("done", 900, "blocked", 300).getOrDefault(ticket.state(), 100)));
+                    Map.of("done", 900, "blocked", 300).getOrDefault(ticket.state(), 100),
+                    ticket.comments()));
 
-    assertThat(upgrade.readAfterEdit(new Ticket("blocked"), new OldTicket(100)))
-        .isEqualTo(new Ticket("open"));
+    List<Comment> comments = List.of();
+    for (int depth = 0; depth < 6; depth++) {
+      assertThat(
+              upgrade.readAfterEdit(new Ticket("blocked", comments), new OldTicket(100, comments)))
+          .isEqualTo(new Ticket("open", comments));
+      comments = List.of(new Comment(comments));
+    }
   }
 
   @Test
