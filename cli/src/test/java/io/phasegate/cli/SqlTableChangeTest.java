@@ -276,6 +276,9 @@ class SqlTableChangeTest {
               executeUntilAccepted(
                   client, "UPDATE products SET price = 1 WHERE id = 1 RETURNING price"))
           .containsExactly("1.00");
+      // That write waited for the generation, so this statement begins in it.
+      assertThat(executeUntilAccepted(client, "SELECT max(price) FROM products"))
+          .containsExactly("1.00");
     }
   }
 
