@@ -6,20 +6,19 @@ Listed by a model's review of the documents (K8 and K9), and of the tests that a
 
 **Cause.** Erasure knew only null sources, after a rule that inferred from samples had lost fields.
 
-**Fix.** `OverwrittenSources` tries 0 for each number, and every constant of each enum and boolean, beside a lost field of this record. It names a
-value only if the field depends on that one source, and restoring the field would bring back the source's present value. Old code removes the field
-when it writes a named value. The counterexamples in `ErasureTest` still hold: a duration has two sources, and a sentinel is not 0.
+**Fix.** `OverwrittenSources` tries 0 for each number, and every constant of each enum and boolean, beside a lost field of this record. It runs the merge on that payload
+with and without the field. If the results are equal, the residual names the payload's digest, and old code removes the field when it writes exactly that payload.
 
 **Failed attempts**, found by an independent tester (a model) of the fix. A total of due and paid dollars seemed to have one source while the other was 0, and a payment
-lost its cents (`moved-number-loses-cents`). So each named value now includes a digest of the object's other fields, apart from strings. Taking a renamed object or
+lost its cents (`moved-number-loses-cents`). That rule named a value of a field that seemed to be the only source. A digest of its siblings would still miss a source in a string or in another object. Taking a renamed object or
 list for a null source lost the hidden fields of one that old code moved and edited (`moved-object-loses-fields`, `moved-map-entry-loses-fields`). That rule was removed.
 
 **Still open**, with tests that are expected to fail in `ErasureTest`: the digits of a number that gets another value than 0, which the sentinel test shows
-to be indistinguishable for a build without the converter; renamed objects; and parts of an opaque value, which old code cannot decode.
+to be indistinguishable for a build without the converter; any refinement within a list, or after several edits; renamed objects; and parts of an opaque value, which old code cannot decode.
 
 **No fix is possible** for a write of the value that old code already sees. It passes the same bytes as a write of what it has read, which must change nothing.
 
-**Cost.** A write with a refined number runs `up` once for each number beside it, and `down` once; an enum costs that for each constant. The residual grows by
+**Cost.** A write with a refined number runs `up` once for each number beside it, and the merge twice; an enum costs that for each constant. The residual grows by
 about 30 bytes, and an old build's put of it needs a read. A record that would exceed 1 MiB is stored without its sources, because a refused write is worse than kept bytes.
 
 **Test.** `ErasureTest.removesRefinement*`.

@@ -228,7 +228,7 @@ record Conversion(
     List<NullableSource> sources = NullableSources.findSources(this, loss, data);
     return data.toBuilder()
         .addAllNullableSources(sources)
-        .addAllNullableSources(OverwrittenSources.findSources(this, loss))
+        .addAllNullableSources(OverwrittenSources.findSources(this, loss, data))
         .build();
   }
 
