@@ -24,7 +24,7 @@ final class Budget {
   record Signal(String name, double headroom, String description) {}
 
   private final double minConcurrency;
-  private Map<String, Double> concurrencyBySignal = Map.of();
+  private Map<String, Double> concurrencyBySignal = new HashMap<>();
   private double concurrency;
   private String reason = "";
 
@@ -40,6 +40,15 @@ final class Budget {
   /** Describes the signal that sets the budget, or returns an empty string if none does. */
   String getReason() {
     return reason;
+  }
+
+  /**
+   * Starts the controller of each new signal that shows harm at the budget in use, with no slack.
+   */
+  void startHarmfulSignals(Collection<Signal> signals) {
+    signals.stream()
+        .filter(signal -> signal.headroom() < 0)
+        .forEach(signal -> concurrencyBySignal.putIfAbsent(signal.name(), concurrency));
   }
 
   /** Applies one window's signals, and limits the result to {@code maxConcurrency}. */

@@ -56,6 +56,7 @@ final class NodeBudget {
     List<Budget.Signal> signals = new ArrayList<>();
     methods.values().forEach(method -> method.closeWindow().ifPresent(signals::add));
     boolean isLagging = lagMillis > MAX_LAG_MILLIS;
+    budget.startHarmfulSignals(signals);
     budget.applySignals(
         signals,
         Math.min(
