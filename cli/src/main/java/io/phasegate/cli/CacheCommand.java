@@ -67,7 +67,7 @@ final class CacheCommand {
         return false;
       }
       int shard =
-          options.loadCluster().getStore(StoreKind.CACHE).nodes().stream()
+          loadClusterWithStores().getStore(StoreKind.CACHE).nodes().stream()
               .map(NodeConfig::id)
               .toList()
               .indexOf(nodeId);

@@ -86,9 +86,8 @@ abstract class OperatorCommand implements Callable<Integer> {
    * the cluster file has other stores than the cluster.
    */
   final <R> R callStores(BiFunction<Environment, Stores, R> operation) {
-    ClusterConfig local = options.loadCluster();
+    ClusterConfig cluster = loadClusterWithStores();
     try (SystemEnvironment environment = new SystemEnvironment()) {
-      ClusterConfig cluster = local.stores().isEmpty() ? discoverStores(environment, local) : local;
       try (NettyTransport transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
           Stores stores = StoreConnector.openStores(cluster, environment, transport)) {
         ExpectedDatabase.adoptState(environment, transport, cluster, stores, mayCreateSchema());
@@ -101,8 +100,14 @@ abstract class OperatorCommand implements Callable<Integer> {
     }
   }
 
-  private ClusterConfig discoverStores(Environment environment, ClusterConfig local) {
-    try (NettyTransport transport = NettyTransport.create(local, Role.OPERATOR, 1)) {
+  /** Returns the cluster file, with the coordinator's layout if the file has no store. */
+  final ClusterConfig loadClusterWithStores() {
+    ClusterConfig local = options.loadCluster();
+    if (!local.stores().isEmpty()) {
+      return local;
+    }
+    try (SystemEnvironment environment = new SystemEnvironment();
+        NettyTransport transport = NettyTransport.create(local, Role.OPERATOR, 1)) {
       return ClusterDiscovery.start(environment, transport, local.coordinator().nodes())
           .getResult(getCallTimeout())
           .thenApply(description -> ClusterDescriptions.completeConfig(local, description))

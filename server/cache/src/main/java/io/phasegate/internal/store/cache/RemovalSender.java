@@ -13,6 +13,9 @@ final class RemovalSender {
   /** A peer that is further behind is spared the queued removals, which then only raise a bound. */
   private static final int MAX_QUEUED_COUNT = 65_536;
 
+  /** Expiry is lazy, so one write can queue a burst, which a peer that answers soon drains. */
+  private static final int MAX_QUEUED_COUNT_OF_ANSWERING_PEER = 1 << 20;
+
   private static final int MAX_BATCH_COUNT = 8192;
   private static final Duration SEND_INTERVAL = Duration.ofMillis(100);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
@@ -28,6 +31,7 @@ final class RemovalSender {
   private final int peerIndex;
   private final Supplier<RpcChannel> channelSource;
   private int idleTickCount;
+  private boolean peerAnswers = true;
 
   RemovalSender(
       EventLoop eventLoop,
@@ -51,7 +55,8 @@ final class RemovalSender {
   }
 
   private void sendNextBatch() {
-    if (queues.countRemovals(peerIndex) > MAX_QUEUED_COUNT) {
+    if (queues.countRemovals(peerIndex)
+        > (peerAnswers ? MAX_QUEUED_COUNT_OF_ANSWERING_PEER : MAX_QUEUED_COUNT)) {
       skipQueuedRemovals();
     }
     RemovalBatch batch = queues.createBatch(peerIndex, MAX_BATCH_COUNT).setNodeId(nodeId).build();
@@ -67,6 +72,7 @@ final class RemovalSender {
         .call(CacheMethods.APPLY_REMOVALS, batch, CALL_TIMEOUT)
         .whenCompleteAsync(
             (peerStartNumber, error) -> {
+              peerAnswers = error == null;
               boolean isUrgent =
                   error == null && recordAcknowledgement(batch, peerStartNumber.getValue());
               eventLoop.schedule(isUrgent ? Duration.ZERO : SEND_INTERVAL, this::sendNextBatch);

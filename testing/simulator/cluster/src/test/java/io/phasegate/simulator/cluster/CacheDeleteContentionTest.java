@@ -50,7 +50,9 @@ class CacheDeleteContentionTest extends AccountFixture {
   private record Read(long startNanos, long endNanos, String field, String value) {}
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("cacheSeedCount", 240));
+    return IntStream.concat(
+            IntStream.range(0, Integer.getInteger("cacheSeedCount", 240)), IntStream.of(297, 569))
+        .distinct();
   }
 
   @ParameterizedTest
