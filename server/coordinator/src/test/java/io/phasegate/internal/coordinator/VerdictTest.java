@@ -43,6 +43,15 @@ class VerdictTest extends FleetFixture {
     simulation.getNetwork().partitionHosts(List.of(host), List.of(STORE_NODE.id()));
   }
 
+  /** Returns the verdict that {@code host} must get once it is cut off from the coordinator. */
+  private String prepareCutOffHost(String host, boolean reachesStore) {
+    if (reachesStore) {
+      return "PARTITIONED";
+    }
+    disconnectFromStore(host);
+    return "UNREACHABLE";
+  }
+
   private void assertStartBlocked(String expectedHost, String expectedReason) {
     executeCommand(createStart(FORMAT, 2));
     assertBlocked(expectedHost, expectedReason);
@@ -137,21 +146,25 @@ class VerdictTest extends FleetFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 4})
-  void rejectingFirewallBlocksAdvance(int hostCount) {
-    IntStream.range(0, hostCount).forEach(index -> disconnectFromStore("web-" + index));
+  @CsvSource({"1, false", "4, false", "1, true", "4, true"})
+  void rejectingFirewallBlocksAdvance(int hostCount, boolean reachesStore) {
+    List<String> verdicts =
+        IntStream.range(0, hostCount)
+            .mapToObj(index -> prepareCutOffHost("web-" + index, reachesStore))
+            .toList();
     IntStream.range(0, hostCount).forEach(index -> rejectCoordinatorTraffic("web-" + index));
-    assertStartBlocked("web-0", "UNREACHABLE");
+    assertStartBlocked("web-0", verdicts.get(0));
     simulation.getNetwork().healPartitions();
     waitForPhase(Phase.STABLE);
   }
 
-  @Test
-  void linkThatFailsWhileProposalWaitsBlocksAdvance() {
-    disconnectFromStore("web-0");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void linkThatFailsWhileProposalWaitsBlocksAdvance(boolean reachesStore) {
+    String verdict = prepareCutOffHost("web-0", reachesStore);
     applications.get(1).connectToStore();
     simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
-    assertStartBlocked("web-0", "UNREACHABLE");
+    assertStartBlocked("web-0", verdict);
     simulation.runFor(Duration.ofSeconds(3));
     simulation.getNetwork().dropTraffic(STORE_NODE.id(), "web-1");
     executeCommand(createHostEviction("web-0"));
@@ -201,28 +214,30 @@ class VerdictTest extends FleetFixture {
     assertStartBlocked("web-0", "PARTITIONED");
   }
 
-  @Test
-  void partitionAfterCommitBlocksFenceButNotRollback() {
-    disconnectFromStore("web-1");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partitionAfterCommitBlocksFenceButNotRollback(boolean reachesStore) {
+    String verdict = prepareCutOffHost("web-1", reachesStore);
     applications.get(0).hasHungOperation = true;
     executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
     simulation.runFor(Duration.ofSeconds(1));
     simulation.getNetwork().partitionHosts(List.of("web-1"), COORDINATOR_HOSTS);
-    assertBlocked("web-1", "UNREACHABLE");
+    assertBlocked("web-1", verdict);
     assertThat(getStatus().getFenceEpoch()).isLessThan(applications.get(0).state.getEpoch());
     executeCommand(createRollback(FORMAT));
     waitForPhase(Phase.ROLLED_BACK);
     startApplication("old", OLD_BUILD);
   }
 
-  @Test
-  void partitionWhileSwitchIsProposedBlocksFenceOfExpandButNotRollback() {
-    disconnectFromStore("web-1");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partitionWhileSwitchIsProposedBlocksFenceOfExpandButNotRollback(boolean reachesStore) {
+    String verdict = prepareCutOffHost("web-1", reachesStore);
     dropPushesAfterFirstRound(applications.get(1).process);
     executeCommand(createStart(FORMAT, 2));
     simulation.runFor(Duration.ofSeconds(1));
     simulation.getNetwork().partitionHosts(List.of("web-1"), COORDINATOR_HOSTS);
-    assertBlocked("web-1", "UNREACHABLE");
+    assertBlocked("web-1", verdict);
     assertThat(getStatus().getFenceEpoch()).isLessThan(applications.get(0).state.getEpoch());
     assertThat(applications.get(0).state.getFormatsOrThrow(FORMAT).getWriteVersion()).isEqualTo(1);
 
@@ -463,14 +478,15 @@ class VerdictTest extends FleetFixture {
     waitForPhase(Phase.STABLE);
   }
 
-  @Test
-  void proxyThatAcceptsProbesDoesNotTurnPartitionIntoPause() {
-    disconnectFromStore("web-0");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void proxyThatAcceptsProbesDoesNotTurnPartitionIntoPause(boolean reachesStore) {
+    String verdict = prepareCutOffHost("web-0", reachesStore);
     COORDINATOR_HOSTS.forEach(simulation.getNetwork()::addProxy);
     applications.get(1).process.pause();
     simulation.getNetwork().partitionHosts(List.of("web-0"), COORDINATOR_HOSTS);
 
-    assertStartBlocked("web-0", "UNREACHABLE");
+    assertStartBlocked("web-0", verdict);
     assertThat(getStatus().getSessionCount()).isEqualTo(applications.size() - 1);
     simulation.getNetwork().healPartitions();
     waitForPhase(Phase.STABLE);
