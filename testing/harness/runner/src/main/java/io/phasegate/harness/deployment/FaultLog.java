@@ -3,15 +3,11 @@ package io.phasegate.harness.deployment;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.process.PacketFilter;
-import io.phasegate.harness.setup.Setup;
-import io.phasegate.internal.node.NodeKind;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Records each fault for the checker, with the processes that it makes unhealthy. Thread-safe. */
 final class FaultLog {
@@ -21,7 +17,7 @@ final class FaultLog {
   private final RunLog log;
   private final Map<Integer, String> downNodesByFaultId = new HashMap<>();
   private final Map<Integer, List<PacketFilter>> filtersByFaultId = new LinkedHashMap<>();
-  private final Set<String> killedCacheNodes = new HashSet<>();
+  private final Map<Integer, String> killedNodesByFaultId = new HashMap<>();
   private int faultCount;
 
   FaultLog(ClusterConfig cluster, ExternalStores externalStores, Fleet fleet, RunLog log) {
@@ -37,7 +33,15 @@ final class FaultLog {
     if (instance.isNode() && (kind == Event.FaultKind.KILL || kind == Event.FaultKind.PAUSE)) {
       downNodesByFaultId.put(faultId, instance.name);
     }
-    appendStart(faultId, kind, List.of(instance), Stream.of(instance.name));
+    boolean cacheAffected = false;
+    if (instance.isNode() && kind == Event.FaultKind.KILL) {
+      // The fault ends when the node is ready again, and so has copied the entries of its peers.
+      killedNodesByFaultId.put(faultId, instance.name);
+      cacheAffected =
+          new Reachability(cluster, Set.copyOf(killedNodesByFaultId.values()), List.of())
+              .lacksCacheMajority(instance.name);
+    }
+    appendStart(faultId, kind, List.of(instance), cacheAffected);
     return faultId;
   }
 
@@ -47,7 +51,7 @@ final class FaultLog {
    */
   synchronized void recordUnplannedKill(Instance instance, int instanceIndex) {
     appendStart(
-        -1 - instanceIndex, Event.FaultKind.KILL, List.of(instance), Stream.of(instance.name));
+        -1 - instanceIndex, Event.FaultKind.KILL, List.of(instance), /* cacheAffected= */ false);
   }
 
   /** Records that an external server is about to be killed, and returns the fault's ID. */
@@ -72,25 +76,8 @@ final class FaultLog {
                 instance.process != null
                     && !instance.isNode()
                     && !reachability.reachesAllQuorums(instance.name)),
-        filters.stream()
-            .flatMap(
-                filter ->
-                    Stream.concat(filter.sources().stream(), filter.destinations().stream())));
+        /* cacheAffected= */ false);
     return faultId;
-  }
-
-  private void appendStart(
-      int faultId, Event.FaultKind kind, List<Instance> targets, Stream<String> affectedInstances) {
-    // One replica's fault explains no miss. A killed one may be copying long after its restart.
-    List<String> cacheNodes =
-        affectedInstances
-            .filter(name -> Setup.getGroupName(name).equals(NodeKind.CACHE.getSectionName()))
-            .toList();
-    boolean killsCacheNode = kind == Event.FaultKind.KILL && !cacheNodes.isEmpty();
-    if (killsCacheNode) {
-      killedCacheNodes.addAll(cacheNodes);
-    }
-    appendStart(faultId, kind, targets, killsCacheNode && killedCacheNodes.size() > 1);
   }
 
   private void appendStart(
@@ -120,6 +107,7 @@ final class FaultLog {
 
   synchronized void recordEnd(int faultId) {
     downNodesByFaultId.remove(faultId);
+    killedNodesByFaultId.remove(faultId);
     log.appendEvent(micros -> new Event.FaultEnded(micros, faultId));
   }
 

@@ -34,6 +34,17 @@ record Reachability(ClusterConfig cluster, Set<String> downNodes, List<PacketFil
                                 entry.getKey(), entry.getValue().getReplicas(shard), isReachable)));
   }
 
+  /** Returns whether most replicas are down in a cache shard that {@code nodeId} replicates. */
+  boolean lacksCacheMajority(String nodeId) {
+    StoreConfig cache = cluster.stores().get(StoreKind.CACHE);
+    return cache != null
+        && cache.type().equals(StoreConfig.BUILT_IN)
+        && IntStream.range(0, cache.shardCount())
+            .mapToObj(cache::getReplicas)
+            .filter(replicas -> replicas.stream().anyMatch(node -> node.id().equals(nodeId)))
+            .anyMatch(replicas -> !hasQuorum(StoreKind.CACHE, replicas, unused -> true));
+  }
+
   boolean reachesAllQuorums(String instance) {
     return hasAllQuorums(listReachableNodes(instance)::contains);
   }

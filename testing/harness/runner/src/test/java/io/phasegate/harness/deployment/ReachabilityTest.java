@@ -48,6 +48,16 @@ class ReachabilityTest {
   }
 
   @Test
+  void cacheLacksMajorityOnlyWhileTwoReplicasAreDown() {
+    Reachability oneDown = new Reachability(CLUSTER, Set.of("cache-1", "table-1"), List.of());
+    Reachability twoDown = new Reachability(CLUSTER, Set.of("cache-1", "cache-2"), List.of());
+
+    assertThat(oneDown.lacksCacheMajority("cache-1")).isFalse();
+    assertThat(twoDown.lacksCacheMajority("cache-2")).isTrue();
+    assertThat(twoDown.lacksCacheMajority("table-1")).isFalse();
+  }
+
+  @Test
   void replicaIsReachableWhileOneRelayOfItsGroupIs() {
     ClusterConfig cluster =
         new ClusterConfig(
