@@ -12,18 +12,16 @@ import io.phasegate.internal.routing.RelayMethods;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.rpc.NodeService;
-import io.phasegate.internal.rpc.Priority;
-import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -45,16 +43,8 @@ public final class RelayNode implements NodeService {
   /** For all nodes together. They take half of the relay's admission limit. */
   private static final int MAX_LONG_POLL_COUNT = 16_384;
 
-  /** Each priority has its own permits, so that a peer check passes a node's queued requests. */
-  private record Target(RpcChannel channel, Map<Priority, Semaphore> permitsByPriority) {
-    Semaphore getCallPermits(Priority priority) {
-      return permitsByPriority.computeIfAbsent(
-          priority, unused -> new Semaphore(MAX_PENDING_CALLS_PER_NODE));
-    }
-  }
-
   private final ChannelPool channels;
-  private final Map<String, Target> targetsByAddress = new LinkedHashMap<>();
+  private final Map<String, RelayTarget> targetsByAddress = new LinkedHashMap<>();
   private final LinkKeepalive keepalive;
   private final Semaphore longPollPermits = new Semaphore(MAX_LONG_POLL_COUNT);
 
@@ -62,11 +52,12 @@ public final class RelayNode implements NodeService {
     RelayConfig relay = context.cluster().relay();
     int group = relay.nodes().indexOf(context.node()) % relay.groupCount();
     channels = new ChannelPool(context.transport());
-    for (StoreConfig store : context.cluster().stores().values()) {
-      for (NodeConfig node : store.nodes()) {
+    for (Map.Entry<StoreKind, StoreConfig> store : context.cluster().stores().entrySet()) {
+      for (NodeConfig node : store.getValue().nodes()) {
         targetsByAddress.put(
             node.address().toString(),
-            new Target(channels.getChannel(node.address()), new ConcurrentHashMap<>()));
+            new RelayTarget(
+                context.environment(), store.getKey(), channels.getChannel(node.address())));
       }
     }
     keepalive =
@@ -95,7 +86,7 @@ public final class RelayNode implements NodeService {
   }
 
   private CompletableFuture<Empty> forwardCall(RpcMethod<?, ?> forward, ForwardRequest request) {
-    Target target = targetsByAddress.get(request.getAddress());
+    RelayTarget target = targetsByAddress.get(request.getAddress());
     if (target == null) {
       // Retryable, because cluster files differ while the replacement of a node is rolled out.
       throw new PhasegateException(
@@ -114,7 +105,7 @@ public final class RelayNode implements NodeService {
             : target.getCallPermits(forward.priority());
     if (!callPermits.tryAcquire()) {
       throw new PhasegateException(
-          ErrorCode.UNAVAILABLE,
+          target.selectRefusalCode(),
           "address="
               + request.getAddress()
               + " has not answered pendingCallCount="
@@ -123,7 +114,7 @@ public final class RelayNode implements NodeService {
                   : MAX_PENDING_CALLS_PER_NODE));
     }
     CompletableFuture<Empty> response =
-        target.channel.call(
+        target.call(
             new RpcMethod<>(
                 request.getMethodId(),
                 forward.name(),

@@ -300,6 +300,19 @@ class RelayTransportTest {
   }
 
   @Test
+  void burstDoesNotReportAnsweringCacheNodeAsUnavailable() {
+    assertEchoed(nodes.get(0));
+    simulation.runFor(Duration.ofSeconds(5));
+    processes.get("cache-0").pause();
+    IntStream.range(0, RelayNode.MAX_PENDING_CALLS_PER_NODE)
+        .forEach(index -> callNode(nodes.get(0), REQUEST));
+    simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(awaitFailure(callNode(nodes.get(0), REQUEST)).getCode())
+        .isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
   void longPollsTakeNoPermitOfOtherCalls() {
     RpcMethod<Empty, Empty> longPoll =
         new RpcMethod<>(
