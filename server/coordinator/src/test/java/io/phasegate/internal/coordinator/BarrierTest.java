@@ -241,6 +241,18 @@ class BarrierTest extends FleetFixture {
   }
 
   @Test
+  void actionForContractHoldKeepsTheDelay() {
+    startApplication("web", NEW_BUILD);
+    AdminCommand.Builder start = createStart(FORMAT, 2, Hold.BEFORE_CONTRACT);
+    start.getStartBuilder().setContractDelayMillis(Duration.ofDays(1).toMillis());
+    executeCommand(start);
+    waitForPhase(Phase.MIGRATED);
+
+    assertThat(getChangeStatus().getBlockers(0).getNextAction())
+        .isEqualTo("run `phasegate promote --hold before-contract cart --to 2`");
+  }
+
+  @Test
   void refusesMalformedRequestsAndKeepsServing() {
     SimulatedApplication application =
         launchApplication("web", createBuild("web", FORMAT, 2, 1), 0);

@@ -53,6 +53,19 @@ public final class ConverterRules {
         .toList();
   }
 
+  /** Returns whether a build converts to a version of {@code layouts} in another way. */
+  static boolean hasOtherConverters(
+      MemberRegistry members, Change change, List<VersionLayout> layouts) {
+    Map<Integer, Map<ConverterIdentity, ServiceBuild>> groups = groupIdentities(members, change);
+    return layouts.stream()
+        .anyMatch(
+            layout ->
+                groups.getOrDefault(layout.getVersion(), Map.of()).keySet().stream()
+                    .anyMatch(
+                        identity ->
+                            !BuildCompatibility.areEquivalent(identity, layout.getConverter())));
+  }
+
   /** Returns why {@code build} would miss fields that another build keeps in another residual. */
   static Optional<String> findChainConflict(
       ServiceBuild build,

@@ -13,7 +13,9 @@ import io.phasegate.internal.protocol.MemberStatus.Verdict;
 import io.phasegate.internal.spi.Generations;
 import io.phasegate.internal.spi.RecordPasses;
 import io.phasegate.protocol.RecordPass;
+import io.phasegate.protocol.VersionLayout;
 import io.phasegate.protocol.WritePosition;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -167,6 +169,7 @@ public final class CoordinatorState {
       planner.renameLegacyChecks();
     }
     long timeMillis = command.getTimeMillis();
+    Map<Long, List<VersionLayout>> earlierConverters = releases.getAgreedConverters();
     AdminResult result = AdminResult.getDefaultInstance();
     switch (command.getActionCase()) {
       case BEGIN_TERM -> {
@@ -219,7 +222,7 @@ public final class CoordinatorState {
       case ACTION_NOT_SET ->
           throw new IllegalStateException("the log has a command that this release does not know");
     }
-    releases.updateWindows();
+    releases.updateWindows(earlierConverters);
     transitions.proposeReadyStep(timeMillis);
     return result;
   }

@@ -103,8 +103,14 @@ record RecoveryCommands(
     for (Change change : changes.listUnfinishedChanges()) {
       if (!recovery.getHoldsContracts() || storedFence.getEpoch() > ownState.getEpoch()) {
         changes.putChange(change.toBuilder().setPauseReason(PAUSE_REASON).clearHaltCause().build());
-      } else if (!change.getHoldsList().contains(Hold.BEFORE_CONTRACT)) {
+      } else if (change.getPhase() != Phase.ROLLING_BACK
+          && !change.getHoldsList().contains(Hold.BEFORE_CONTRACT)) {
         changes.putChange(change.toBuilder().addHolds(Hold.BEFORE_CONTRACT).build());
+        auditLog.appendEntry(
+            timeMillis,
+            change.getFormat(),
+            "the restore added hold=%s; repeat any lost rollback, or run `phasegate promote %s --to %d --hold before-contract`"
+                .formatted(Hold.BEFORE_CONTRACT, change.getFormat(), change.getTargetVersion()));
       }
     }
   }

@@ -12,9 +12,11 @@ import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.VersionLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Applies builds, and keeps the revert windows of the changes that they start. */
 final class Releases {
@@ -142,10 +144,28 @@ final class Releases {
     return change.isPresent();
   }
 
+  /** Returns, by change ID, the converters on which the builds agree during a running window. */
+  Map<Long, List<VersionLayout>> getAgreedConverters() {
+    return changes.listChangesInRevertWindow().stream()
+        .filter(
+            change ->
+                !encoding.isLegacy()
+                    && change.getRevertWindow().getRunning()
+                    && ConverterRules.findDisagreeingBuilds(members, change).isEmpty())
+        .collect(
+            Collectors.toMap(
+                Change::getId, change -> ConverterRules.listCommonConverters(members, change)));
+  }
+
   /**
-   * Starts the window of each change whose last old build is gone, and resets it if one is back.
+   * Starts the window of each change whose last old build is gone, and resets it if one is back. It
+   * also starts again when the last build with other converters is gone, because the switch refuses
+   * that build too.
+   *
+   * @param earlierConverters the result of {@link #getAgreedConverters} before the command, which
+   *     can have replaced one service's remembered build by another
    */
-  void updateWindows() {
+  void updateWindows(Map<Long, List<VersionLayout>> earlierConverters) {
     for (Change change : changes.listChangesInRevertWindow()) {
       RevertWindow window = change.getRevertWindow();
       boolean running =
@@ -169,10 +189,23 @@ final class Releases {
         putWindow(
             current, current.getRevertWindow().toBuilder().setConvertersDiffer(convertersDiffer));
       }
+      if (!isChecked || convertersDiffer) {
+        continue;
+      }
+      boolean hasReplacedConverters =
+          window.getConvertersDiffer()
+              || ConverterRules.hasOtherConverters(
+                  members, change, earlierConverters.getOrDefault(change.getId(), List.of()));
+      if (hasReplacedConverters) {
+        Change current = changes.getChange(change.getId());
+        putWindow(
+            current,
+            current.getRevertWindow().toBuilder()
+                .clearElapsedMillis()
+                .setStartCount(window.getStartCount() + 1));
+      }
       // The builds that have just left can have written records that these converters fail on.
-      if (isChecked
-          && !convertersDiffer
-          && (!window.getRunning() || window.getConvertersDiffer())) {
+      if (hasReplacedConverters || !window.getRunning()) {
         planner.restartChecks(change);
       }
     }

@@ -227,7 +227,14 @@ final class ChangeBlockers {
   }
 
   private void addContractBlockers(long nowMillis) {
-    addHold(Hold.BEFORE_CONTRACT, "contract");
+    // `contract` would also end the delay and the window, and approve the earlier changes.
+    boolean hasOtherRestriction =
+        change.getContractDelayMillis() > 0
+            || (state.getSteps().isSqlTable(format) && change.hasRevertWindow())
+            || state.getSteps().getFormatState(format).getLiveVersions(0)
+                != change.getFromVersion();
+    addHold(
+        Hold.BEFORE_CONTRACT, hasOtherRestriction ? "promote --hold before-contract" : "contract");
     if (state.getSteps().isSqlTable(format)) {
       addRevertWindow();
       addOldBuildBlockers();

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.internal.coordinator.log.CoordinatorRecovery;
 import io.phasegate.internal.coordinator.log.LogCommand;
+import io.phasegate.internal.coordinator.log.WindowProgress;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.AdminResult;
 import io.phasegate.internal.protocol.ApplyBuild;
@@ -18,10 +19,13 @@ import io.phasegate.internal.protocol.Change;
 import io.phasegate.internal.protocol.HistoryRequest;
 import io.phasegate.internal.protocol.Hold;
 import io.phasegate.internal.protocol.Phase;
+import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RecordPass;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No command or later change lifts a hold, a window or a rollback that it does not name. */
 class ChangeRestrictionTest extends StateFixture {
@@ -197,18 +201,96 @@ class ChangeRestrictionTest extends StateFixture {
         .hasMessageContaining("rollback cart --to 1");
   }
 
+  @Test
+  void historyNamesOnlyTheHoldsThatARestoreAdds() {
+    registerVersions(1, 2, 3);
+    executeCommand(createStart("cart", 2, Hold.BEFORE_CONTRACT));
+    executeCommand(createDelayedStart(3));
+    runReadySteps();
+
+    applyCommand(
+        LogCommand.newBuilder()
+            .setRecovery(
+                CoordinatorRecovery.newBuilder()
+                    .setFence(steps.getFence())
+                    .setHoldsContracts(true)));
+
+    assertThat(
+            state
+                .getAuditLog()
+                .getHistory(HistoryRequest.newBuilder().setFormat("cart").build())
+                .getEntriesList())
+        .extracting(AuditEntry::getDescription)
+        .filteredOn(description -> description.contains("the restore added"))
+        .singleElement()
+        .asString()
+        .contains("promote cart --to 3 --hold before-contract");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void windowRestartsWhenBuildWithOtherConvertersIsGone(boolean runsDuringApply) {
+    applyBuild(createRevisedBuild("first", 0), DAY_MILLIS);
+    long sessionId = registerSession(createRevisedBuild("first", 0));
+    runReadySteps();
+    recordElapsedWindow(DAY_MILLIS - 1);
+    applyBuild(createRevisedBuild("refactored", 0), DAY_MILLIS);
+    assertThat(listChanges().get(0).getRevertWindow().getElapsedMillis()).isPositive();
+
+    if (!runsDuringApply) {
+      deregisterSession(sessionId);
+    }
+    applyBuild(createRevisedBuild("hotfix", 1), DAY_MILLIS);
+    registerSession(createRevisedBuild("hotfix", 1));
+    if (runsDuringApply) {
+      recordElapsedWindow(DAY_MILLIS);
+      deregisterSession(sessionId);
+    }
+    runReadySteps();
+
+    assertThat(listPhases("cart")).containsExactly(Phase.PENDING);
+    assertThat(listChanges().get(0).getRevertWindow().getElapsedMillis()).isZero();
+    recordElapsedWindow(DAY_MILLIS);
+    runReadySteps();
+    assertThat(listPhases("cart")).containsExactly(Phase.MIGRATING);
+  }
+
+  private static ServiceBuild createRevisedBuild(String name, int revision) {
+    ServiceBuild.Builder build = createBuild("web", "cart", 1, 2).toBuilder().setBuild(name);
+    build
+        .getCapabilitiesBuilder(0)
+        .setIdentityScheme(1)
+        .getVersionsBuilder(1)
+        .getConverterBuilder()
+        .setSourceVersion(1)
+        .setUpRevision(revision);
+    return build.build();
+  }
+
+  private void recordElapsedWindow(long elapsedMillis) {
+    Change change = listChanges().get(0);
+    applyCommand(
+        LogCommand.newBuilder()
+            .setWindowProgress(
+                WindowProgress.newBuilder()
+                    .setChangeId(change.getId())
+                    .setStartCount(change.getRevertWindow().getStartCount())
+                    .setElapsedMillis(elapsedMillis)));
+  }
+
   private void registerVersions(int... versions) {
     registerSession(createBuild("web", "cart", versions));
     runReadySteps();
   }
 
   private AdminResult applyBuild(String service, long windowMillis, int... versions) {
+    return applyBuild(createBuild(service, "cart", versions), windowMillis);
+  }
+
+  private AdminResult applyBuild(ServiceBuild build, long windowMillis) {
     return executeCommand(
         AdminCommand.newBuilder()
-            .setApply(
-                ApplyBuild.newBuilder()
-                    .setBuild(createBuild(service, "cart", versions))
-                    .setRevertWindowMillis(windowMillis)));
+            .setApply(ApplyBuild.newBuilder().setBuild(build).setRevertWindowMillis(windowMillis)));
   }
 
   private static AdminCommand.Builder createDelayedStart(int version, Hold... holds) {
