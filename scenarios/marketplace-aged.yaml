@@ -30,3 +30,6 @@ timeline:
   - stop: applications
   - drain: {release: v3, concurrency: 4096, jvmOptions: [-Xmx3g]}
   - verify: {release: v3, threads: $bulkThreads, jvmOptions: [-Xmx3g]}
+
+expectedMaximums:
+  evictedEntryMissRatio: 0.05 # As in slow-machines.yaml, whose cache has the same size.

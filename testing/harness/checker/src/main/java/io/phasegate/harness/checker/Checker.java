@@ -4,6 +4,7 @@ import io.phasegate.harness.checker.HostReport.Admission;
 import io.phasegate.harness.checker.HostReport.EpochSummary;
 import io.phasegate.harness.history.Event;
 import io.phasegate.harness.history.EventLog;
+import io.phasegate.harness.history.Operation;
 import io.phasegate.harness.spec.KeySlice;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -123,6 +124,8 @@ public final class Checker {
         LatencyStatistics.findMaxP99Ratio(latencies),
         hitRatioDrop,
         hitRatioDrop <= HitRatioStatistics.ALLOWED_DROP_POINTS,
+        (double) findings.getCount(DatasetModel.EVICTED_ENTRY_MISS_COUNT)
+            / Math.max(1, findings.getCount(Operation.CACHE_READ.name())),
         hosts.stream().mapToDouble(new ConversionCpu(attempts)::computeCpuSeconds).sum(),
         hosts.size(),
         findings.counters());

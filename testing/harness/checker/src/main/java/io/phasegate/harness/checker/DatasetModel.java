@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Checks P2, P3 and P5 for one dataset, with a {@link Register} per written key and field group.
  */
 final class DatasetModel {
+  static final String EVICTED_ENTRY_MISS_COUNT = "evictedEntryMissCount";
+
   private final KeySlice slice;
   private final FaultLog faults;
   private final List<FaultLog.Fault> cacheFaults;
@@ -187,7 +189,7 @@ final class DatasetModel {
       return null;
     }
     if (faults.permitsCacheEviction(last.invokedMicros, read.getCompletedMicros())) {
-      findings.addCount("evictedEntryMissCount", 1);
+      findings.addCount(EVICTED_ENTRY_MISS_COUNT, 1);
       return null;
     }
     return () -> "is absent after " + last + ", with no delete or cache fault";

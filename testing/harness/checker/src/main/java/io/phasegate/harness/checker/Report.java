@@ -24,6 +24,7 @@ public record Report(
     @Nullable Double maxP99Ratio,
     double cacheHitRatioDrop,
     boolean hitRatioConditionHeld,
+    double evictedEntryMissRatio,
     double conversionCpuSeconds,
     int machineCount,
     Map<String, Long> counters) {

@@ -8,6 +8,7 @@ import static io.phasegate.harness.history.Operation.TABLE_READ;
 import static io.phasegate.harness.history.Operation.TABLE_WRITE;
 import static io.phasegate.harness.history.WriteIds.ABSENT;
 import static io.phasegate.harness.history.WriteIds.BULK_LOAD;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.harness.history.Event.FaultKind;
 import java.io.IOException;
@@ -106,7 +107,8 @@ class CacheCheckTest extends CheckerTestBase {
     newProcess.recordSuccess(CACHE_READ, ABSENT, 2900, 2910);
     newProcess.recordSuccess(CACHE_READ, ABSENT, 3100, 3110);
     newProcess.recordSuccess(CACHE_READ, 100, 3200, 3210);
-    run.assertViolations(Promise.P2, Promise.P2);
+    Report report = run.assertViolations(Promise.P2, Promise.P2);
+    assertThat(report.evictedEntryMissRatio()).isEqualTo(1.0 / 3);
   }
 
   @Test
