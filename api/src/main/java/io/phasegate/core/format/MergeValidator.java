@@ -1,13 +1,17 @@
 package io.phasegate.core.format;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.protocol.ResidualField;
 import io.phasegate.protocol.ErrorCode;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Refuses a change whose losses the built-in merge could not restore after an edit. */
 final class MergeValidator {
@@ -58,8 +62,7 @@ final class MergeValidator {
               } else if (canLoseElementFields(source, path, target)
                   || (list.element() instanceof StructShape
                       && !target.getLists().containsKey(path)
-                      && countHiddenElementFields(conversion.samples(), source, path)
-                          > countReverseHiddenParts(conversion))) {
+                      && hasHiddenElementField(conversion, source, path))) {
                 throw createRefusal(
                     format,
                     conversion,
@@ -109,15 +112,46 @@ final class MergeValidator {
   }
 
   /** Finds a list that the target version has in any other form, such as a list of strings. */
-  private static long countHiddenElementFields(
-      ConversionSamples samples, StructuredCodec<?> source, String path) {
-    Set<String> fields = getElementLayout(source, path).keySet();
-    String prefix = path + StructuredCodec.ELEMENT_SUFFIX;
-    return samples.isMappedList(path)
-        ? fields.stream()
-            .filter(name -> samples.getHiddenPatterns().contains(prefix + name))
-            .count()
-        : 0;
+  private static boolean hasHiddenElementField(
+      Conversion conversion, StructuredCodec<?> source, String path) {
+    ConversionSamples samples = conversion.samples();
+    if (!samples.isMappedList(path)) {
+      return false;
+    }
+    List<String> patterns =
+        getElementLayout(source, path).keySet().stream()
+            .filter(name -> !name.isEmpty())
+            .map(name -> path + StructuredCodec.ELEMENT_SUFFIX + name)
+            .filter(samples.getHiddenPatterns()::contains)
+            .toList();
+    return !patterns.isEmpty()
+        && (patterns.size() > countReverseHiddenParts(conversion)
+            || !patterns.stream().allMatch(pattern -> isLookedUp(conversion, pattern)));
+  }
+
+  /**
+   * On samples, a field that the converters look up resembles one that is added beside one that is
+   * dropped. Only a converter that reads the field can fail because it is null.
+   */
+  private static boolean isLookedUp(Conversion conversion, String pattern) {
+    return IntStream.range(0, SampleGenerator.TEXT_STYLE_COUNT)
+        .mapToObj(index -> SampleGenerator.generateSample(conversion.source(), index, 2))
+        .filter(Objects::nonNull)
+        .anyMatch(sample -> Trial.runOrElse(() -> rejectsNull(conversion, sample, pattern), false));
+  }
+
+  private static boolean rejectsNull(Conversion conversion, Object sample, String pattern)
+      throws IOException {
+    Shape shape = conversion.source().shape();
+    ValueNode root = new ValueNode(shape, sample);
+    Object roundTripped = conversion.convertBackward(conversion.convertForward(sample));
+    List<ResidualField> nullFields =
+        FieldDiff.findDifferencesByIndex(shape, sample, roundTripped).stream()
+            .filter(field -> pattern.equals(ValuePatterns.findPattern(root, field.getPathList())))
+            .map(field -> field.toBuilder().clearValue().build())
+            .toList();
+    return !nullFields.isEmpty()
+        && conversion.rejectsValue(FieldPatch.applyFields(shape, sample, nullFields));
   }
 
   /**

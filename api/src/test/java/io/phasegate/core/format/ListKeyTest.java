@@ -270,6 +270,73 @@ class ListKeyTest {
         .hasMessageContainingAll("INVALID_ARGUMENT", "list=photos");
   }
 
+  @Test
+  void refusesRenamedListThatDropsAsManyFieldsAsItAdds() {
+    record Image(String url, int width, String etag) {}
+    record Images(List<Image> images) {}
+    record Photo(String source, int pixels, String caption) {}
+    record Photos(List<Photo> photos) {}
+
+    assertThatThrownBy(
+            () ->
+                Upgrade.of(
+                    JsonCodec.of(Images.class).withListKey("images", "url"),
+                    JsonCodec.of(Photos.class),
+                    old ->
+                        new Photos(
+                            mapElements(
+                                old.images(), image -> new Photo(image.url(), image.width(), ""))),
+                    value ->
+                        new Images(
+                            mapElements(
+                                value.photos(),
+                                photo -> new Image(photo.source(), photo.pixels(), "")))))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "list=photos");
+  }
+
+  @Test
+  void acceptsRenamedListWithoutKeyWhoseFieldTheConvertersLookUp() {
+    record OldRate(String country) {}
+    record Rate(String code) {}
+    record OldTaxes(List<OldRate> rates) {}
+    record Taxes(List<Rate> regions) {}
+    Upgrade<OldTaxes, Taxes> upgrade =
+        Upgrade.of(
+            OldTaxes.class,
+            Taxes.class,
+            old ->
+                new Taxes(
+                    mapElements(
+                        old.rates(),
+                        rate ->
+                            new Rate(Map.of("Norway", "NO").getOrDefault(rate.country(), "XX")))),
+            value ->
+                new OldTaxes(
+                    mapElements(
+                        value.regions(),
+                        rate ->
+                            new OldRate(
+                                Map.of("NO", "Norway").getOrDefault(rate.code(), "other")))));
+    Taxes written = new Taxes(List.of(new Rate("NO"), new Rate("SE")));
+
+    assertThat(
+            upgrade.readAfterEdit(written, new OldTaxes(List.of(new OldRate("other")))).regions())
+        .containsExactly(new Rate("SE"));
+  }
+
+  /** So no reader can tell a changed key from a deleted element that another one mentions. */
+  @Test
+  void releasedRecordDoesNotDetermineItsKey() {
+    Cart withBulb = new Cart(List.of(new Line("L1", "bulb", "lamp", 1, "for Ann")));
+    OldCart edited = new OldCart(List.of(new OldLine("bulb", "lamp", 1)));
+    Envelope replaced =
+        createUpgrade("sku", line -> null)
+            .writeThenEdit(new Cart(CART.lines().subList(0, 1)), edited);
+    Envelope unedited = createUpgrade("offerId", line -> null).writeThenEdit(withBulb, edited);
+
+    assertThat(Upgrade.toReleasedForm(replaced)).isEqualTo(Upgrade.toReleasedForm(unedited));
+  }
+
   private static Upgrade<OldCart, Cart> createUpgrade(
       String keyField, Function<OldLine, String> deriveId) {
     return Upgrade.of(
