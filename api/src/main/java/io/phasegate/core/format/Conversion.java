@@ -125,7 +125,7 @@ record Conversion(
     ResidualData remaining = keyed.removeFieldsEditedAsUnknown(sourceValue, converted, complete);
     return forward.merge == null
         ? ResidualMerge.mergeResidual(keyed, sourceValue, converted, remaining)
-        : keyed.restoreAllFields(converted, remaining.getFieldsList());
+        : keyed.restoreAllFields(convertCopy(sourceValue, converted), remaining.getFieldsList());
   }
 
   /**
@@ -166,7 +166,7 @@ record Conversion(
     }
     return backward.merge == null
         ? new ResidualMerge(reverse(), written, converted).restoreInvisibleFields(fields)
-        : reverse().restoreAllFields(converted, fields);
+        : reverse().restoreAllFields(reverse().convertCopy(written, converted), fields);
   }
 
   /**
@@ -208,7 +208,10 @@ record Conversion(
     if (!source.isExact() || backward.merge != null) {
       checkRestored(
           sourceValue,
-          fields.isEmpty() ? roundTripped : reverse().restoreAllFields(roundTripped, fields));
+          fields.isEmpty()
+              ? roundTripped
+              : reverse()
+                  .restoreAllFields(reverse().convertCopy(targetValue, roundTripped), fields));
     }
     if (fields.isEmpty()) {
       return ResidualData.getDefaultInstance();
@@ -246,6 +249,25 @@ record Conversion(
     return fields.isEmpty()
         ? converted
         : new ResidualMerge(this, sourceValue, declaredPart).restoreInvisibleFields(fields);
+  }
+
+  /**
+   * Returns {@code converted} without the parts that it shares with {@code sourceValue}, since a
+   * merge function may modify its arguments. A value that its codec would change is not copied.
+   */
+  private Object convertCopy(Object sourceValue, Object converted) {
+    if (forward.merge == null || ValueDigests.isImmutable(sourceValue)) {
+      return converted;
+    }
+    return Trial.runOrElse(
+        () -> {
+          Object copy = source.decodePayload(source.codec().encode(sourceValue));
+          return ValueDigests.computeDigest(source.shape(), copy)
+                  == ValueDigests.computeDigest(source.shape(), sourceValue)
+              ? callConverter(copy, null)
+              : converted;
+        },
+        converted);
   }
 
   private Object restoreAllFields(Object converted, List<ResidualField> fields) throws IOException {
