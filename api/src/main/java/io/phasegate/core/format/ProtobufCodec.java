@@ -13,6 +13,7 @@ public final class ProtobufCodec<T extends Message> extends StructuredCodec<T> {
   private final T defaultInstance;
   private final ProtobufShapes shapes;
   private final boolean hasPlainType;
+  private final boolean isExtendable;
 
   private ProtobufCodec(T defaultInstance, ProtobufShapes shapes) {
     super(shapes.getShape(defaultInstance));
@@ -21,6 +22,8 @@ public final class ProtobufCodec<T extends Message> extends StructuredCodec<T> {
     this.hasPlainType =
         !(defaultInstance instanceof DynamicMessage)
             && ProtobufLosses.isPlainType(defaultInstance.getDescriptorForType(), new HashSet<>());
+    this.isExtendable =
+        ProtobufExtensions.isExtendable(defaultInstance.getDescriptorForType(), new HashSet<>());
   }
 
   public static <T extends Message> ProtobufCodec<T> of(T defaultInstance) {
@@ -60,7 +63,7 @@ public final class ProtobufCodec<T extends Message> extends StructuredCodec<T> {
 
   @Override
   public ByteString encode(T value) {
-    return value.toByteString();
+    return (isExtendable ? ProtobufExtensions.removeReplacedCopies(value) : value).toByteString();
   }
 
   @Override

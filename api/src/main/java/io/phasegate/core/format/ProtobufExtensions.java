@@ -1,0 +1,45 @@
+package io.phasegate.core.format;
+
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
+import java.util.List;
+import java.util.Set;
+
+/** The extensions of a proto2 message, which a read returns as unknown fields. */
+final class ProtobufExtensions {
+  private ProtobufExtensions() {}
+
+  /** Returns whether {@code type} or a message within it has an extension range. */
+  static boolean isExtendable(Descriptor type, Set<Descriptor> visitedTypes) {
+    return type.isExtendable()
+        || (visitedTypes.add(type)
+            && type.getFields().stream()
+                .anyMatch(
+                    field ->
+                        field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+                            && isExtendable(field.getMessageType(), visitedTypes)));
+  }
+
+  /**
+   * Removes the unknown copy of each singular extension that is set. It would be serialized last,
+   * and so replace the value that was set.
+   */
+  static Message removeReplacedCopies(Message message) {
+    Message.Builder builder = message.toBuilder();
+    UnknownFieldSet.Builder unknownFields = message.getUnknownFields().toBuilder();
+    for (FieldDescriptor field : message.getAllFields().keySet()) {
+      if (field.isExtension() && !field.isRepeated()) {
+        unknownFields.clearField(field.getNumber());
+      }
+      List<?> children = UnknownFields.listChildren(message, field);
+      List<Message> reduced =
+          children.stream().map(child -> removeReplacedCopies((Message) child)).toList();
+      if (!reduced.equals(children)) {
+        builder.setField(field, field.isRepeated() ? reduced : reduced.get(0));
+      }
+    }
+    return builder.setUnknownFields(unknownFields.build()).buildPartial();
+  }
+}
