@@ -14,4 +14,7 @@ The first version refused every difference, also 19.90 read as 19.9 and a null `
 decode the new rows. Describing that class in the extended fingerprint would refuse every registered build that has such a property. So
 `VersionLayout` has a third fingerprint, which is compared if both sides have one, and which a registered layout takes from the first build.
 
+Two leads against these fixes were reproduced. The third fingerprint was 0 for a type without refinements, as for a layout of 0.2.0, so the only refinement could be
+added or removed; it is now never 0. And where a null got its initializer, the read also returned null for the empty values beside it, which it now sets again.
+
 **Test.** `OmittedPropertyTest`, `RefinedFingerprintTest`, `RefinedLayoutTest`.

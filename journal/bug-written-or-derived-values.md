@@ -12,7 +12,7 @@ value that other converters would derive differently.
 - A put in the older version lists the hidden fields that it wrote with their constant default, by layout path, with a hash of 4 bytes for each element.
   A build restores them only if its revision or its default differs. An update lists only the fields that the stored record had as written.
 - A conversion that merges no residual marks its result with the source version and a checksum of the payload. A rollback of such a record stores no
-  residual of the new version. Any write drops the mark, and the checksum covers plain SQL.
+  residual of the new version. Any write drops the mark, and the checksum covers plain SQL. A mark from a contracted change counts as one of the oldest live version; at first it prevented the next mark.
 
 **Rejected by reasoning.** Restoring every written value with the same converters would freeze redundant fields, such as a search key that `up`
 computes from a name that old code then edits, and would copy shared texts into residuals. Taking an unmarked record for a written one would make

@@ -152,6 +152,20 @@ public final class Format<T> {
     }
   }
 
+  /** Like {@link #decode}, and fails as {@link #convert} does if decoding loses stored data. */
+  @Internal
+  public T decodeWithoutLoss(Envelope envelope) {
+    int storedIndex = getIndex(envelope.getVersion(), ErrorCode.UNREADABLE_VERSION);
+    try {
+      versions
+          .get(storedIndex)
+          .checkPreserved(envelope.getPayload(), decodePayload(storedIndex, envelope));
+    } catch (IOException | RuntimeException | StackOverflowError e) {
+      throw createFailure(envelope.getVersion(), getNewestVersion(), e);
+    }
+    return decode(envelope);
+  }
+
   /**
    * Encodes {@code value} in the write version of {@code state}.
    *
@@ -303,7 +317,9 @@ public final class Format<T> {
     int writeIndex = getIndex(state.getWriteVersion(), ErrorCode.NOT_ADMITTED);
     Residuals residuals = new Residuals(envelope, getOldestLiveVersion(state));
     ByteString payload = envelope.getPayload();
-    int sourceVersion = Derivations.getSourceVersion(envelope);
+    // A contract has made the values that were derived for its version final.
+    int sourceVersion =
+        Math.max(Derivations.getSourceVersion(envelope), getOldestLiveVersion(state));
     boolean isDerived =
         storedIndex <= writeIndex
             && !residuals.hasVersionWithin(envelope.getVersion(), state.getWriteVersion());
@@ -333,14 +349,13 @@ public final class Format<T> {
 
   /** Returns whether a rollback could take a field of the write version for a written one. */
   private boolean canDeriveFields(int sourceVersion, FormatState state) {
-    return sourceVersion >= getOldestLiveVersion(state)
-        && upConversions.stream()
-            .anyMatch(
-                up ->
-                    up.source().number() >= sourceVersion
-                        && up.target().number() <= state.getWriteVersion()
-                        && !up.backward().lossless
-                        && up.reverseSamples().isLossy());
+    return upConversions.stream()
+        .anyMatch(
+            up ->
+                up.source().number() >= sourceVersion
+                    && up.target().number() <= state.getWriteVersion()
+                    && !up.backward().lossless
+                    && up.reverseSamples().isLossy());
   }
 
   /**

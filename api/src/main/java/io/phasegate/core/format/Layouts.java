@@ -25,7 +25,7 @@ final class Layouts {
         .putAllFields(fields)
         .setExtendedFingerprint(hashText(joinEntries(fields) + "\n" + joinEntries(encodings)) | 1)
         .putAllEncodings(encodings)
-        .setRefinedFingerprint(refinements.isEmpty() ? 0 : hashText(joinEntries(refinements)) | 1)
+        .setRefinedFingerprint(hashText(joinEntries(refinements)) | 1)
         .putAllRefinements(refinements)
         .build();
   }

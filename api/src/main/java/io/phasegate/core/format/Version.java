@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.phasegate.internal.protocol.NotationDifference;
+import io.phasegate.internal.protocol.ResidualField;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -113,10 +114,20 @@ record Version(int number, Codec<Object> codec, Shape shape, JsonComparison comp
     boolean getsDefault =
         JsonOmissions.findLoss(json, value, decoded, /* acceptsDefaults= */ false).isPresent();
     // A value that cannot be stored is still the right result of a read.
-    return getsDefault
-            && JsonOmissions.findLoss(json, value, decoded, /* acceptsDefaults= */ true).isEmpty()
+    if (!getsDefault
+        || JsonOmissions.findLoss(json, value, decoded, /* acceptsDefaults= */ true).isPresent()) {
+      return value;
+    }
+    // The decoded value also has null for each empty value that the JSON omits.
+    ValueNode root = new ValueNode(shape, decoded);
+    List<ResidualField> emptyFields =
+        FieldDiff.findDifferencesByIndex(shape, value, decoded).stream()
+            .filter(
+                field -> !FieldDiff.isOrder(field) && root.findNode(field.getPathList()) == null)
+            .toList();
+    return emptyFields.isEmpty()
         ? decoded
-        : value;
+        : Trial.runOrElse(() -> FieldPatch.applyFields(shape, decoded, emptyFields), decoded);
   }
 
   /** Returns whether the codec stores each field of a value as it is, and nothing else. */

@@ -85,6 +85,27 @@ class CorrectedConverterTest {
   }
 
   @Test
+  void rollbackKeepsNoDerivedValueOfARecordThatAnEarlierChangeConverted() {
+    record LocalShop(String country, String currency, String language) {}
+    Function<String, Format<LocalShop>> createBuild =
+        language ->
+            FAULTY.addVersion(
+                3,
+                JsonCodec.of(LocalShop.class),
+                shop -> new LocalShop(shop.country(), shop.currency(), language),
+                shop -> new Shop(shop.country(), shop.currency()));
+    Format<LocalShop> corrected = createBuild.apply("no");
+    Envelope migrated =
+        createBuild
+            .apply("en")
+            .convert(FAULTY.convert(OLD_RECORD, States.SWITCHED), States.createState(3, 2, 3));
+
+    assertThat(
+            corrected.decode(corrected.convert(migrated, States.createState(2, 2, 3))).language())
+        .isEqualTo("no");
+  }
+
+  @Test
   void rollbackKeepsPayloadThatWasReplacedUnderItsDerivation() {
     Shop edited = new Shop("NO", "EUR");
     Envelope replaced =

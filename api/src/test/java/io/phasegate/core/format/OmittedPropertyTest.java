@@ -129,4 +129,26 @@ class OmittedPropertyTest {
         .hasMessageContaining("field=channels");
     assertThat(format.decode(empty).channels).isEmpty();
   }
+
+  @Test
+  void readsEmptyValueOfConverterAsEmptyBesideANullThatGetsItsDefault() {
+    record Name(String name) {}
+    Upgrade<Name, Preferences> upgrade =
+        Upgrade.of(
+            Name.class,
+            Preferences.class,
+            old -> {
+              Preferences value = new Preferences();
+              value.tags = List.of();
+              value.locale = null;
+              return value;
+            },
+            value -> new Name(""));
+
+    Preferences read =
+        upgrade.newBuild().decode(upgrade.oldBuild().encode(new Name(""), States.ONLY_V1, null));
+
+    assertThat(read.locale).isEqualTo("en");
+    assertThat(read.tags).isEmpty();
+  }
 }

@@ -2,7 +2,9 @@ package io.phasegate.core.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.phasegate.internal.spi.BuildCompatibility;
 import io.phasegate.internal.spi.LayoutComparison;
 import io.phasegate.protocol.VersionLayout;
@@ -72,6 +74,19 @@ class RefinedFingerprintTest {
                 States.ONLY_V1.toBuilder().addRegisteredVersions(getLayout(Listing.class)).build(),
                 Format.define("record", 1, JsonCodec.of(ExtendedListing.class)).getCapability()))
         .isPresent();
+  }
+
+  @Test
+  void coversTheOnlyRefinementOfAType() {
+    record Catalog(Priced offer) {}
+    SimpleModule module = new SimpleModule().addAbstractTypeMapping(Priced.class, Offer.class);
+    VersionLayout refined =
+        Layouts.createLayout(
+            1, JsonCodec.of(Catalog.class, new ObjectMapper().registerModule(module)));
+    VersionLayout plain = Layouts.createLayout(1, JsonCodec.of(Catalog.class, new ObjectMapper()));
+
+    assertThat(LayoutComparison.findDifference(plain, refined)).isPresent();
+    assertThat(LayoutComparison.findDifference(refined, plain)).isPresent();
   }
 
   @Test
