@@ -21,3 +21,10 @@ Those functions and triggers must be rewritten before a change.
 ## Tests
 
 `ColumnTriggerTest`
+
+## Dynamic SQL and aliases
+
+A lead of the same tester. The search missed `EXECUTE format('INSERT INTO %I ...', 'items')`, and an insert into a view that renames the dropped column. Both are refused now.
+Deciding in the trigger was rejected: a statement that omits the new column can be an old function's, or a new one's that means the default.
+A function that gets the table's name from its caller cannot be found, and inserts with that caller's version.
+Tests: `refusesFunctionThatInsertsWithDynamicSql`, `refusesFunctionThatInsertsIntoAliasOfDroppedColumn`.

@@ -125,9 +125,10 @@ record ColumnDdl(TableName table, ColumnPlan plan, Layout layout) {
       }
     }
     return List.of(
-        "%s CHECK (pg_partition_root(tableoid::regclass) IS NOT NULL OR %s) NOT VALID"
+        "%s CHECK ((pg_partition_root(tableoid::regclass) = to_regclass(%s)) IS TRUE OR %s) NOT VALID"
             .formatted(
                 formatAlteration(table, "ADD CONSTRAINT", ATTACH_CHECK_PREFIX + plan.version()),
+                SqlNames.quoteLiteral(table.toString()),
                 String.join(" AND ", conditions)));
   }
 

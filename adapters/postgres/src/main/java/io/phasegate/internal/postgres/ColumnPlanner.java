@@ -81,7 +81,7 @@ final class ColumnPlanner {
       }
     }
     for (ColumnPlan plan : plans) {
-      ColumnRefusals.throwIfAny(ColumnRefusals.listUnversionedInserts(pipeline, table, plan));
+      ColumnRefusals.throwIfAny(new UnversionedInserts(pipeline, table).listRefusals(plan));
     }
     return plans;
   }

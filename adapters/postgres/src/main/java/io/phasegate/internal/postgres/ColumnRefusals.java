@@ -6,7 +6,6 @@ import io.phasegate.protocol.ErrorCode;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /** Finds, in the catalog, what keeps a column change from starting or from dropping columns. */
 final class ColumnRefusals {
@@ -51,7 +50,7 @@ final class ColumnRefusals {
     List<String> refusals =
         listTableRefusals(
             pipeline, table, ColumnPlan.listNames(plan.dropped()), !plan.added().isEmpty());
-    refusals.addAll(listUnversionedInserts(pipeline, table, plan));
+    refusals.addAll(new UnversionedInserts(pipeline, table).listRefusals(plan));
     return refusals;
   }
 
@@ -90,81 +89,6 @@ final class ColumnRefusals {
       refusals.addAll(pipeline.commitTextQuery(createConstraintQuery(table, column)));
     }
     return refusals;
-  }
-
-  /**
-   * Returns the functions and rules whose INSERT would be taken for one of their caller's version.
-   */
-  static List<String> listUnversionedInserts(Pipeline pipeline, TableName table, ColumnPlan plan)
-      throws SQLException {
-    String target = loadTargetPattern(pipeline, table);
-    List<String> refusals = new ArrayList<>();
-    for (ColumnPlan.Column column : plan.dropped()) {
-      String word = ColumnDependent.createWordPattern(column.name());
-      refusals.addAll(
-          pipeline.commitTextQuery(
-              createInsertQuery(
-                  target,
-                  "column=" + column.name() + " is inserted by ",
-                  "(\\([^)]*"
-                      + word
-                      + "|\\(\\s*select|values|select|with|overriding|table|from)")));
-    }
-    for (ColumnPlan.Column column : plan.added()) {
-      if (!plan.isRenamed(column) && !column.value().text().matches("NULL(::.*)?")) {
-        refusals.addAll(
-            pipeline.commitTextQuery(
-                createInsertQuery(
-                    target,
-                    "column=" + column.name() + " would not be computed for the rows of ",
-                    "")));
-      }
-    }
-    return refusals;
-  }
-
-  /** Matches the name of the table, of a partition, and of a view through which rows reach them. */
-  private static String loadTargetPattern(Pipeline pipeline, TableName table) throws SQLException {
-    return pipeline
-        .commitQuery(
-            Sql.of(
-                """
-                WITH RECURSIVE targets(id) AS (
-                  SELECT oid FROM pg_class WHERE oid IN $1
-                  UNION SELECT ev_class FROM targets
-                    JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = id
-                    JOIN pg_rewrite r ON classid = 'pg_rewrite'::regclass AND r.oid = objid AND ev_type = '1'
-                    WHERE pg_relation_is_updatable(ev_class, false) & 8 <> 0)
-                SELECT nspname, relname
-                FROM targets JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace
-                """,
-                table.selectTree()),
-            row -> TableName.read(row, 1))
-        .stream()
-        .map(
-            name ->
-                "(?:\"?%s\"?\\.)?\"?%s"
-                    .formatted(
-                        ColumnDependent.escapeName(name.schema()),
-                        ColumnDependent.escapeName(name.table())))
-        .collect(Collectors.joining("|", "(?:", ")(?!\\w)\"?\\s*"));
-  }
-
-  /** {@code columnList} is the pattern of what follows the {@code target} of the INSERT. */
-  private static Sql createInsertQuery(String target, String prefix, String columnList) {
-    return Sql.of(
-        """
-        SELECT $1 || 'function=' || oid::regprocedure
-            || ', which would run with the version of its caller; make it set phasegate.versions'
-          FROM pg_proc WHERE pronamespace::regnamespace::text NOT IN ('pg_catalog', 'information_schema', 'phasegate')
-            AND concat(prosrc, pg_get_function_sqlbody(oid)) ~* $2
-            AND strpos(concat(prosrc, proconfig), 'phasegate.versions') = 0
-        UNION SELECT $1 || 'rule=' || rulename || ', which would run with the version of its caller'
-          FROM pg_rewrite WHERE CASE WHEN ev_type <> '1' THEN pg_get_ruledef(oid) ~* $2 END
-        """,
-        prefix,
-        "(insert\\s+into|copy)\\s+%1$s(as\\s+\\w+\\s*)?%2$s|merge\\s+into\\s+%1$s.*insert\\s*%2$s"
-            .formatted(target, columnList));
   }
 
   /** With a BEFORE UPDATE row trigger, the server counts every generated column as updated. */

@@ -27,6 +27,17 @@ record PageRound(
    */
   private static final int MAX_SLICE_PAGE_COUNT = 1024;
 
+  /**
+   * Identifies the copy of the database, and each attachment of partition c and its ancestors. No
+   * trigger converts the writes of a detached partition, so it is visited again.
+   */
+  private static final Sql COPY_ID =
+      Sql.of(
+          """
+          concat(phasegate.get_copy_id(), (SELECT string_agg(' ' || xmin, '' ORDER BY inhrelid)
+            FROM pg_inherits WHERE inhrelid IN (SELECT relid FROM pg_partition_ancestors(c.oid))))
+          """);
+
   private static final int MAX_SLICES_PER_WORKER = 8;
   private static final int ASSUMED_ROWS_PER_PAGE = 50;
   private static final int MIN_ROWS_PER_WORKER_SECOND = 20_000;
@@ -75,15 +86,17 @@ record PageRound(
         Sql.of(
             """
         INSERT INTO phasegate.remaining_pages
-        SELECT $1, $2, relfilenode, phasegate.get_copy_id(), size, int8multirange(int8range(0, size))
-        FROM (SELECT relfilenode, pg_relation_size(c.oid) / current_setting('block_size')::integer size
+        SELECT $1, $2, relfilenode, current_copy_id, size, int8multirange(int8range(0, size))
+        FROM (SELECT relfilenode, $5 current_copy_id,
+            pg_relation_size(c.oid) / current_setting('block_size')::integer size
           FROM $3 AND pages IS NULL) files
         WHERE $4 ON CONFLICT DO NOTHING
         """,
             change.startEpoch(),
             change.stage().name(),
             files,
-            change.createCurrentCondition()));
+            change.createCurrentCondition(),
+            COPY_ID));
     pipeline.addCondition(
         "the partitions or the stage changed",
         Sql.of("NOT EXISTS (SELECT FROM $1 AND pages IS NULL)", files));
@@ -141,12 +154,13 @@ record PageRound(
         """
         pg_class c JOIN pg_namespace n ON n.oid = relnamespace
           LEFT JOIN phasegate.remaining_pages ON start_epoch = $1 AND stage = $2
-            AND file_id = relfilenode AND copy_id = phasegate.get_copy_id()::text
+            AND file_id = relfilenode AND copy_id = $4
         WHERE c.oid IN $3 AND relkind = 'r'
         """,
         change.startEpoch(),
         change.stage().name(),
-        TableName.ofSqlTable(change.format()).selectTree());
+        TableName.ofSqlTable(change.format()).selectTree(),
+        COPY_ID);
   }
 
   /**

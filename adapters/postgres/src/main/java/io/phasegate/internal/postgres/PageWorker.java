@@ -157,9 +157,21 @@ record PageWorker(Pipeline pipeline, PageRound round) {
             range.leaf().getTableId()));
   }
 
-  /** A row is converted as a whole, and needs no write if all its new values are NULL. */
+  /**
+   * A row is converted as a whole, and needs no write if all its new values are NULL. A partition
+   * can be attached with defaults or outdated values in the new columns.
+   */
   private Sql createUnconvertedCondition(PageRound.PageRange range) {
     List<ColumnPlan.Column> added = round.change().plan().added();
+    if (!range.leaf().equals(TableName.ofSqlTable(round.change().format()))) {
+      return Sql.of(
+          "$1 AND ($2)",
+          createRangeCondition(range),
+          Sql.ofVerbatim(
+              added.stream()
+                  .map(column -> column.formatDiffersFrom(column.castValue()))
+                  .collect(Collectors.joining(" OR "))));
+    }
     return Sql.of(
         "$1 AND $2 AND ($3)",
         createRangeCondition(range),

@@ -232,4 +232,14 @@ class ColumnConversionTest extends SqlTableFixture {
         .containsExactly("{}/1.00/(1,)/{x,NULL}/f");
     contractOldestVersion();
   }
+
+  @Test
+  void leavesNoDefaultOnRenamedColumn() throws Exception {
+    executeSql("CREATE TABLE items (title varchar(9), price numeric(8,2))");
+    applyChange(columns -> columns.renameColumn("title", "name").renameColumn("price", "cost"));
+    applyChange(
+        columns ->
+            columns.addColumn("cents", "bigint", "cost * 100").dropColumn("cost", "cents / 100.0"));
+    assertThat(describeTable()).noneMatch(line -> line.contains("DEFAULT"));
+  }
 }

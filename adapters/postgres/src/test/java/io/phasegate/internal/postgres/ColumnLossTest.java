@@ -137,4 +137,45 @@ class ColumnLossTest extends SqlTableFixture {
     rollBackAllChanges();
     applyChange(columns -> columns.addColumn("ends_at", "timestamptz", "ends AT TIME ZONE 'UTC'"));
   }
+
+  @Test
+  void refusesEditOfDetachedPartitionThatHasPartitions() throws Exception {
+    executeSql(
+        """
+        CREATE TABLE items (id int, title text) PARTITION BY LIST (id);
+        CREATE TABLE branch PARTITION OF items DEFAULT PARTITION BY LIST (id);
+        CREATE TABLE leaf PARTITION OF branch DEFAULT;
+        INSERT INTO items VALUES (1, 'a')
+        """);
+    applyChange(columns -> columns.renameColumn("title", "name"));
+
+    executeSql("ALTER TABLE items DETACH PARTITION branch");
+    assertThatThrownBy(() -> executeSql("UPDATE branch SET title = 'b'"))
+        .hasMessageContaining("phasegate_converted_v2");
+    executeSql(
+        "UPDATE branch SET title = 'b', name = 'b'; ALTER TABLE items ATTACH PARTITION branch DEFAULT");
+    assertThat(executeAs(1, "UPDATE items SET title = title || 'c' RETURNING name"))
+        .containsExactly("bc");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE items DETACH PARTITION early; UPDATE early SET title = 'b'; INSERT INTO early VALUES (1, 'c'); ALTER TABLE items ATTACH PARTITION early FOR VALUES IN (1)",
+        "DROP TABLE early; CREATE TABLE late (LIKE items INCLUDING ALL); INSERT INTO late VALUES (2, 'b'), (2, 'c'); ALTER TABLE items ATTACH PARTITION late DEFAULT"
+      })
+  void convertsPartitionThatIsAttachedDuringBackfill(String attachment) throws Exception {
+    executeSql(
+        """
+        CREATE TABLE items (id int, title text DEFAULT 'none') PARTITION BY LIST (id);
+        CREATE TABLE early PARTITION OF items FOR VALUES IN (1);
+        INSERT INTO items VALUES (1, 'a')
+        """);
+    startChange(columns -> columns.renameColumn("title", "name"));
+    advanceUntil(activity -> activity.startsWith("converting rows, "));
+    executeSql(attachment);
+
+    finishChange();
+    assertThat(executeSql("SELECT name FROM items")).containsExactlyInAnyOrder("b", "c");
+  }
 }

@@ -274,4 +274,52 @@ class ColumnTriggerTest extends SqlTableFixture {
             .formatted(target));
     assertRefused(ColumnTriggerTest::addSize, "function=add_item()");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EXECUTE format('INSERT INTO %I (title) VALUES ($1)', 'items') USING 'a'",
+        "EXECUTE 'INSERT INTO ' || quote_ident(current_schema()) || '.items (title) SELECT 1'",
+        "EXECUTE format('INSERT INTO %I.items (title) SELECT 1', current_schema())",
+        "EXECUTE format('INSERT INTO %s (title) SELECT 1', TG_ARGV[0])"
+      })
+  void refusesFunctionThatInsertsWithDynamicSql(String body) throws Exception {
+    executeSql(
+        TABLES
+            + formatTrigger("AFTER INSERT ON log", body)
+                .replace(
+                    "EXECUTE FUNCTION run()",
+                    body.contains("TG_ARGV")
+                        ? "EXECUTE FUNCTION run(items)"
+                        : "EXECUTE FUNCTION run()"));
+    assertRefused(ColumnTriggerTest::addSize, "function=run()");
+    rollBackAllChanges();
+    assertRefused(columns -> columns.renameColumn("title", "name"), "function=run()");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EXECUTE format('INSERT INTO %I SELECT count(*) FROM items', 'log')",
+        "EXECUTE format('INSERT INTO log VALUES (%L)', 'items')",
+        "EXECUTE format('INSERT INTO %I VALUES (%L)', 'log', 'items'); -- phasegate: does not insert into items\nNULL"
+      })
+  void acceptsDynamicInsertIntoOtherTable(String body) throws Exception {
+    executeSql(TABLES + formatTrigger("AFTER INSERT ON items", body));
+    applyChange(ColumnTriggerTest::addSize);
+    assertThat(executeAs(1, "INSERT INTO items VALUES (1, 'abc') RETURNING size"))
+        .containsExactly("3");
+  }
+
+  @Test
+  void refusesFunctionThatInsertsIntoAliasOfDroppedColumn() throws Exception {
+    executeSql(
+        TABLES
+            + """
+            CREATE VIEW labels AS SELECT id, title AS label FROM items;
+            CREATE VIEW captions AS SELECT id, label AS caption FROM labels;
+            CREATE FUNCTION add_item() RETURNS void LANGUAGE sql AS 'INSERT INTO captions (id, caption) SELECT 1, NULL'
+            """);
+    assertRefused(columns -> columns.renameColumn("title", "name"), "function=add_item()");
+  }
 }
