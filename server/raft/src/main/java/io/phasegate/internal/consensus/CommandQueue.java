@@ -5,6 +5,8 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.consensus.protocol.Attachment;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.rpc.Priority;
+import io.phasegate.protocol.ErrorCode;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -24,19 +26,31 @@ final class CommandQueue<R> {
   /** The heap that a command takes besides its bytes, which also bounds the number of commands. */
   private static final int COMMAND_OVERHEAD_BYTES = 256;
 
-  /** A command whose bytes count as pending until it is completed or failed, exactly once. */
+  /** Leaves time for one more entry before a client's call times out. */
+  private static final Duration MAX_FOREGROUND_WAIT = Duration.ofSeconds(8);
+
+  /** The most that one entry adds to a wait, because the backlog of a pause is no overload. */
+  private static final long MAX_ENTRY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /**
+   * A command whose bytes count as pending until it is completed or failed, exactly once.
+   *
+   * @param arrivalNanos the queue's {@code serviceNanos} at the command's arrival
+   */
   record Proposal<R>(
       ByteString command,
       List<Attachment> attachments,
       Priority priority,
       CompletableFuture<R> result,
-      PendingBytes limit) {
+      PendingBytes limit,
+      long arrivalNanos) {
     int countBytes() {
       return command.size() + attachments.stream().mapToInt(Attachment::getLength).sum();
     }
 
     Proposal<R> withoutResult() {
-      return new Proposal<>(command, attachments, priority, new CompletableFuture<>(), limit);
+      return new Proposal<>(
+          command, attachments, priority, new CompletableFuture<>(), limit, arrivalNanos);
     }
 
     void complete(R value) {
@@ -53,11 +67,17 @@ final class CommandQueue<R> {
   private final HostResources host;
   private final PendingBytes pendingBytes;
   private final Map<Priority, Queue<Proposal<R>>> queues = new EnumMap<>(Priority.class);
+
+  /** A clock that advances with each entry, by its duration up to {@link #MAX_ENTRY_NANOS}. */
+  private long serviceNanos;
+
+  private long lastEntryNanos;
   private int starvedEntryCount;
   private volatile boolean due;
 
   CommandQueue(int groupId, HostResources host) {
     this.host = host;
+    this.lastEntryNanos = host.environment().getMonotonicNanos();
     this.pendingBytes =
         new PendingBytes("group=" + groupId, MAX_PENDING_BYTES, host.pendingBytes());
   }
@@ -69,10 +89,9 @@ final class CommandQueue<R> {
     boolean deferrable = host.commandOverlap().recordArrival(!host.pendingBytes().isEmpty());
     pendingBytes.reserveBytes(priority, getHeapBytes(command));
     CompletableFuture<R> result = new CompletableFuture<>();
-    Proposal<R> proposal = new Proposal<>(command, attachments, priority, result, pendingBytes);
     synchronized (this) {
       Queue<Proposal<R>> queue = queues.computeIfAbsent(priority, key -> new ArrayDeque<>());
-      queue.add(proposal);
+      queue.add(new Proposal<>(command, attachments, priority, result, pendingBytes, serviceNanos));
       if (!deferrable || queue.size() > getMaxDeferredCount(priority)) {
         due = true;
       }
@@ -100,8 +119,35 @@ final class CommandQueue<R> {
     return due;
   }
 
-  /** Removes the commands for one entry, in priority order. */
-  synchronized List<Proposal<R>> takeBatch() {
+  /**
+   * Removes the commands for one entry, in priority order. Refuses the foreground commands that
+   * have waited too long, because the byte limit does not bound the wait on a slow shard.
+   */
+  List<Proposal<R>> takeBatch() {
+    for (Proposal<R> proposal : takeOverdueCommands()) {
+      proposal.fail(
+          new PhasegateException(
+              ErrorCode.OVERLOADED,
+              "earlier commands have delayed this one beyond maxWait=" + MAX_FOREGROUND_WAIT));
+    }
+    return takeNextCommands();
+  }
+
+  private synchronized List<Proposal<R>> takeOverdueCommands() {
+    long nowNanos = host.environment().getMonotonicNanos();
+    serviceNanos += Math.min(nowNanos - lastEntryNanos, MAX_ENTRY_NANOS);
+    lastEntryNanos = nowNanos;
+    List<Proposal<R>> overdue = new ArrayList<>();
+    Queue<Proposal<R>> queue = queues.get(Priority.FOREGROUND);
+    while (queue != null
+        && !queue.isEmpty()
+        && serviceNanos - queue.element().arrivalNanos() > MAX_FOREGROUND_WAIT.toNanos()) {
+      overdue.add(queue.remove());
+    }
+    return overdue;
+  }
+
+  private synchronized List<Proposal<R>> takeNextCommands() {
     List<Proposal<R>> batch = new ArrayList<>();
     int byteCount = 0;
     for (Queue<Proposal<R>> queue : queues.values()) {
