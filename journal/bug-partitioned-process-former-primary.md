@@ -11,11 +11,23 @@ standby had replaced.
 record, so its commit waits for the synchronous standby, which a former primary no longer has. A promoted or copied
 database is resumed 4 s after its generation began. This also covers a paused process.
 
+That left out asynchronous standbys and an application's own SQL. The lease now also records how many physical standbys
+the coordinator has seen. Once it expires, the server refuses the library's calls until a probe record has reached that
+many; a standby that receives it was not promoted when it was written. The wrapped `DataSource` checks the lease before
+and after each transaction. A second step was needed because no function flushes the log inside a transaction.
+
 **Rejected.** Waiting until each member has adopted the generation or is evicted. Silence evicts nobody, so one machine
 that fails together with the primary would stop the whole database until an operator acts.
 
-**Cost.** A failover takes about 3 s longer. During a coordinator outage a read costs a replicated commit, and waits
-while the standby is down too. It relies on the old server's clock not standing still. Open: without a synchronous
-standby, and in an application's own transaction, such a process still reads the old primary.
+**Cost.** A failover takes about 3 s longer. Traffic stops during a coordinator outage if a standby is down, lags by 3 s
+in receiving the log, or left in the 10 minutes before. Otherwise an outage delays calls by a probe every 3 s. A pooled
+connection in use makes two more round trips every 3 s. It relies on the old server's clock not standing still.
 
-**Tests.** `ConnectionSafetyTest.answersNoReadWithoutCoordinatorAndStandby`.
+**No fix is possible for the rest.** A primary can be replaced by a backup, a cascaded standby, or one that attached
+after the last poll. The cut-off process and primary then receive exactly the messages that they would during a
+coordinator outage, in which P8 requires them to serve, so they serve here too
+(`KnownIssuesTest.refusesProcessThatIsCutOffWithPrimaryWithoutKnownStandby`). A role without `pg_monitor` sees no
+standby, and keeps only the first fix.
+
+**Tests.** `ConnectionSafetyTest.answersNoReadWithoutCoordinatorAndStandby`, `PrimaryLeaseTest`,
+`SqlWritersTest.runsSqlWithoutCoordinatorOnlyUntilStandbyIsPromoted`.

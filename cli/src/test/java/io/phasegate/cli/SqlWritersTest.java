@@ -11,6 +11,7 @@ import io.phasegate.client.cache.SqlCache;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.core.format.SqlTable;
+import io.phasegate.harness.servers.PostgresServer;
 import io.phasegate.internal.node.http.AdminJson;
 import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.protocol.GetRowRequest;
@@ -23,6 +24,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -144,6 +146,54 @@ class SqlWritersTest {
       isMisdirected.set(true);
       try (Connection connection = session.getDataSource().getConnection()) {
         assertThat(executeSql(connection, "SELECT title FROM products")).containsExactly("old");
+      }
+    }
+  }
+
+  @Test
+  void runsSqlWithoutCoordinatorOnlyUntilStandbyIsPromoted() throws Exception {
+    try (PostgresServer standby = cluster.server.startStandby(directory, List.of());
+        Connection standbyConnection = DriverManager.getConnection(standby.getUri());
+        Connection writer = client.getDataSource().getConnection();
+        Connection reader = client.getDataSource().getConnection()) {
+      waitUntil(
+          () ->
+              cluster
+                  .executeSql("SELECT min(standby_count) FROM phasegate.primary_leases")
+                  .contains("1"));
+      cluster.nodes.stopNode("coordinator-1");
+      waitForLeaseExpiry();
+      executeSql(reader, "SET default_transaction_read_only = on");
+      runSql("INSERT INTO notes VALUES ('command')").expectExitCode(ExitCode.SUCCESS);
+      waitForLeaseExpiry();
+      assertThat(executeSql(reader, "TABLE notes")).containsExactly("command");
+      writer.setAutoCommit(false);
+      executeSql(writer, "INSERT INTO notes VALUES ('lost')");
+
+      executeSql(standbyConnection, "SELECT pg_promote()");
+      waitForLeaseExpiry();
+
+      FutureTask<List<String>> query = new FutureTask<>(() -> executeSql(reader, "TABLE notes"));
+      new Thread(query).start();
+      assertThatThrownBy(writer::commit)
+          .isInstanceOfSatisfying(
+              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("08007"));
+      assertThatThrownBy(query::get).hasMessageContaining("confirm that the server is the primary");
+    }
+  }
+
+  private void waitForLeaseExpiry() throws Exception {
+    waitUntil(() -> cluster.executeSql("SELECT phasegate.get_lease_millis() < 0").contains("t"));
+  }
+
+  @Test
+  void runsQueryOfRoleWithoutAccessToLibraryTables() throws Exception {
+    cluster.executeSql("CREATE ROLE reporter LOGIN; GRANT SELECT ON products TO reporter");
+    for (String privilege : List.of("", "GRANT USAGE ON SCHEMA phasegate TO reporter")) {
+      cluster.executeSql(privilege);
+      try (Connection connection = client.getDataSource().getConnection("reporter", "")) {
+        assertThat(executeSql(connection, "SELECT current_user || ' ' || title FROM products"))
+            .containsExactly("reporter old");
       }
     }
   }

@@ -64,6 +64,14 @@ public interface SqlSession {
     return Optional.empty();
   }
 
+  /**
+   * Returns false while another server may have replaced the connection's; the caller then repeats
+   * the call. Leaves no transaction open, and checks nothing inside one.
+   */
+  default boolean confirmPrimary() throws SQLException {
+    return true;
+  }
+
   /** Returns false only if the server confirms that the open transaction has written nothing. */
   default boolean mayHaveWritten() {
     return true;

@@ -113,6 +113,12 @@ final class ApplicationSession implements SqlSession {
   }
 
   @Override
+  public boolean confirmPrimary() throws SQLException {
+    return getTransactionState() != TransactionState.IDLE
+        || table.primaryLeases.confirmPrimary(driverConnection);
+  }
+
+  @Override
   public TaggedSql tagStatements(String sql, @Nullable RequestHeader header) throws SQLException {
     StringBuilder comment =
         new StringBuilder("/*phasegate ").append(columnTypesLabel).append(formatVersions());

@@ -25,7 +25,9 @@ final class CheckedConnections {
       throws SQLException {
     Identity expected =
         new Identity(header.getClusterId(), Generations.getGeneration(header.getEpoch()));
-    if (expected.clusterId() == 0 || expected.equals(identities.get(connection))) {
+    if (expected.clusterId() == 0
+        || expected.equals(identities.get(connection))
+        || isSchemaForbidden(connection)) {
       return Optional.empty();
     }
     // Unlike a statement, this begins no transaction.
@@ -47,6 +49,15 @@ final class CheckedConnections {
         throw e;
       }
       return Optional.of("the database lacks the schema phasegate of this release");
+    }
+  }
+
+  /** Such a role cannot be checked, and cannot write an enforced table. Begins no transaction. */
+  static boolean isSchemaForbidden(BaseConnection connection) throws SQLException {
+    try (ResultSet row =
+        connection.execSQLQuery(
+            "SELECT NOT has_schema_privilege(to_regnamespace('phasegate')::oid, 'USAGE')")) {
+      return row.next() && row.getBoolean(1);
     }
   }
 }

@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
 
 /** Runs blocking JDBC work on bounded thread pools, and repeats it after retryable failures. */
 final class Database implements AutoCloseable {
@@ -186,6 +187,14 @@ final class Database implements AutoCloseable {
     }
   }
 
+  private static void probeStandbys(Connection connection) {
+    try {
+      PrimaryLeases.probeStandbys(connection.unwrap(BaseConnection.class));
+    } catch (SQLException e) {
+      throw SqlErrors.createRefusal(e);
+    }
+  }
+
   private final class Call<R> {
     final CompletableFuture<R> result = new CompletableFuture<>();
     private final long deadlineNanos = environment.getMonotonicNanos() + RETRY_TIMEOUT.toNanos();
@@ -271,13 +280,16 @@ final class Database implements AutoCloseable {
               ErrorCode.UNAVAILABLE,
               "PostgreSQL: an earlier commit waits for a synchronous standby");
         }
+        if (SqlErrors.isExpiredLease(e)) {
+          probeStandbys(connection);
+        }
         if (SqlErrors.isConnectionLoss(e)) {
           // After a restart or a failover, the other connections are broken and the server can
           // differ.
           prepared = false;
           connections.reportServerLoss(connection);
         } else if (SqlErrors.isWrongServer(e)
-            || (SqlErrors.isOlderGeneration(e) && failureCount >= FENCE_WAIT_ATTEMPT_COUNT)) {
+            || (SqlErrors.suggestsFormerPrimary(e) && failureCount >= FENCE_WAIT_ATTEMPT_COUNT)) {
           prepared = false;
           connections.reportWrongServer(connection);
         } else if (SqlErrors.isUndefinedObject(e)) {

@@ -168,13 +168,7 @@ final class DatabaseRecovery {
   /** Lets the server answer reads by itself for some seconds. Follows {@link #checkDatabase}. */
   void renewLease(Pipeline pipeline) throws SQLException {
     pipeline.addSetting("synchronous_commit", "off");
-    pipeline.addStatement(
-        Sql.of(
-            """
-            INSERT INTO phasegate.primary_leases VALUES ($1, now())
-            ON CONFLICT (store) DO UPDATE SET renewal_time = now()
-            """,
-            kind.name()));
+    pipeline.addStatement(Sql.of("SELECT phasegate.renew_lease($1)", kind.name()));
     try {
       pipeline.commit();
     } catch (SQLException e) {

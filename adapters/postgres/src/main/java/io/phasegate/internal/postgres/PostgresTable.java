@@ -52,11 +52,13 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
   private final RowReads reads = new RowReads();
   private final SqlTableColumns sqlTables;
   final ColumnReadiness columnReadiness;
+  final PrimaryLeases primaryLeases;
 
   PostgresTable(Database database, LongSupplier serverSurvey) {
     super(database, serverSurvey, StoreKind.TABLE, new RowTableChanges());
     sqlTables = new SqlTableColumns(database);
     columnReadiness = new ColumnReadiness(database.getEnvironment()::getMonotonicNanos);
+    primaryLeases = new PrimaryLeases(database.getEnvironment()::getMonotonicNanos);
   }
 
   /**

@@ -25,6 +25,7 @@ final class SqlErrors {
   private static final String OTHER_CLUSTER = "PG008";
   private static final String OLDER_GENERATION = "PG009";
   private static final String MISSING_SCHEMA = "PG020";
+  private static final String EXPIRED_LEASE = "PG022";
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
   private static final String UNDEFINED_COLUMN = "42703";
@@ -69,8 +70,13 @@ final class SqlErrors {
         OLDER_GENERATION);
   }
 
-  static boolean isOlderGeneration(SQLException error) {
-    return getState(error).equals(OLDER_GENERATION);
+  /** Returns whether the server is a former primary if {@code error} persists. */
+  static boolean suggestsFormerPrimary(SQLException error) {
+    return List.of(OLDER_GENERATION, EXPIRED_LEASE).contains(getState(error));
+  }
+
+  static boolean isExpiredLease(SQLException error) {
+    return getState(error).equals(EXPIRED_LEASE);
   }
 
   /**
@@ -162,6 +168,7 @@ final class SqlErrors {
           WRONG_SERVER,
           MISSING_SCHEMA,
           UNCHECKED_SERVER,
+          EXPIRED_LEASE,
           OLDER_GENERATION ->
           ErrorCode.UNAVAILABLE;
       // The caller must release its epoch, because the next generation waits for that.

@@ -54,9 +54,10 @@ class KnownIssuesTest extends TableFixture {
 
   @Test
   @ExpectedToFail(
-      value = "without a synchronous standby, a cut-off primary looks like a coordinator outage",
+      value =
+          "a primary that is replaced by a copy which no poll has seen looks like a coordinator outage",
       withExceptions = AssertionError.class)
-  void refusesProcessThatIsCutOffWithAsynchronousPrimary() throws Exception {
+  void refusesProcessThatIsCutOffWithPrimaryWithoutKnownStandby() throws Exception {
     raiseFence(1, 1, 1);
     awaitResult(getStore().getRecoveryState(0));
     try (PostgresServer standby = POSTGRES.database.server.startStandby(directory, List.of());

@@ -19,7 +19,32 @@ final class DatabaseCheck {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
+  private static final String UNCONFIRMED_PRIMARY =
+      "neither the coordinator nor all standbys confirm that the server is the primary";
+
   private DatabaseCheck() {}
+
+  /** Throws unless the server is still the primary, after a transaction has ended on it. */
+  static void awaitConfirmation(SqlSession session, OperationRunner runner) throws SQLException {
+    if (session.confirmPrimary()) {
+      return;
+    }
+    long startNanos = runner.getEnvironment().getMonotonicNanos();
+    do {
+      if (runner.getEnvironment().getMonotonicNanos() - startNanos >= TIMEOUT.toNanos()) {
+        throw new PhasegateException(ErrorCode.UNAVAILABLE, UNCONFIRMED_PRIMARY);
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    } while (!session.confirmPrimary());
+  }
+
+  private static Optional<String> findMismatch(SqlSession session, RequestHeader header)
+      throws SQLException {
+    Optional<String> mismatch = session.findDatabaseMismatch(header);
+    return mismatch.isPresent() || session.confirmPrimary()
+        ? mismatch
+        : Optional.of(UNCONFIRMED_PRIMARY);
+  }
 
   /**
    * Returns the refusal if the database is the wrong one, and then aborts {@code connection} so
@@ -34,7 +59,7 @@ final class DatabaseCheck {
             .setEpoch(state.getEpoch())
             .setClusterId(state.getCluster().getId())
             .build();
-    Optional<String> mismatch = session.findDatabaseMismatch(header);
+    Optional<String> mismatch = findMismatch(session, header);
     if (mismatch.isEmpty()) {
       return Optional.empty();
     }
@@ -42,7 +67,7 @@ final class DatabaseCheck {
     while (mismatch.isPresent()
         && runner.getEnvironment().getMonotonicNanos() - startNanos < timeout.toNanos()) {
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-      mismatch = session.findDatabaseMismatch(header);
+      mismatch = findMismatch(session, header);
     }
     if (mismatch.isPresent()) {
       connection.abort(Runnable::run);

@@ -281,6 +281,7 @@ public final class SqlTransaction implements SqlCalls {
             invalidateRows(rows);
             invalidationIds.add(rows.getInvalidationId());
           });
+      DatabaseCheck.awaitConfirmation(session, runner);
     } catch (SQLException | PhasegateException e) {
       throw new SQLException(
           "the transaction has committed, but cannot be acknowledged: " + e.getMessage(),

@@ -41,7 +41,7 @@ END $$;
 
 -- Returns why check_identity refuses the table, or NULL. It leaves an open transaction usable.
 CREATE FUNCTION phasegate.find_identity_mismatch(caller_cluster_id bigint, epoch bigint) RETURNS text
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM phasegate.check_identity(store, cluster_id, caller_cluster_id, epoch)
   FROM phasegate.heartbeats WHERE store = 'TABLE';
@@ -111,19 +111,97 @@ CREATE OR REPLACE FUNCTION phasegate.accept_data_loss() RETURNS void LANGUAGE sq
     former_server_may_run = true
 $$;
 
--- When the coordinator last took this server for the primary. A renewal waits for no standby.
-CREATE UNLOGGED TABLE phasegate.primary_leases (store text PRIMARY KEY, renewal_time timestamptz NOT NULL);
+-- When the coordinator or the standbys last confirmed that this server is the primary.
+CREATE UNLOGGED TABLE phasegate.primary_leases (
+  store text PRIMARY KEY,
+  renewal_time timestamptz NOT NULL,
+  -- The highest number of standbys that the coordinator has recently found, and when it last did.
+  standby_count bigint NOT NULL DEFAULT 0,
+  standby_time timestamptz NOT NULL DEFAULT '-infinity',
+  -- A log record that was written at probe_time. A standby that has it was not yet promoted then.
+  probe_lsn pg_lsn,
+  probe_time timestamptz
+);
 
--- Without a recent renewal, the coordinator may have resumed a promoted standby. So the commit then
--- waits for the synchronous standby even if the transaction only reads, and never ends on a former
--- primary. RecoveryMonitor.FORMER_SERVER_TIMEOUT exceeds the interval.
-CREATE FUNCTION phasegate.confirm_primary(store_name text) RETURNS void LANGUAGE plpgsql AS $$
+-- Not positive if the coordinator may have resumed a promoted standby.
+-- RecoveryMonitor.FORMER_SERVER_TIMEOUT exceeds the interval.
+CREATE FUNCTION phasegate.get_remaining_lease(renewal_time timestamptz) RETURNS interval
+LANGUAGE sql AS $$
+  SELECT CASE WHEN renewal_time > clock_timestamp() THEN interval '0'
+    ELSE renewal_time + interval '3 seconds' - clock_timestamp() END
+$$;
+
+-- Counts the physical standbys that have received min_lsn. Returns 0 without pg_monitor.
+CREATE FUNCTION phasegate.count_standbys(min_lsn pg_lsn) RETURNS bigint LANGUAGE sql AS $$
+  SELECT count(*) FROM pg_stat_replication
+  WHERE state = 'streaming' AND replay_lsn IS NOT NULL AND write_lsn >= min_lsn
+    AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid AND slot_type = 'logical')
+$$;
+
+-- For the coordinator. It can still reach this server for a time after a promotion, so a standby that
+-- has left counts for 10 more minutes.
+CREATE FUNCTION phasegate.renew_lease(store_name text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  current_count bigint := phasegate.count_standbys('0/0');
 BEGIN
-  IF current_setting('synchronous_standby_names') = '' THEN
+  INSERT INTO phasegate.primary_leases VALUES (store_name, now())
+  ON CONFLICT (store) DO UPDATE SET renewal_time = now(), probe_lsn = NULL;
+  UPDATE phasegate.primary_leases SET standby_count = current_count, standby_time = now()
+  WHERE store = store_name
+    AND (standby_count <= current_count OR standby_time < now() - interval '10 minutes');
+END $$;
+
+-- Renews each expired lease whose probe has reached every standby, or else writes a probe, which the
+-- commit sends. A caller repeats it until the lease is valid.
+CREATE FUNCTION phasegate.probe_standbys() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  lease record;
+BEGIN
+  PERFORM set_config('synchronous_commit', 'local', true);
+  FOR lease IN SELECT * FROM phasegate.primary_leases
+    WHERE standby_count > 0 AND phasegate.get_remaining_lease(renewal_time) <= '0' FOR UPDATE SKIP LOCKED
+  LOOP
+    CONTINUE WHEN lease.probe_lsn IS NOT NULL
+      AND phasegate.count_standbys(lease.probe_lsn) < lease.standby_count;
+    IF lease.probe_lsn IS NOT NULL AND phasegate.get_remaining_lease(lease.probe_time) > '0' THEN
+      UPDATE phasegate.primary_leases SET renewal_time = probe_time, probe_lsn = NULL
+      WHERE store = lease.store;
+    ELSE
+      UPDATE phasegate.primary_leases
+      SET probe_time = now(), probe_lsn = pg_logical_emit_message(true, 'phasegate', '')
+      WHERE store = lease.store;
+    END IF;
+  END LOOP;
+END $$;
+
+-- Returns for how many milliseconds an application's own SQL may use the server without asking again.
+CREATE FUNCTION phasegate.get_lease_millis() RETURNS bigint
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  start_time timestamptz;
+BEGIN
+  -- A standby cannot read an unlogged table.
+  IF NOT pg_is_in_recovery() THEN
+    SELECT renewal_time INTO start_time FROM phasegate.primary_leases
+    WHERE store = 'TABLE' AND standby_count > 0;
+  END IF;
+  RETURN floor(1000 * extract(epoch FROM phasegate.get_remaining_lease(coalesce(start_time, now()))));
+END $$;
+
+-- Refuses a transaction under an expired lease. If the role cannot see the standbys, the commit
+-- instead waits for a synchronous one even if it only reads, and so never ends on a former primary.
+CREATE FUNCTION phasegate.confirm_primary(store_name text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  required_count bigint;
+BEGIN
+  SELECT standby_count INTO required_count FROM phasegate.primary_leases
+  WHERE store = store_name AND phasegate.get_remaining_lease(renewal_time) <= '0';
+  IF NOT FOUND OR required_count = 0 AND current_setting('synchronous_standby_names') = '' THEN
     RETURN;
-  ELSIF NOT EXISTS (SELECT FROM phasegate.primary_leases WHERE store = store_name
-      AND clock_timestamp() NOT BETWEEN renewal_time AND renewal_time + interval '3 seconds') THEN
-    RETURN;
+  ELSIF required_count > 0 THEN
+    RAISE 'neither the coordinator nor all of standbyCount=% confirm that the server is the primary',
+      required_count USING ERRCODE = 'PG022';
   ELSIF current_setting('transaction_read_only')::boolean THEN
     RAISE 'neither the coordinator nor a standby confirms that the server is the primary'
       USING ERRCODE = 'PG004';

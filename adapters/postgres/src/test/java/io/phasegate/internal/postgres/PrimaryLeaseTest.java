@@ -1,0 +1,87 @@
+package io.phasegate.internal.postgres;
+
+import static io.phasegate.store.conformance.TableFixtures.createGet;
+import static io.phasegate.store.conformance.TableFixtures.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.harness.servers.PostgresServer;
+import io.phasegate.protocol.CommitResponse;
+import io.phasegate.protocol.GetRowResponse;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A primary with an asynchronous standby that the coordinator no longer polls. */
+class PrimaryLeaseTest extends TableFixture {
+  private PostgresServer standby;
+
+  @BeforeEach
+  void startStandby() throws Exception {
+    raiseFence(1, 1, 1);
+    standby = POSTGRES.database.server.startStandby(directory, List.of());
+    waitForStandbyCount(1);
+    awaitResult(getStore().getRecoveryState(0));
+  }
+
+  @AfterEach
+  void stopStandby() {
+    if (standby != null) {
+      standby.close();
+    }
+  }
+
+  @Test
+  void servesWithoutCoordinatorWhileStandbyFollows() throws Exception {
+    expireLease();
+    assertThat(awaitResult(sendWrite(1, createPut("a", OLD_RECORD))).getOutcome())
+        .isEqualTo(CommitResponse.Outcome.COMMITTED);
+    expireLease();
+    assertThat(getRow(1, "a").getEnvelope()).isEqualTo(OLD_RECORD);
+  }
+
+  @Test
+  void servesNothingAfterPromotionOfAsynchronousStandby() throws Exception {
+    try (Connection connection = DriverManager.getConnection(standby.getUri())) {
+      TestDatabase.executeSql(connection, "SELECT pg_promote()");
+    }
+    waitForStandbyCount(0);
+    // The coordinator can reach this server once more.
+    awaitResult(getStore().getRecoveryState(0));
+    expireLease();
+
+    CompletableFuture<CommitResponse> write = sendWrite(1, createPut("a", OLD_RECORD));
+    CompletableFuture<GetRowResponse> read = getStore().getRow(createGet(1, "a").build());
+
+    assertThat(write.handle((response, error) -> error).join())
+        .hasStackTraceContaining("standbyCount=1");
+    assertThat(read.handle((response, error) -> error).join())
+        .hasStackTraceContaining("standbyCount=1");
+    assertThat(executeSql("TABLE phasegate.rows_cart")).isEmpty();
+  }
+
+  @Test
+  void forgetsRemovedStandby() throws Exception {
+    standby.kill();
+    waitForStandbyCount(0);
+    executeSql("UPDATE phasegate.primary_leases SET standby_time = now() - interval '11 minutes'");
+    awaitResult(getStore().getRecoveryState(0));
+    expireLease();
+
+    assertThat(getRow(1, "a").hasEnvelope()).isFalse();
+  }
+
+  private static void waitForStandbyCount(int expectedCount) throws Exception {
+    TestDatabase.waitUntil(
+        () ->
+            executeSql("SELECT phasegate.count_standbys('0/0')")
+                .contains(Integer.toString(expectedCount)));
+  }
+
+  private static void expireLease() throws Exception {
+    executeSql("UPDATE phasegate.primary_leases SET renewal_time = now() - interval '1 minute'");
+  }
+}
