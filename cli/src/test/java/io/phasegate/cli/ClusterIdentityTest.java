@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
@@ -246,13 +247,27 @@ class ClusterIdentityTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "secret"})
+  void readsNoFormerCacheWithoutCoordinator(String password) throws Exception {
+    checkFormerCacheIsNotRead(password, password);
+  }
+
   @Test
-  @ExpectedToFail("Nothing fences a Redis server that the cluster file no longer names")
-  void readsNoFormerCacheWithoutCoordinator() throws Exception {
+  @ExpectedToFail(
+      value = "The coordinator stores no credentials of a server that the cluster file lacks",
+      withExceptions = AssertionError.class)
+  void readsNoFormerCacheThatHasAnotherPassword() throws Exception {
+    checkFormerCacheIsNotRead("former", "current");
+  }
+
+  private void checkFormerCacheIsNotRead(String formerPassword, String currentPassword)
+      throws Exception {
     ServerAssumptions.assumeServersInstalled();
     try (RedisServer former = new RedisServer(directory.resolve("former"));
         RedisServer current = new RedisServer(directory.resolve("current"));
-        TestCluster cluster = new TestCluster(writeRedisClusterFile(former)).startAllNodes();
+        TestCluster cluster =
+            new TestCluster(writeRedisClusterFile(former, formerPassword)).startAllNodes();
         Phasegate missed =
             createBuilder().cacheBinding(NOTE, NOTE, "row:").cluster(cluster.config).connect()) {
       ReadThroughCache<Note> cache = missed.getReadThroughCache(NOTE, "row:");
@@ -261,7 +276,7 @@ class ClusterIdentityTest {
       cluster.stopNodes();
 
       // The nodes get other ports, so the running process reaches none of them.
-      try (TestCluster changed = new TestCluster(writeRedisClusterFile(current))) {
+      try (TestCluster changed = new TestCluster(writeRedisClusterFile(current, currentPassword))) {
         changed.runSuccessfully("cluster reconfigure");
         writeNote(changed.startAllNodes(), "current");
 
@@ -270,7 +285,8 @@ class ClusterIdentityTest {
     }
   }
 
-  private Path writeRedisClusterFile(RedisServer server) throws IOException {
+  private Path writeRedisClusterFile(RedisServer server, String password) throws IOException {
+    assertThat(server.sendCommand("CONFIG SET requirepass \"" + password + "\"")).isEqualTo("+OK");
     return Files.writeString(
         directory.resolve("cluster.yaml"),
         """
@@ -281,7 +297,7 @@ class ClusterIdentityTest {
             .formatted(
                 TestCluster.formatNodes("coordinator", 1),
                 TestCluster.formatNodes("table", 1),
-                server.getUri()));
+                server.getUri().replace("//", password.isEmpty() ? "//" : "//:" + password + "@")));
   }
 
   private TestCluster createClusterWithoutQueue() throws Exception {

@@ -5,7 +5,9 @@ import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
+import java.util.List;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 
 /** An adapter for an external store, found through {@link java.util.ServiceLoader}. */
 public interface StoreProvider {
@@ -22,6 +24,26 @@ public interface StoreProvider {
    * Throws what {@link #openStore} would for {@code kind} and {@code config}, with no connection.
    */
   default void checkConfig(StoreKind kind, StoreConfig config) {}
+
+  /** Returns the address of each server of a cache, without credentials and with no connection. */
+  default List<String> listCacheServers(StoreConfig config) {
+    return List.of();
+  }
+
+  /**
+   * Makes cache {@code servers}, which the cluster file no longer names, refuse the processes of
+   * {@code clusterId} until its coordinator fences them again. Blocks for a bounded time, and
+   * returns the servers that did not confirm it.
+   *
+   * @param current the file's cache, of any type or null, whose credentials may also be theirs
+   */
+  default List<String> retireCacheServers(
+      List<String> servers,
+      long clusterId,
+      @Nullable StoreConfig current,
+      Environment environment) {
+    return servers;
+  }
 
   /** Opens a store that borrows its connections from an application's {@code dataSource}. */
   default FencedStore openStore(

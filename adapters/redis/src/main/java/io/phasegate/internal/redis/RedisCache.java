@@ -51,7 +51,7 @@ import java.util.stream.IntStream;
 
 /** Replica groups of independent Redis or Valkey servers. */
 final class RedisCache implements CacheStore {
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /**
    * A server also runs the commands that have timed out. With more pending than it runs within the
@@ -107,22 +107,7 @@ final class RedisCache implements CacheStore {
    */
   static RedisCache open(List<List<RedisURI>> groups, Environment environment) {
     SendBatching batching = new SendBatching();
-    RedisClient client =
-        RedisClient.create(
-            ClientResources.builder()
-                .ioThreadPoolSize(2)
-                .computationThreadPoolSize(2)
-                .nettyCustomizer(batching)
-                .build());
-    // Lettuce's own reconnection would send buffered calls to a restarted server with the old run
-    // ID.
-    client.setOptions(
-        ClientOptions.builder()
-            .autoReconnect(false)
-            .requestQueueSize(MAX_PENDING_COMMAND_COUNT)
-            .socketOptions(SocketOptions.builder().connectTimeout(TIMEOUT).keepAlive(true).build())
-            .timeoutOptions(TimeoutOptions.enabled(TIMEOUT))
-            .build());
+    RedisClient client = createClient(batching);
     ServerRegistry registry = new ServerRegistry();
     List<ServerConnection> connections =
         groups.stream()
@@ -144,6 +129,26 @@ final class RedisCache implements CacheStore {
       throw e;
     }
     return cache;
+  }
+
+  static RedisClient createClient(SendBatching batching) {
+    RedisClient client =
+        RedisClient.create(
+            ClientResources.builder()
+                .ioThreadPoolSize(2)
+                .computationThreadPoolSize(2)
+                .nettyCustomizer(batching)
+                .build());
+    // Lettuce's own reconnection would send buffered calls to a restarted server with the old run
+    // ID.
+    client.setOptions(
+        ClientOptions.builder()
+            .autoReconnect(false)
+            .requestQueueSize(MAX_PENDING_COMMAND_COUNT)
+            .socketOptions(SocketOptions.builder().connectTimeout(TIMEOUT).keepAlive(true).build())
+            .timeoutOptions(TimeoutOptions.enabled(TIMEOUT))
+            .build());
+    return client;
   }
 
   private static void checkServers(List<ServerConnection> connections) {
@@ -396,6 +401,10 @@ final class RedisCache implements CacheStore {
 
   @Override
   public void close() {
+    closeClient(client);
+  }
+
+  static void closeClient(RedisClient client) {
     client
         .shutdownAsync()
         .whenComplete(

@@ -13,6 +13,7 @@ import io.phasegate.protocol.StoreKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Opens a cache of {@code type: redis}. docs/redis.md lists the options. */
 public final class RedisProvider implements StoreProvider {
@@ -29,6 +30,28 @@ public final class RedisProvider implements StoreProvider {
   @Override
   public void checkConfig(StoreKind kind, StoreConfig config) {
     parseGroups(kind, config);
+  }
+
+  @Override
+  public List<String> listCacheServers(StoreConfig config) {
+    return listUris(config).stream().map(FormerServers::formatAddress).toList();
+  }
+
+  @Override
+  public List<String> retireCacheServers(
+      List<String> servers,
+      long clusterId,
+      @Nullable StoreConfig current,
+      Environment environment) {
+    return FormerServers.retireServers(
+        servers,
+        clusterId,
+        current != null && current.type().equals(getType()) ? listUris(current) : List.of(),
+        environment);
+  }
+
+  private static List<RedisURI> listUris(StoreConfig config) {
+    return parseGroups(StoreKind.CACHE, config).stream().flatMap(List::stream).toList();
   }
 
   private static List<List<RedisURI>> parseGroups(StoreKind kind, StoreConfig config) {

@@ -10,6 +10,7 @@
 -- Revisions and start numbers are 16 hexadecimal digits, because a Lua number has only 53 bits. An
 -- order is three such numbers.
 local CONTROL = 'phasegate:v1:control'
+local RETIRED_PREFIX = 'retired:'
 
 -- A Bloom filter of the keys that this incarnation has set or deleted. Its last bit is set at its
 -- creation, so it is clear after an eviction.
@@ -454,8 +455,27 @@ local function describe_fence(control)
     control.start_number}
 end
 
+-- Makes the control hash invalid, but keeps it for a coordinator that still uses the server.
+local function retire_server(run_id, cluster_id)
+  local control = get_control(run_id)
+  if control and control.cluster_id == cluster_id then
+    redis.call('HSET', CONTROL, 'run_id', RETIRED_PREFIX .. run_id)
+  end
+  return {}
+end
+
+local function cancel_retirement(run_id, cluster_id, generation)
+  local fields = redis.call('HMGET', CONTROL, 'run_id', 'cluster_id', 'generation')
+  if fields[1] == RETIRED_PREFIX .. run_id and fields[2] == cluster_id and fields[3] == generation then
+    redis.call('HSET', CONTROL, 'run_id', run_id)
+  end
+end
+
 -- Without an incarnation, raises an existing fence. With one, also creates the control hash.
 local function raise_fence(run_id, epoch, cluster_id, fence, generation, incarnation, start_number)
+  if incarnation then
+    cancel_retirement(run_id, cluster_id, generation)
+  end
   local control = get_control(run_id)
   if control and (is_other_cluster(control, cluster_id) or control.epoch >= tonumber(epoch)) then
     return describe_fence(control)
@@ -506,6 +526,8 @@ end
 local function run_operation(name, run_id, epoch, cluster_id, ...)
   if name == 'raise_fence' then
     return raise_fence(run_id, epoch, cluster_id, ...)
+  elseif name == 'retire_server' then
+    return retire_server(run_id, cluster_id)
   elseif name == 'check_link' or name == 'check_memory' then
     return {}
   elseif name == 'announce_session' then

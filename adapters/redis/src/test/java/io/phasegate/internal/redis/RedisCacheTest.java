@@ -126,6 +126,24 @@ class RedisCacheTest extends CacheConformance {
   }
 
   @Test
+  void keepsEntriesOfRetiredServerThatItsCoordinatorStillUses() throws Exception {
+    raiseFence(1, 1, 1);
+    awaitResult(writeRecord(1, "key", createEnvelope(1, "1")));
+    long revision = awaitResult(sendRead(1, 1)).getRevision();
+    List<String> servers = List.of(server.getUri());
+
+    FormerServers.retireServers(servers, /* clusterId= */ 7, List.of(), environment);
+    assertThat(awaitResult(sendRead(1, 1)).getRevision()).as("another cluster").isEqualTo(revision);
+    assertThat(FormerServers.retireServers(servers, /* clusterId= */ 0, List.of(), environment))
+        .isEmpty();
+    assertFailure(sendRead(1, 1), ErrorCode.UNAVAILABLE);
+
+    restoreFence(0, createState(2, 1, 1));
+    assertFailure(sendRead(1, 1), ErrorCode.STALE_EPOCH);
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isNotZero().isEqualTo(revision);
+  }
+
+  @Test
   void doesNotRestoreFenceThatWasReadBeforeAnotherRestart() throws Exception {
     server.sendCommand("FLUSHALL");
     CompletableFuture<Boolean> readStarted = new CompletableFuture<>();

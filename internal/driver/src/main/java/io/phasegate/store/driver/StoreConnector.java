@@ -110,7 +110,9 @@ public final class StoreConnector {
     };
   }
 
-  private static StoreProvider findProvider(String type) {
+  /** Throws INVALID_ARGUMENT if no adapter of {@code type} is on the class path. */
+  @Internal
+  public static StoreProvider findProvider(String type) {
     List<String> knownTypes = new ArrayList<>(List.of(StoreConfig.BUILT_IN));
     for (StoreProvider provider :
         ServiceLoader.load(StoreProvider.class, StoreConnector.class.getClassLoader())) {

@@ -48,6 +48,9 @@ final class IdentifiedService implements NodeService {
     if (node.kind().isDurable()) {
       CopyDetector.markIfCopied(context.getDataDirectory());
     }
+    if (node.kind() == NodeKind.COORDINATOR) {
+      CacheServersFile.replaceServers(context, initialIdentity.getId());
+    }
     service = node.kind().startService(context);
     worker = context.environment().createWorkerPool("identity", 1);
   }
