@@ -11,11 +11,15 @@ Found by independent testers (models), areas releases and operator's tools. Case
 | A process that a shard had admitted counted against the fleet's build | A running build of an abandoned chain refuses no other |
 | Only a lower predecessor than the registered one was refused | So is a higher one |
 | A recovered coordinator dropped the fence's predecessors | It keeps them |
+| After [1, 3], a build with [1, 2, 4] read the older residuals of version 2 | A new version cannot extend an abandoned chain |
+| Only running builds were compared, so [1, 3] locked out a stopped service with [1, 2] | A new or abandoned chain is also compared with the recorded builds of other, stopped services |
 
 **Rejected.** Refusing at a shard whenever the fence has diverging versions would also keep the fleet's own build from starting during an outage.
 
-**Not tried.** A build with [1, 2, 4] is admitted, and reads the residuals of version 2 and not those of version 3, as after any revert (X25).
+**Kept.** An explicit revert from [1, 3] to [1, 2] reads the residuals of version 2, as any revert does. Refusing it would lock out the previous build.
+Only recorded builds of stopped services count: a service's last build would refuse the first of two services that are stopped in order to change their chain.
 
 **Cost.** After versions [1, 3], a build with [1, 2, 3] is refused. `ConverterAdmissionTest` had expected that build to be admitted.
 
-**Test.** `ConverterAdmissionTest`: `buildsWithDifferentChainsAreRefusedTogether`, `laterBuildCannotSkipVersionThatHoldsResiduals`, `shardAdmitsOnlyChainInUseDuringOutage`.
+**Test.** `ConverterAdmissionTest`: `buildsWithDifferentChainsAreRefusedTogether`, `laterBuildCannotSkipVersionThatHoldsResiduals`, `shardAdmitsOnlyChainInUseDuringOutage`,
+`abandonedChainIsExtendedOnlyAfterARevertToIt`, `buildThatWouldLockOutAStoppedServiceIsRefused`.

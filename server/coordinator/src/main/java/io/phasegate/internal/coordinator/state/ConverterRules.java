@@ -82,9 +82,8 @@ public final class ConverterRules {
       List<Integer> chain = listChain(build, format, oldestVersion);
       for (ServiceBuild running : members.getRunningBuilds()) {
         List<Integer> other = listChain(running, format, oldestVersion);
-        int sharedLength = Math.min(chain.size(), other.size());
         // A shard can have admitted a process of an abandoned chain, which is refused in its turn.
-        if (!chain.subList(0, sharedLength).equals(other.subList(0, sharedLength))
+        if (areDiverging(chain, other)
             && (isAbandoned(state.getFormatsOrThrow(format), chain)
                 || !isAbandoned(state.getFormatsOrThrow(format), other))) {
           return Optional.of(
@@ -109,8 +108,56 @@ public final class ConverterRules {
                   .formatted(format, chain.get(index), predecessor, chain.get(index - 1)));
         }
       }
+      Optional<String> conflict =
+          encoding.isLegacy()
+              ? Optional.empty()
+              : findConflictOfNewChain(build, format, state.getFormatsOrThrow(format), members);
+      if (conflict.isPresent()) {
+        return conflict;
+      }
     }
     return Optional.empty();
+  }
+
+  /** A chain that is in use stays admitted, whatever was recorded or abandoned before. */
+  private static Optional<String> findConflictOfNewChain(
+      ServiceBuild build, String format, FormatState state, MemberRegistry members) {
+    int oldestVersion = state.getLiveVersions(0);
+    List<Integer> chain = listChain(build, format, oldestVersion);
+    boolean isAbandoned = isAbandoned(state, chain);
+    boolean hasNewVersion =
+        chain.stream()
+            .anyMatch(
+                version -> BuildCompatibility.findRegisteredVersion(state, version).isEmpty());
+    if (isAbandoned && hasNewVersion) {
+      return Optional.of(
+          "this build extends versions=%s of format=%s, whose fields a later build with another chain may have replaced in its own residuals; extend the chain of that build, or first revert to a build without the new version"
+              .formatted(chain, format));
+    }
+    if (!isAbandoned && !hasNewVersion) {
+      return Optional.empty();
+    }
+    return members
+        .streamStoppedRecordedBuilds()
+        .filter(recorded -> !recorded.getService().equals(build.getService()))
+        .filter(recorded -> !isAbandoned(state, listChain(recorded, format, oldestVersion)))
+        .filter(recorded -> areDiverging(chain, listChain(recorded, format, oldestVersion)))
+        .findFirst()
+        .map(
+            recorded ->
+                "this build converts format=%s through versions=%s, and the recorded build=%s of the stopped service=%s through versions=%s, so that service could not start; use the same chain, or first run `phasegate retire %s`"
+                    .formatted(
+                        format,
+                        chain,
+                        recorded.getBuild(),
+                        recorded.getService(),
+                        listChain(recorded, format, oldestVersion),
+                        recorded.getService()));
+  }
+
+  private static boolean areDiverging(List<Integer> first, List<Integer> second) {
+    int sharedLength = Math.min(first.size(), second.size());
+    return !first.subList(0, sharedLength).equals(second.subList(0, sharedLength));
   }
 
   /**

@@ -111,6 +111,11 @@ public final class MemberRegistry {
         .toList();
   }
 
+  /** Returns the recorded build of each service that has no member. */
+  Stream<ServiceBuild> streamStoppedRecordedBuilds() {
+    return recordedBuilds.values().stream().filter(build -> !isServiceRunning(build.getService()));
+  }
+
   /** Returns the running builds, then the remembered ones. */
   public Stream<ServiceBuild> streamBuilds() {
     return Stream.concat(getRunningBuilds().stream(), getRememberedBuilds().stream());

@@ -9,6 +9,7 @@ import io.phasegate.internal.coordinator.log.CoordinatorRecovery;
 import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.internal.coordinator.state.CoordinatorState;
 import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.ApplyBuild;
 import io.phasegate.internal.protocol.Blocker;
 import io.phasegate.internal.protocol.Hold;
 import io.phasegate.internal.protocol.Phase;
@@ -140,6 +141,34 @@ class ConverterAdmissionTest extends AccountFixture {
   }
 
   @Test
+  void abandonedChainIsExtendedOnlyAfterARevertToIt() {
+    Format<AccountV2> extended =
+        DUAL_BUILD.addVersion(
+            4, JsonCodec.of(AccountV2.class), account -> account, account -> account);
+    startApplication("canary", DUAL_BUILD).stop();
+    startApplication("release", DIRECT_BUILD).stop();
+
+    assertThatThrownBy(() -> startApplication("later", extended))
+        .hasMessageContainingAll("NOT_ADMITTED", "extends versions=[1, 2, 4]");
+
+    startApplication("revert", DUAL_BUILD);
+    assertThat(startApplication("next", extended).get("key")).isEmpty();
+  }
+
+  @Test
+  void buildThatWouldLockOutAStoppedServiceIsRefused() {
+    applyBuild("nightly", DUAL_BUILD);
+
+    assertThatThrownBy(() -> applyBuild("application", DIRECT_BUILD))
+        .hasMessageContainingAll("NOT_ADMITTED", "service=nightly");
+    assertThatThrownBy(() -> startApplication("web", DIRECT_BUILD))
+        .hasMessageContainingAll("NOT_ADMITTED", "service=nightly");
+
+    applyBuild("nightly", DIRECT_BUILD);
+    assertThat(startApplication("next", DIRECT_BUILD).get("key")).isEmpty();
+  }
+
+  @Test
   void shardAdmitsOnlyChainInUseDuringOutage() {
     startApplication("canary", DUAL_BUILD).stop();
     startApplication("fleet", DIRECT_BUILD);
@@ -176,6 +205,15 @@ class ConverterAdmissionTest extends AccountFixture {
         .hasMessageContaining("fingerprint of version=2");
     assertThatThrownBy(() -> startApplication("unregistered", unregistered))
         .hasMessageStartingWith("UNAVAILABLE");
+  }
+
+  private void applyBuild(String service, Format<?> format) {
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setApply(
+                ApplyBuild.newBuilder()
+                    .setBuild(describeBuild(format).toBuilder().setService(service))
+                    .setRevertWindowMillis(Duration.ofDays(1).toMillis())));
   }
 
   private void killCoordinator() {
