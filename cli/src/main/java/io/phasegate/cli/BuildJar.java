@@ -7,8 +7,10 @@ import io.phasegate.internal.client.StaticDeclarations;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatCapability;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +21,9 @@ import java.util.TreeMap;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +35,7 @@ final class BuildJar implements AutoCloseable {
   private static final String FORMATS_ATTRIBUTE = "Phasegate-Formats";
 
   private final Path jarFile;
+  private final List<Path> libraries;
   private final String classNames;
   private final NestedClassPath nestedClassPath;
   private final URLClassLoader loader;
@@ -39,6 +45,7 @@ final class BuildJar implements AutoCloseable {
   /** {@code classNames} is comma-separated. If it is null, the jar's manifest supplies it. */
   BuildJar(Path jarFile, @Nullable String classNames, List<Path> libraries) throws IOException {
     this.jarFile = jarFile;
+    this.libraries = List.copyOf(libraries);
     this.classNames = classNames == null ? readClassNames(jarFile) : classNames;
     List<URL> urls = new ArrayList<>(List.of(jarFile.toUri().toURL()));
     nestedClassPath = new NestedClassPath(jarFile, readAttributes(jarFile));
@@ -70,6 +77,22 @@ final class BuildJar implements AutoCloseable {
                     "has no "
                         + FORMATS_ATTRIBUTE
                         + " attribute; add one, or pass --formats-class"));
+  }
+
+  /** Returns the file name with a checksum of the code, since each release may reuse the name. */
+  String computeBuildName() throws IOException {
+    CRC32C checksum = new CRC32C();
+    OutputStream output = new CheckedOutputStream(OutputStream.nullOutputStream(), checksum);
+    Files.copy(jarFile, output);
+    // A class loader ignores a library that does not exist.
+    for (Path library : libraries.stream().filter(Files::exists).toList()) {
+      try (Stream<Path> paths = Files.walk(library)) {
+        for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+          Files.copy(file, output);
+        }
+      }
+    }
+    return "%s@%08x".formatted(jarFile.getFileName(), checksum.getValue());
   }
 
   /** Initializes the classes, and returns the formats in their static fields by name. */

@@ -50,7 +50,7 @@ final class WorkerCommand implements Callable<Integer> {
           Phasegate.builder()
               .cluster(options.loadCluster())
               .service(ReservedServices.WORKER)
-              .buildName(String.valueOf(jarFile.getFileName()))
+              .buildName(jar.computeBuildName())
               .connectTimeout(options.getTimeout(Duration.ofMinutes(1)))
               .backfill(true)
               .backfillThreadCount(threadCount);
