@@ -37,6 +37,8 @@ public final class TableRules {
         "commitRecordCount",
         request.getWritesCount() + request.getOutboxMessagesCount(),
         MAX_COMMIT_RECORD_COUNT);
+    QueueRules.checkRange(
+        "skippedRevisionCount", request.getSkippedRevisionCount(), 0, MAX_COMMIT_RECORD_COUNT);
     Set<List<String>> writtenRows = new HashSet<>();
     for (RowWrite write : request.getWritesList()) {
       checkKey(write.getKey(), request.getShard(), shardCount);

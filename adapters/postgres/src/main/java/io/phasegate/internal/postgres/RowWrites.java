@@ -80,6 +80,14 @@ record RowWrites(FencedSession session) {
       revision = Revisions.addNextRevision(pipeline);
       pipeline.addSetting("phasegate.rows_locked", "on");
     }
+    if (request.getSkippedRevisionCount() > 0) {
+      // With the one that is already allocated, this many are skipped.
+      pipeline.addStatement(
+          Sql.of(
+              "SELECT count(nextval('phasegate.revisions')) FROM generate_series(2, $1)",
+              request.getSkippedRevisionCount()));
+      revision = Revisions.addNextRevision(pipeline);
+    }
     if (request.hasMarker()) {
       Inbox.addMarker(pipeline, request);
       ChangedRowLog.addMarkerLabel(pipeline, request.getMarker().getId());

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The one path by which tables and message handlers write rows. Thread-safe. */
@@ -138,7 +139,7 @@ public final class RowCommitter {
     RowMutation first = mutations.get(0);
     PendingResult<WriteResult> result = openWrite(first.getFormat(), first.getKey());
     if (!result.getFuture().isDone()) {
-      commitRows(mutations, result::recordSend).thenAccept(result::complete);
+      commitRows(mutations, request -> result.recordSend()).thenAccept(result::complete);
     }
     return result.getFuture();
   }
@@ -151,11 +152,12 @@ public final class RowCommitter {
   }
 
   /** {@code beforeSend} precedes each commit request, and refuses the write by throwing. */
-  CompletableFuture<WriteResult> commitRows(List<RowMutation> mutations, Runnable beforeSend) {
+  CompletableFuture<WriteResult> commitRows(
+      List<RowMutation> mutations, Consumer<CommitRequest.Builder> beforeSend) {
     return new Commit(
             table.getShard(mutations.get(0).getKey()),
             mutations,
-            (attempt, request) -> beforeSend.run())
+            (attempt, request) -> beforeSend.accept(request))
         .start()
         .handle(
             (exchange, error) ->

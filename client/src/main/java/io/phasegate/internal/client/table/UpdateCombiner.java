@@ -90,7 +90,7 @@ final class UpdateCombiner {
   private final class Batch implements RowAction.Encoder {
     private final String key;
     private final List<Update> updates = new ArrayList<>();
-    private @Nullable Update lastApplied;
+    private int appliedCount;
 
     /** The number of updates that had started before the batch first read the row. */
     private int initialCount;
@@ -106,7 +106,7 @@ final class UpdateCombiner {
       committer
           .commitRows(
               List.of(new RowMutation(format, key, new RowAction.Write(this, readsValue))),
-              () -> {})
+              request -> request.setSkippedRevisionCount(Math.max(0, appliedCount - 1)))
           .thenAccept(this::completeUpdates);
     }
 
@@ -125,13 +125,14 @@ final class UpdateCombiner {
         FormatState state, @Nullable Envelope previous, ConversionMonitor monitor) {
       addWaitingUpdates();
       Envelope updated = null;
+      appliedCount = 0;
       for (Update update : updates) {
         try {
           update.refusal = null;
           update.followsOtherUpdate = updated != null;
           update.result.recordSend();
           updated = update.encoder.encodeRow(state, updated == null ? previous : updated, monitor);
-          lastApplied = update;
+          update.appliedNumber = ++appliedCount;
         } catch (PhasegateException refusal) {
           update.refusal = refusal;
         } catch (RuntimeException | Error e) {
@@ -181,17 +182,18 @@ final class UpdateCombiner {
 
     /**
      * The row's revision belongs to the last value alone. With it, the writer of a replaced value
-     * could pass a revision check and overwrite a value that it has never seen. The revision before
-     * it keeps the order of the writes, and the row never has it again.
+     * could pass a revision check and overwrite a value that it has never seen. The revisions that
+     * the commit has skipped keep the order of the writes, and the row never has them.
      */
     private WriteResult getOwnResult(Update update, WriteResult batchResult) {
       if (update.refusal != null) {
         return WriteResult.fromError(update.refusal);
       }
-      return !update.equals(lastApplied)
-              && batchResult instanceof WriteResult.Acknowledged committed
+      return batchResult instanceof WriteResult.Acknowledged committed
           ? new WriteResult.Acknowledged(
-              committed.revision() - 1, committed.epoch(), committed.storedVersion())
+              committed.revision() - (appliedCount - update.appliedNumber),
+              committed.epoch(),
+              committed.storedVersion())
           : batchResult;
     }
   }
@@ -201,6 +203,9 @@ final class UpdateCombiner {
     final PendingResult<WriteResult> result;
     @Nullable PhasegateException refusal;
     boolean followsOtherUpdate;
+
+    /** The position among the updates that the batch has applied, from 1. */
+    int appliedNumber;
 
     Update(RowAction.Encoder encoder, PendingResult<WriteResult> result) {
       this.encoder = encoder;

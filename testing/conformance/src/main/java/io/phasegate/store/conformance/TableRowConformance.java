@@ -72,6 +72,23 @@ public abstract class TableRowConformance extends FencedStoreConformance {
   }
 
   @Test
+  void skipsTheRevisionsOfCombinedWrites() {
+    raiseFence(1, 1, 1);
+    long revision = commit(1, createPut("a", FIRST_VALUE)).getRevision();
+    for (int skippedCount : List.of(1, 255, 0)) {
+      long previousRevision = revision;
+      revision =
+          commit(
+                  createCommit(getStore(), 1, createPut("a", SECOND_VALUE))
+                      .setSkippedRevisionCount(skippedCount))
+              .getRevision();
+      assertThat(getRow(1, "a").getRevision())
+          .isEqualTo(revision)
+          .isGreaterThan(previousRevision + skippedCount);
+    }
+  }
+
+  @Test
   void replacesOnlyRowsWhoseVersionsAreAllListed() {
     raiseFence(1, 1, 1, 2);
     assertThat(

@@ -187,11 +187,11 @@ final class ShardState {
    * Counts one command of the entry at {@code index}, and returns the mutation that stores the
    * count.
    */
-  Mutation advanceProgress(long index, int entryCommandCount) {
+  Mutation advanceProgress(long index, int entryCommandCount, int skippedSequenceCount) {
     ShardProgress.Builder next =
         progress.toBuilder()
             .setLayoutVersion(LAYOUT_VERSION)
-            .setCommandSequence(progress.getCommandSequence() + 1)
+            .setCommandSequence(progress.getCommandSequence() + 1 + skippedSequenceCount)
             .setPartialCommandCount(progress.getPartialCommandCount() + 1);
     if (next.getPartialCommandCount() == entryCommandCount) {
       next.setAppliedIndex(index).clearPartialCommandCount();

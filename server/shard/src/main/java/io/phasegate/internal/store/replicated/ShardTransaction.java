@@ -37,6 +37,7 @@ public final class ShardTransaction {
   private final List<Mutation.DeleteRange> deletedRanges = new ArrayList<>();
   private int indexedMutationCount;
   private long cachedBytes;
+  private int skippedSequenceCount;
   private int layoutVersion = ShardState.LAYOUT_VERSION;
 
   private @Nullable ShardControlState changedControl;
@@ -59,7 +60,12 @@ public final class ShardTransaction {
 
   /** Returns a positive number that is higher in each write of the shard, for use as a revision. */
   public long getCommandSequence() {
-    return state.getProgress().getCommandSequence() + 1;
+    return state.getProgress().getCommandSequence() + 1 + skippedSequenceCount;
+  }
+
+  /** Raises the sequence of this write by {@code count}. Call it before the first change. */
+  public void skipSequences(int count) {
+    skippedSequenceCount += count;
   }
 
   /**
@@ -215,7 +221,7 @@ public final class ShardTransaction {
       mutations.add(state.replaceControl(changedControl));
     }
     records.commitChanges(mutations::add);
-    mutations.add(state.advanceProgress(index, entryCommandCount));
+    mutations.add(state.advanceProgress(index, entryCommandCount, skippedSequenceCount));
     state.getStorage().write(mutations);
   }
 

@@ -74,6 +74,7 @@ final class RowWrites {
     if (transaction.getLayoutVersion() >= FIRST_LAYOUT_WITH_RESIDUAL_LIMIT) {
       Limits.checkSize("keptResidualBytes", keptResidualBytes, MAX_KEPT_RESIDUAL_BYTES);
     }
+    transaction.skipSequences(request.getSkippedRevisionCount());
     boolean keepsResiduals = false;
     for (int index = 0; index < request.getWritesCount(); index++) {
       RowWrite write = request.getWrites(index);

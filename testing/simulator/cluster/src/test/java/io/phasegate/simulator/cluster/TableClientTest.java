@@ -188,6 +188,21 @@ class TableClientTest extends AccountFixture {
   }
 
   @Test
+  void givesEachCombinedWriteARevisionOfItsOwn() {
+    long putRevision = application.put("hot", ACCOUNT).getOrThrow();
+    List<CompletableFuture<WriteResult>> results =
+        IntStream.range(0, 5)
+            .mapToObj(
+                index -> application.table.updateAsync("hot", AccountFixture::incrementBalance))
+            .toList();
+
+    assertThat(results.stream().map(result -> simulation.awaitResult(result).getOrThrow()).toList())
+        .isSorted()
+        .doesNotHaveDuplicates()
+        .allMatch(revision -> revision > putRevision);
+  }
+
+  @Test
   void appliesEveryUpdateOfHotKeyFromManyProcesses() {
     List<Table<AccountV2>> tables =
         IntStream.range(0, 50)
