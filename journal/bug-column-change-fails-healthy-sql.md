@@ -11,7 +11,7 @@ Found by independent testers (models), areas columns and clients.
 | `set-constraints-misses-copy` | `23503` from the copy of a deferred foreign key |
 | `widening-keeps-trigger-limit` | `22001` with the old length |
 | `copy-without-column-list` | `22P04` |
-| `full-row-update-deadlock`, `baseline-deadlocks-other-code` | `40P01`; still open |
+| `full-row-update-deadlock`, `baseline-deadlocks-other-code` | `40P01`; see below |
 
 ## Cause
 
@@ -27,8 +27,15 @@ with any `BEFORE UPDATE` row trigger, PostgreSQL chooses the row lock from the `
 - The wrapper gives a `COPY` the column list of the build's version.
 - A declared check no longer takes the name of a copied one.
 
-The two deadlocks stay. The server takes that lock before it evaluates a trigger's `WHEN`. An `AFTER` trigger cannot set a column before `NOT NULL`, unique indexes and `RETURNING` see it. A refusal
-would exclude every referenced table with a second unique key.
+- The triggers have no `UPDATE` event while no column has an input, as for a new column with a constant. That fixes `full-row-update-deadlock`.
+- An `INSERT` through a view of another version's columns first fills the writer's columns from them (K19).
+- A value of another version's column is taken for its volatile default if the statement cannot have supplied it (K19).
+
+The deadlock stays for every other change. The server takes that lock before it evaluates a trigger's `WHEN` or its column list. An `AFTER` trigger cannot set a column before checks, unique indexes and `RETURNING` see it:
+with a copy of `CHECK (starts < ends)`, an `UPDATE` of both columns would fail. A refusal would exclude every referenced table with a second unique key.
+
+An `UPDATE` under a snapshot from before its row's conversion fails with `40001`, and no fix exists. The backfill must write each row, and the server refuses to update a row that changed after the snapshot.
+A transaction can take its snapshot just before any batch commits, and the backfill cannot see its isolation level. Such transactions must be retried after any concurrent write.
 
 ## Cost
 
@@ -36,4 +43,4 @@ Two queries before a `COPY` without a column list.
 
 ## Tests
 
-`ColumnCopyTest`, `ColumnTriggerTest`, `SqlTableChangeTest.runsDeferredTriggerAndCopyWithVersionOfBuild`
+`ColumnCopyTest`, `ColumnTriggerTest`, `HiddenColumnTest`, `ColumnLimitsTest` (expected failures), `SqlTableChangeTest.runsDeferredTriggerAndCopyWithVersionOfBuild`

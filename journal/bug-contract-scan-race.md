@@ -14,8 +14,7 @@ The scan blocks no writer, and nothing checked later rows.
 
 Once the old version is fenced, the trigger function is replaced under the exclusive lock by one that refuses a new loss with `PG011`. The scan requires that function. A `NOT VALID` check was rejected, because it would also refuse every update of a row that is already lossy.
 
-K4 stays: a `DELETE` and an `INSERT` with the same key make a row without the hidden values. No statement says whether it is the same entity. Carrying the values over would give a new
-entity those of a deleted one, and undo an erasure.
+[K4](bug-delete-and-insert-loses-values.md) has an entry of its own.
 
 ## Cost
 

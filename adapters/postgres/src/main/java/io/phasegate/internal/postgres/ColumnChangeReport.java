@@ -41,6 +41,11 @@ public record ColumnChangeReport(
         .forEach(check -> objects.add(check.describeObject() + " is validated again"));
 
     List<String> statements = new ArrayList<>(ddl.listColumnAdditions());
+    StoredColumnChange change =
+        new StoredColumnChange(ddl.table().table(), 0, StoredColumnChange.Stage.BACKFILL, plan);
+    statements.addAll(
+        new ConversionTrigger(ddl.table(), List.of(change), 0)
+            .listTriggerCreations(ddl.layout().partitioned()));
     if (!plan.added().isEmpty()) {
       statements.add(
           "UPDATE %s SET %s /* in batches */".formatted(ddl.table(), plan.formatAssignments()));

@@ -71,9 +71,6 @@ record ColumnDdl(TableName table, ColumnPlan plan, Layout layout) {
       }
       statements.addAll(listPropertyStatements(table, column));
     }
-    if (!plan.added().isEmpty() || !plan.dropped().isEmpty()) {
-      statements.addAll(ConversionTrigger.listTriggerCreations(table, layout.partitioned()));
-    }
     return statements;
   }
 

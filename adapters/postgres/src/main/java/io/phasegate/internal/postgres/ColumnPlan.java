@@ -72,6 +72,19 @@ record ColumnPlan(
           expression, List.of(new Column(name, definition, new RowExpression("NULL"))));
     }
 
+    boolean isInputOf(List<Column> others) {
+      return others.stream().anyMatch(other -> other.value().usesAny(List.of(name)));
+    }
+
+    boolean isAlwaysNull() {
+      return value.text().matches("NULL(::.*)?");
+    }
+
+    /** Returns the PL/pgSQL statement that converts this column of NEW. */
+    String formatAssignment() {
+      return "NEW.%s := %s;".formatted(SqlNames.quoteName(name), value.toSql("NEW."));
+    }
+
     RowExpression castValue() {
       return new RowExpression(
           "(CAST(%s AS %s)%s)"
@@ -81,6 +94,13 @@ record ColumnPlan(
 
   static List<String> listNames(Collection<Column> columns) {
     return columns.stream().map(Column::name).toList();
+  }
+
+  /** Returns the names of {@code columns} as an SQL expression of type text[]. */
+  static String formatNameArray(Collection<Column> columns) {
+    return columns.stream()
+        .map(column -> SqlNames.quoteLiteral(column.name()))
+        .collect(Collectors.joining(", ", "ARRAY[", "]::text[]"));
   }
 
   static Optional<Column> findColumn(Collection<Column> columns, String name) {

@@ -36,6 +36,7 @@ final class ColumnRefusals {
                 "SELECT 'column=' || attname || ' exists already' FROM pg_attribute WHERE attrelid = $1 AND attname = ANY($2)",
                 table.getTableId(),
                 Sql.bindTexts(addedNames))));
+    refusals.addAll(NameCaptures.listProblems(pipeline, table, addedNames));
     refusals.addAll(TableProperties.listAdditionProblems(pipeline, table, addedNames.size()));
     refusals.addAll(WidenedColumnUsers.listRefusals(pipeline, table, listWidenedNames(change)));
     for (String column : listWidenedNames(change)) {
@@ -50,6 +51,7 @@ final class ColumnRefusals {
     List<String> refusals =
         listTableRefusals(
             pipeline, table, ColumnPlan.listNames(plan.dropped()), !plan.added().isEmpty());
+    refusals.addAll(NameCaptures.listProblems(pipeline, table, ColumnPlan.listNames(plan.added())));
     refusals.addAll(new UnversionedInserts(pipeline, table).listRefusals(plan));
     return refusals;
   }

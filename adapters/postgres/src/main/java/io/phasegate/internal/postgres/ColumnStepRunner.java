@@ -106,9 +106,10 @@ record ColumnStepRunner(
   }
 
   private Result replaceFunction(int version) throws SQLException {
+    boolean partitioned = !getTable().listLeaves(pipeline).equals(List.of(getTable()));
     addUnchangedCondition();
     TableDdl.addTableLocks(pipeline, List.of(getTable()));
-    addStatements(List.of(snapshot.createTrigger(snapshot.stored()).formatFunctionUpdate()));
+    addTriggerUpdate(snapshot.stored(), partitioned);
     pipeline.commit();
     return new Result(version, "replaced the trigger function");
   }
@@ -138,7 +139,7 @@ record ColumnStepRunner(
       ColumnDdl ddl = ColumnDdl.load(pipeline, getTable(), change.plan());
       addExclusiveLocks(change.plan());
       PageRound.addVisitedCondition(pipeline, change);
-      addFunctionUpdate(change.withStage(nextStage));
+      addFunctionUpdate(change.withStage(nextStage), ddl);
       addStatements(ddl.listAttachCheckAdditions());
     } else {
       addUnchangedCondition();
@@ -155,7 +156,7 @@ record ColumnStepRunner(
         WidenedColumnUsers.listRecompilations(
             pipeline, getTable(), change.plan().widenedTypes().keySet());
     addExclusiveLocks(change.plan());
-    addFunctionUpdate(next);
+    addFunctionUpdate(next, ddl);
     addStatements(ddl.listColumnAdditions());
     addStatements(recompilations);
     if (next.isBackfilled()) {
@@ -234,7 +235,7 @@ record ColumnStepRunner(
           RowCheck.addContractCondition(pipeline, plan, getTable());
         });
     pipeline.addCondition("the objects of the table changed", inventory.createCondition());
-    addFunctionUpdate(change.withStage(Stage.CONTRACTED));
+    addFunctionUpdate(change.withStage(Stage.CONTRACTED), ddl);
     addStatements(
         ddl.listContractStatements(
             object -> existingNames.contains(List.of(object.table().toString(), object.name()))));
@@ -278,7 +279,7 @@ record ColumnStepRunner(
         pipeline.commit();
       }
       addExclusiveLocks(plan);
-      addFunctionUpdate(change.withStage(Stage.ADD_COLUMNS));
+      addFunctionUpdate(change.withStage(Stage.ADD_COLUMNS), ddl);
       addStatements(ddl.listUndoStatements());
     } else {
       addUnchangedCondition();
@@ -352,12 +353,21 @@ record ColumnStepRunner(
    * Needs the exclusive lock. A transaction that already has its locks would keep running the
    * previous function.
    */
-  private void addFunctionUpdate(StoredColumnChange updated) {
+  private void addFunctionUpdate(StoredColumnChange updated, ColumnDdl ddl) {
     List<StoredColumnChange> changes =
         snapshot.stored().stream()
             .map(change -> change.getVersion() == updated.getVersion() ? updated : change)
             .toList();
-    addStatements(List.of(snapshot.createTrigger(changes).formatFunctionUpdate()));
+    addTriggerUpdate(changes, ddl.layout().partitioned());
+  }
+
+  /** The triggers of a partitioned table always have all events, and are slow to replace. */
+  private void addTriggerUpdate(List<StoredColumnChange> changes, boolean partitioned) {
+    ConversionTrigger trigger = snapshot.createTrigger(changes);
+    addStatements(List.of(trigger.formatFunctionUpdate()));
+    if (!partitioned || snapshot.createTrigger(snapshot.stored()).listColumns().isEmpty()) {
+      addStatements(trigger.listTriggerCreations(partitioned));
+    }
   }
 
   private void addUnchangedCondition() {

@@ -1,13 +1,8 @@
 package io.phasegate.internal.postgres;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -39,11 +34,17 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
         direction text[];
         current_default text;
         default_value text;
+        has_written_value boolean;
+        is_moved boolean := false;
+        view_columns text[];
+        deleted_values text[];
         ignored text;
       BEGIN
         IF TG_OP = 'DELETE' THEN
           IF current_setting(move_setting, true) = TG_RELID || OLD.ctid::text THEN
             ignored := set_config(move_setting, 'moving', true);
+          ELSE
+      %8$s
           END IF;
           RETURN OLD;
         ELSIF current_setting('session_replication_role') = 'replica' THEN
@@ -56,6 +57,7 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
         ELSIF current_setting(move_setting, true) = 'moving'
             AND current_setting(values_setting, true) = %2$s::text THEN
           ignored := set_config(move_setting, '', true);
+          is_moved := true;
         ELSE
           writer_version := %3$s;
       %4$s
@@ -63,6 +65,7 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
         IF previous <> %2$s THEN
       %5$s
         END IF;
+      %9$s
       %6$s
         IF TG_ARGV[0] = 'first' THEN
           ignored := set_config(values_setting, %2$s::text, true);
@@ -76,22 +79,6 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
         RETURN NEW;
       END
       """;
-
-  /**
-   * Columns of one change that are computed from each other. A write converts them in one
-   * direction.
-   */
-  private record Group(
-      int version, List<ColumnPlan.Column> added, List<ColumnPlan.Column> dropped) {
-    List<String> listColumns() {
-      return Stream.concat(added.stream(), dropped.stream())
-          .flatMap(
-              column ->
-                  Stream.concat(Stream.of(column.name()), column.value().listColumns().stream()))
-          .distinct()
-          .toList();
-    }
-  }
 
   static String formatFunctionName(TableName table) {
     return "phasegate."
@@ -118,53 +105,73 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
         listColumns().isEmpty() ? "" : formatBody());
   }
 
-  static List<String> listTriggerCreations(TableName table, boolean partitioned) {
+  /**
+   * With a BEFORE UPDATE trigger, an UPDATE that names a unique column locks its row as if that
+   * value changed. So the triggers fire only for the events that need them.
+   */
+  List<String> listTriggerCreations(boolean partitioned) {
+    if (listColumns().isEmpty()) {
+      return List.of();
+    }
     String template =
-        "CREATE OR REPLACE TRIGGER \"%s\" BEFORE INSERT OR UPDATE%s ON %s FOR EACH ROW WHEN %s EXECUTE FUNCTION %s(%s)";
+        "CREATE OR REPLACE TRIGGER \"%s\" BEFORE %s ON %s FOR EACH ROW WHEN %s EXECUTE FUNCTION %s(%s)";
+    String events = partitioned || convertsUpdates() ? "INSERT OR UPDATE" : "INSERT";
     String function = formatFunctionName(table);
     String moreArguments = partitioned ? ", 'partitioned'" : "";
     return List.of(
         template.formatted(
             FIRST_NAME,
-            partitioned ? " OR DELETE" : "",
+            partitioned || createDeletedRows().isNeeded() ? events + " OR DELETE" : events,
             table,
             ApplicationTriggers.GUARD,
             function,
             "'first'" + moreArguments),
         template.formatted(
-            LAST_NAME, "", table, ApplicationTriggers.GUARD, function, "'last'" + moreArguments),
+            LAST_NAME,
+            events,
+            table,
+            ApplicationTriggers.GUARD,
+            function,
+            "'last'" + moreArguments),
         "ALTER TABLE %s ENABLE ALWAYS TRIGGER \"%s\", ENABLE ALWAYS TRIGGER \"%s\""
             .formatted(table, FIRST_NAME, LAST_NAME));
   }
 
+  private boolean convertsUpdates() {
+    for (StoredColumnChange change : changes) {
+      ColumnPlan plan = change.plan();
+      if (Stream.concat(plan.added().stream(), plan.dropped().stream())
+              .anyMatch(column -> !column.value().listColumns().isEmpty())
+          || streamLossChecks(plan).findAny().isPresent()
+          || (!change.isBackfilled()
+              && !plan.added().stream().allMatch(ColumnPlan.Column::isAlwaysNull))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private DeletedRows createDeletedRows() {
+    return new DeletedRows(changes, oldestVersion);
+  }
+
   private String formatBody() {
-    List<Group> groups =
+    List<ColumnGroup> groups =
         changes.stream()
             .filter(StoredColumnChange::isBackfilled)
-            .flatMap(change -> splitGroups(change.plan()).stream())
+            .flatMap(change -> ColumnGroup.splitGroups(change.plan()).stream())
             .toList();
     // Values flow away from the writer's version: down in descending order, and then up.
     Deque<String> insertStatements = new ArrayDeque<>();
     Deque<String> updateStatements = new ArrayDeque<>();
     for (int index = 0; index < groups.size(); index++) {
-      Group group = groups.get(index);
+      ColumnGroup group = groups.get(index);
       insertStatements.addFirst(
           formatInsertConversion("writer_version >= " + group.version(), group.dropped()));
       insertStatements.addLast(
           formatInsertConversion("writer_version < " + group.version(), group.added()));
-      updateStatements.addFirst(
-          formatDirection(group, index)
-              + formatUpdateConversion(
-                  "direction[" + index + "] = 'down'",
-                  group.dropped(),
-                  column -> column.acceptsLoss() && !isInput(column, group.added()),
-                  ">= " + group.version()));
-      updateStatements.addLast(
-          formatUpdateConversion(
-              "coalesce(direction[" + index + "], 'up') = 'up'",
-              group.added(),
-              column -> !isInput(column, group.dropped()),
-              "< " + group.version()));
+      updateStatements.addFirst(formatDirection(group, index) + formatUpdateDown(group, index));
+      updateStatements.addLast(formatUpdateUp(group, index));
     }
     // Until the backfill ends, every write converts its row, which it may move to a finished page.
     List<ColumnPlan.Column> unfilledColumns =
@@ -176,10 +183,10 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
         formatValues("OLD."),
         formatValues("NEW."),
         formatWriterVersion(),
-        String.join("\n", insertStatements),
+        ViewInserts.formatConversions(groups) + String.join("\n", insertStatements),
         String.join("\n", updateStatements),
         unfilledColumns.stream()
-            .map(ConversionTrigger::formatAssignment)
+            .map(ColumnPlan.Column::formatAssignment)
             .collect(Collectors.joining("\n")),
         changes.stream()
             .filter(StoredColumnChange::isBackfilled)
@@ -188,7 +195,9 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
                 plan ->
                     Stream.concat(
                         streamLossChecks(plan), UniqueValueLocks.listStatements(plan).stream()))
-            .collect(Collectors.joining("\n")));
+            .collect(Collectors.joining("\n")),
+        createDeletedRows().formatStorage(),
+        createDeletedRows().formatRestoration());
   }
 
   /** The contract scans the rows without blocking writers, so these must not add a loss. */
@@ -215,35 +224,6 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
                                 .formatted(column.name(), table.table()))));
   }
 
-  private static List<Group> splitGroups(ColumnPlan plan) {
-    List<String> changedColumns =
-        Stream.concat(plan.added().stream(), plan.dropped().stream())
-            .map(ColumnPlan.Column::name)
-            .toList();
-    List<Set<String>> components = new ArrayList<>();
-    for (ColumnPlan.Column column :
-        Stream.concat(plan.added().stream(), plan.dropped().stream()).toList()) {
-      Set<String> component = new HashSet<>(column.value().listColumns());
-      component.add(column.name());
-      component.retainAll(changedColumns);
-      List<Set<String>> connected =
-          components.stream().filter(other -> !Collections.disjoint(other, component)).toList();
-      components.removeAll(connected);
-      connected.forEach(component::addAll);
-      components.add(component);
-    }
-    return components.stream()
-        .map(
-            names ->
-                new Group(
-                    plan.version(),
-                    plan.added().stream().filter(column -> names.contains(column.name())).toList(),
-                    plan.dropped().stream()
-                        .filter(column -> names.contains(column.name()))
-                        .toList()))
-        .toList();
-  }
-
   /** Refuses to overwrite a value that the statement supplied for a column of another version. */
   private static String formatInsertConversion(String condition, List<ColumnPlan.Column> columns) {
     StringBuilder code = new StringBuilder("IF " + condition + " THEN\n");
@@ -255,7 +235,8 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
             current_default := phasegate.get_column_default(TG_RELID, %4$s);
             EXECUTE format('SELECT CAST(%%s AS %%s)::text', coalesce(nullif(current_default, ''), 'NULL'), %5$s)
               INTO default_value;
-            IF NEW.%1$s::text IS DISTINCT FROM default_value THEN
+            IF NEW.%1$s::text IS DISTINCT FROM default_value
+                AND NOT phasegate.has_volatile_default_value(TG_RELID, %4$s) THEN
               PERFORM phasegate.refuse_inserted_column(TG_RELID, %4$s, current_default, writer_version);
             END IF;
           END IF;
@@ -263,10 +244,10 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
               .formatted(
                   SqlNames.quoteName(column.name()),
                   column.definition().castDefault(),
-                  formatAreCurrent(List.of(column)),
+                  ColumnGroup.formatAreCurrent(List.of(column)),
                   SqlNames.quoteLiteral(column.name()),
                   SqlNames.quoteLiteral(column.definition().type())));
-      code.append(formatAssignment(column)).append('\n');
+      code.append(column.formatAssignment()).append('\n');
     }
     return code.append("END IF;").toString();
   }
@@ -276,7 +257,7 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
    * lower version's conversion changes later. Only a change of inputs that both versions have needs
    * the writer's version.
    */
-  private String formatDirection(Group group, int index) {
+  private String formatDirection(ColumnGroup group, int index) {
     List<String> addedNames = ColumnPlan.listNames(group.added());
     List<String> droppedNames = ColumnPlan.listNames(group.dropped());
     return """
@@ -295,8 +276,8 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
             index,
             formatAnyChanged(addedNames),
             formatAnyChanged(droppedNames),
-            formatAreCurrent(group.added()),
-            formatAreCurrent(group.dropped()),
+            ColumnGroup.formatAreCurrent(group.added()),
+            ColumnGroup.formatAreCurrent(group.dropped()),
             SqlNames.quoteLiteral(
                 "a write of table=%s set columns=%s and columns=%s to inconsistent values"
                     .formatted(table.table(), droppedNames, addedNames)),
@@ -306,55 +287,113 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
   }
 
   /**
-   * Converts only the columns whose inputs changed, and so keeps what the writer cannot see.
-   *
-   * @param hasOwnValue whether the other version cannot restore a column
-   * @param otherVersions the comparison that the versions without {@code columns} satisfy
+   * Converts only the columns whose inputs changed, and so keeps what the writer cannot see. If the
+   * writer's version has a column that no up reads, code for another version has changed the input.
+   * A BEFORE trigger then never replaces the writer's value. A function's statement replaces only a
+   * value that was the result of the conversion.
    */
-  private String formatUpdateConversion(
-      String condition,
-      List<ColumnPlan.Column> columns,
-      Predicate<ColumnPlan.Column> hasOwnValue,
-      String otherVersions) {
-    StringBuilder code = new StringBuilder("IF " + condition + " THEN\n");
-    for (ColumnPlan.Column column : columns) {
-      String assignment = formatAssignment(column);
-      code.append(
-          "IF %s THEN %s END IF;\n"
-              .formatted(
-                  formatAnyChanged(column.value().listColumns()),
-                  hasOwnValue.test(column)
-                      ? "IF %s THEN %s END IF;"
-                          .formatted(formatMayReplace(column, otherVersions), assignment)
-                      : assignment));
+  private String formatUpdateDown(ColumnGroup group, int index) {
+    StringBuilder code = new StringBuilder("IF direction[" + index + "] = 'down' THEN\n");
+    for (ColumnPlan.Column column : group.dropped()) {
+      String assignment = column.formatAssignment();
+      if (group.hasOwnValue(column)) {
+        assignment =
+            """
+            IF (CASE WHEN TG_ARGV[0] = 'last' THEN %1$s >= %2$d
+              WHEN (phasegate.find_writer_version(%3$s) >= %2$d) IS NOT FALSE THEN true
+              ELSE NOT (%4$s) END) THEN %5$s END IF;"""
+                .formatted(
+                    formatWriterVersion(),
+                    group.version(),
+                    SqlNames.quoteLiteral(changes.get(0).format()),
+                    column.formatDiffersFrom(column.castValue(), "OLD."),
+                    assignment);
+      }
+      code.append(formatIfChanged(column.value().listColumns(), assignment));
     }
-    return code.append("END IF;").toString();
+    return code + formatInputResets(group, group.added(), group.dropped()) + "END IF;";
   }
 
   /**
-   * If the writer's version has {@code column}, code for another version has changed the input. A
-   * BEFORE trigger then never replaces the writer's value. A function's statement replaces only a
-   * value that was the result of the conversion.
+   * Like {@link #formatUpdateDown}, but a column that no down reads follows its inputs only while
+   * it has the result of the conversion. No declaration accepts the loss of another value.
    */
-  private String formatMayReplace(ColumnPlan.Column column, String otherVersions) {
-    return """
-        (CASE WHEN TG_ARGV[0] = 'last' THEN %1$s %2$s
-          WHEN (phasegate.find_writer_version(%3$s) %2$s) IS NOT FALSE THEN true
-          ELSE NOT (%4$s) END)"""
-        .formatted(
-            formatWriterVersion(),
-            otherVersions,
-            SqlNames.quoteLiteral(changes.get(0).format()),
-            column.formatDiffersFrom(column.castValue(), "OLD."));
+  private String formatUpdateUp(ColumnGroup group, int index) {
+    StringBuilder code =
+        new StringBuilder("IF coalesce(direction[" + index + "], 'up') = 'up' THEN\n");
+    for (ColumnPlan.Column column : group.added()) {
+      String assignment = column.formatAssignment();
+      if (group.hasOwnValue(column)) {
+        assignment =
+            """
+            %s
+            IF NOT has_written_value AND (TG_ARGV[0] = 'first' OR %s < %d) THEN %s END IF;"""
+                .formatted(
+                    formatWrittenValueTest(
+                        "TG_OP = 'UPDATE' AND "
+                            + column.formatDiffersFrom(column.castValue(), "OLD.")),
+                    formatWriterVersion(),
+                    group.version(),
+                    assignment);
+      }
+      code.append(formatIfChanged(column.value().listColumns(), assignment));
+    }
+    return code + formatInputResets(group, group.dropped(), group.added()) + "END IF;";
   }
 
-  private static boolean isInput(ColumnPlan.Column column, List<ColumnPlan.Column> others) {
-    return others.stream().anyMatch(other -> other.value().usesAny(List.of(column.name())));
+  /** Sets has_written_value. A value whose conversion fails cannot be the result of one. */
+  static String formatWrittenValueTest(String condition) {
+    return "BEGIN has_written_value := %s; EXCEPTION WHEN OTHERS THEN has_written_value := true; END;"
+        .formatted(condition);
   }
 
-  private static String formatAssignment(ColumnPlan.Column column) {
-    return "NEW.%s := %s;"
-        .formatted(SqlNames.quoteName(column.name()), column.value().toSql("NEW."));
+  /**
+   * A hidden column that keeps its value can make the other version read something else than the
+   * writer wrote. This converts one such column again if that suffices, and otherwise all.
+   */
+  private String formatInputResets(
+      ColumnGroup group, List<ColumnPlan.Column> written, List<ColumnPlan.Column> hidden) {
+    StringBuilder code = new StringBuilder();
+    for (ColumnPlan.Column column : written) {
+      List<ColumnPlan.Column> inputs =
+          hidden.stream().filter(input -> input.isInputOf(List.of(column))).toList();
+      RowExpression roundTrip = ColumnPlan.substituteValues(column.castValue(), inputs);
+      List<String> sources =
+          Stream.concat(Stream.of(column.name()), roundTrip.listColumns().stream())
+              .distinct()
+              .toList();
+      if (group.hasOwnValue(column)
+          || inputs.stream().allMatch(input -> input.value().listColumns().containsAll(sources))) {
+        continue;
+      }
+      StringBuilder resets =
+          new StringBuilder(
+              "IF NOT (%s) OR %s THEN NULL;\n"
+                  .formatted(
+                      column.formatDiffersFrom(column.castValue(), "NEW."),
+                      formatAreEqual(column.castValue(), roundTrip)));
+      for (ColumnPlan.Column input : inputs) {
+        resets.append(
+            "ELSIF %s THEN %s\n"
+                .formatted(
+                    formatAreEqual(
+                        ColumnPlan.substituteValues(column.castValue(), List.of(input)), roundTrip),
+                    input.formatAssignment()));
+      }
+      resets.append("ELSE ");
+      inputs.forEach(input -> resets.append(input.formatAssignment()));
+      code.append(formatIfChanged(sources, resets + " END IF;"));
+    }
+    return code.toString();
+  }
+
+  private static String formatAreEqual(RowExpression first, RowExpression second) {
+    return "%s::text COLLATE \"C\" IS NOT DISTINCT FROM %s::text COLLATE \"C\""
+        .formatted(first.toSql("NEW."), second.toSql("NEW."));
+  }
+
+  private String formatIfChanged(List<String> names, String statements) {
+    return "IF %s THEN %s END IF;\n".formatted(formatAnyChanged(names), statements);
   }
 
   /**
@@ -370,15 +409,6 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
         .collect(Collectors.joining("", "(false", ")"));
   }
 
-  private static String formatAreCurrent(List<ColumnPlan.Column> columns) {
-    return columns.stream()
-        .map(
-            column ->
-                " AND NEW.%s::text IS NOT DISTINCT FROM %s::text"
-                    .formatted(SqlNames.quoteName(column.name()), column.castValue().toSql("NEW.")))
-        .collect(Collectors.joining("", "(true", ")"));
-  }
-
   private String formatValues(String prefix) {
     return listColumns().stream()
         .map(name -> prefix + SqlNames.quoteName(name) + "::text COLLATE \"C\"")
@@ -389,9 +419,9 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
     return "phasegate.get_writer_version(" + SqlNames.quoteLiteral(changes.get(0).format()) + ")";
   }
 
-  private List<String> listColumns() {
+  List<String> listColumns() {
     return changes.stream()
-        .flatMap(change -> splitGroups(change.plan()).stream())
+        .flatMap(change -> ColumnGroup.splitGroups(change.plan()).stream())
         .flatMap(group -> group.listColumns().stream())
         .distinct()
         .toList();

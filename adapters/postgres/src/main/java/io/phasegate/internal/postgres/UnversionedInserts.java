@@ -36,7 +36,7 @@ record UnversionedInserts(Pipeline pipeline, TableName table) {
       refusals.addAll(listDynamicInserts(targets, prefix));
     }
     for (ColumnPlan.Column column : plan.added()) {
-      if (!plan.isRenamed(column) && !column.value().text().matches("NULL(::.*)?")) {
+      if (!plan.isRenamed(column) && !column.isAlwaysNull()) {
         String prefix = "column=" + column.name() + " would not be computed for the rows of ";
         refusals.addAll(listInserts(targets, prefix, ""));
         refusals.addAll(listDynamicInserts(targets, prefix));

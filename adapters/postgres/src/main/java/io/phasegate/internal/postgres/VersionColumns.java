@@ -46,6 +46,9 @@ record VersionColumns(Pipeline pipeline, Catalog catalog, TableDefinition defini
             pipeline, mapping.toTableName(), getMissingColumns(liveVersions).size()));
     if (!getMissingColumns(liveVersions).isEmpty()) {
       problems.addAll(RowTypeUsers.listProblems(pipeline, mapping.toTableName()));
+      problems.addAll(
+          NameCaptures.listProblems(
+              pipeline, mapping.toTableName(), getMissingColumns(liveVersions).keySet()));
     }
     Set<String> droppedColumns =
         new TreeSet<>(mapping.subtractColumns(getFencedVersions(), liveVersions).keySet());

@@ -17,12 +17,22 @@ class ColumnLimitsTest extends SqlTableFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "an INSERT makes a new row", withExceptions = AssertionError.class)
-  void keepsHiddenValueThroughDeleteAndInsert() throws Exception {
+  @ExpectedToFail(value = "the row may be a new one", withExceptions = AssertionError.class)
+  void keepsHiddenValueOfRowThatLaterTransactionInserts() throws Exception {
+    applyChange(columns -> columns.addColumn("note", "text", "NULL"));
+    executeAs(2, "UPDATE items SET note = 'gift'");
+    executeAs(1, "DELETE FROM items");
+    executeAs(1, "INSERT INTO items VALUES (1, 'a')");
+    assertThat(executeSql("SELECT note FROM items")).containsExactly("gift");
+  }
+
+  @Test
+  @ExpectedToFail(value = "the row may be a new one", withExceptions = AssertionError.class)
+  void keepsHiddenValueOfRowThatIsInsertedWithOtherValues() throws Exception {
     applyChange(columns -> columns.addColumn("note", "text", "NULL"));
     executeAs(2, "UPDATE items SET note = 'gift'");
     executeSql(
-        "SET phasegate.versions = 'items=1'; DELETE FROM items; INSERT INTO items VALUES (1, 'a')");
+        "SET phasegate.versions = 'items=1'; DELETE FROM items; INSERT INTO items VALUES (1, 'b')");
     assertThat(executeSql("SELECT note FROM items")).containsExactly("gift");
   }
 
@@ -40,24 +50,23 @@ class ColumnLimitsTest extends SqlTableFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a view inserts with its caller's version",
-      withExceptions = SQLException.class)
-  void insertsThroughViewOfOtherVersion() throws Exception {
-    executeSql("CREATE VIEW titles AS SELECT id, title FROM items");
+  @ExpectedToFail(value = "every build sees the added column", withExceptions = SQLException.class)
+  void joinsTableThatHasNameOfAddedColumn() throws Exception {
+    executeSql("CREATE TABLE sellers AS SELECT 1 id, 'Ann' AS name");
     applyChange(columns -> columns.renameColumn("title", "name"));
-    assertThat(executeAs(2, "INSERT INTO titles VALUES (2, 'b') RETURNING title"))
-        .containsExactly("b");
+    assertThat(executeAs(1, "SELECT name FROM items JOIN sellers USING (id)"))
+        .containsExactly("Ann");
   }
 
   @Test
   @ExpectedToFail(
-      value = "a volatile default looks like an inserted value",
+      value = "a BEFORE UPDATE trigger makes the server choose the row lock from the SET list",
       withExceptions = SQLException.class)
-  void insertsBesideVolatileDefaultOfOtherVersion() throws Exception {
+  void updatesUnchangedUniqueColumnOfReferencedRow() throws Exception {
     applyChange(columns -> columns.renameColumn("title", "name"));
-    executeSql("ALTER TABLE items ALTER name SET DEFAULT gen_random_uuid()");
-    assertThat(executeAs(1, "INSERT INTO items VALUES (2, 'b') RETURNING name"))
-        .containsExactly("b");
+    try (Connection unused =
+        POSTGRES.database.beginTransaction("READ COMMITTED", "SELECT FROM items FOR KEY SHARE")) {
+      assertThat(executeSql("SET lock_timeout = 100; UPDATE items SET id = 1")).isEmpty();
+    }
   }
 }

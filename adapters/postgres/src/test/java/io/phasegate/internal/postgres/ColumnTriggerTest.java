@@ -64,7 +64,10 @@ class ColumnTriggerTest extends SqlTableFixture {
         .containsExactly("(a,a,own)");
     assertThat(executeAs(2, "UPDATE items SET login = 'B'" + returning))
         .containsExactly("(b,b,own)");
-    assertThat(executeAs(1, "UPDATE items SET email = 'C'" + returning)).containsExactly("(c,c,c)");
+    assertThat(executeAs(1, "UPDATE items SET email = 'C'" + returning))
+        .containsExactly("(c,c,own)");
+    executeAs(2, "UPDATE items SET contact = login");
+    assertThat(executeAs(1, "UPDATE items SET email = 'E'" + returning)).containsExactly("(e,e,e)");
 
     executeSql(
         "CREATE OR REPLACE FUNCTION run() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.login := lower(NEW.login); RETURN NEW; END'");
@@ -239,6 +242,9 @@ class ColumnTriggerTest extends SqlTableFixture {
         .containsExactly("(A,A,own)");
     assertThat(executeAs(3, "UPDATE items SET name = 'B ' RETURNING items"))
         .containsExactly("(B,B,own)");
+    assertThat(executeAs(2, "UPDATE items SET name = 'D ' RETURNING items"))
+        .containsExactly("(D,D,own)");
+    executeAs(3, "UPDATE items SET slug = 'd'");
     assertThat(executeAs(2, "UPDATE items SET name = 'C ' RETURNING items"))
         .containsExactly("(C,C,c)");
   }
@@ -321,5 +327,42 @@ class ColumnTriggerTest extends SqlTableFixture {
             CREATE FUNCTION add_item() RETURNS void LANGUAGE sql AS 'INSERT INTO captions (id, caption) SELECT 1, NULL'
             """);
     assertRefused(columns -> columns.renameColumn("title", "name"), "function=add_item()");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "f(name text) RETURNS void LANGUAGE sql AS 'UPDATE items SET id = 0 WHERE title = name'",
+        "f(name text) RETURNS void LANGUAGE sql AS 'UPDATE items SET title = \"name\"'",
+        "f() RETURNS void LANGUAGE plpgsql AS 'DECLARE name text; BEGIN DELETE FROM items WHERE title = NAME; END'",
+        "f() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM sellers WHERE EXISTS (SELECT FROM items WHERE title = name)'",
+        "f() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM sellers NATURAL JOIN items'",
+        "f() RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT name FROM sellers, items'; END $$"
+      })
+  void refusesFunctionWhoseNameAddedColumnWouldCapture(String function) throws Exception {
+    executeSql(TABLES + "CREATE TABLE sellers (name text); CREATE FUNCTION " + function);
+    assertRefused(columns -> columns.renameColumn("title", "name"), "would take column=name");
+  }
+
+  @Test
+  void acceptsFunctionsWhoseNamesAddedColumnCannotCapture() throws Exception {
+    executeSql(
+        TABLES
+            + """
+            CREATE TABLE sellers (name text);
+            INSERT INTO items VALUES (1, 'a'), (2, 'b');
+            CREATE FUNCTION count_items(name text) RETURNS bigint LANGUAGE sql AS $$
+              INSERT INTO sellers (name) SELECT title AS name FROM items; -- the name of items
+              UPDATE sellers SET name = title FROM items;
+              DELETE FROM sellers WHERE name = 'items';
+              SELECT json_build_object('name', title::name) FROM items;
+              SELECT count(*) FROM items WHERE title = count_items.name $$;
+            CREATE FUNCTION find_item(name text) RETURNS int RETURN (SELECT id FROM items WHERE title = name);
+            CREATE FUNCTION get_title() RETURNS text LANGUAGE plpgsql AS $$
+              DECLARE item items; name text; BEGIN SELECT title INTO name FROM items WHERE id = 2; RETURN name; END $$
+            """);
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    assertThat(executeSql("SELECT (count_items('a'), find_item('b'), get_title())"))
+        .containsExactly("(1,2,b)");
   }
 }

@@ -75,3 +75,121 @@ BEGIN
       USING ERRCODE = 'object_not_in_prerequisite_state';
   END IF;
 END $$;
+
+-- The hidden values of the rows that open transactions have deleted. Never has a committed row.
+-- Its functions use no query, whose predicate locks would fail serializable transactions.
+CREATE UNLOGGED TABLE phasegate.deleted_rows (
+  transaction_id xid8,
+  row_hash bytea,
+  column_values text[],
+  PRIMARY KEY (transaction_id, row_hash)
+);
+
+CREATE FUNCTION phasegate.remove_deleted_row() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+DECLARE
+  row_id tid := NEW.ctid;
+BEGIN
+  DELETE FROM phasegate.deleted_rows WHERE ctid = row_id;
+  RETURN NULL;
+END $$;
+
+CREATE CONSTRAINT TRIGGER phasegate_remove AFTER INSERT OR UPDATE ON phasegate.deleted_rows
+  INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.column_values IS NOT NULL)
+  EXECUTE FUNCTION phasegate.remove_deleted_row();
+ALTER TABLE phasegate.deleted_rows ENABLE ALWAYS TRIGGER phasegate_remove;
+
+-- Without a primary key, equal values do not identify a row.
+CREATE FUNCTION phasegate.store_deleted_row(table_id oid, visible_values text, stored_values text[])
+RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_index WHERE indrelid = table_id AND indisprimary) THEN
+    INSERT INTO phasegate.deleted_rows
+    VALUES (pg_current_xact_id(), sha256(oidsend(table_id) || textsend(visible_values)), stored_values)
+    ON CONFLICT (transaction_id, row_hash) DO UPDATE SET column_values = stored_values;
+    PERFORM set_config('phasegate.has_deleted_rows', 'on', true);
+  END IF;
+END $$;
+
+-- Removes and returns what store_deleted_row has stored in this transaction, or returns NULL.
+CREATE FUNCTION phasegate.take_deleted_row(table_id oid, visible_values text) RETURNS text[]
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+DECLARE
+  row_id tid;
+  stored_values text[];
+BEGIN
+  IF visible_values IS NOT NULL THEN
+    INSERT INTO phasegate.deleted_rows
+    VALUES (pg_current_xact_id(), sha256(oidsend(table_id) || textsend(visible_values)))
+    ON CONFLICT (transaction_id, row_hash) DO UPDATE SET row_hash = excluded.row_hash
+    RETURNING ctid, column_values INTO row_id, stored_values;
+    DELETE FROM phasegate.deleted_rows WHERE ctid = row_id;
+  END IF;
+  RETURN stored_values;
+END $$;
+
+-- Returns null for each of column_names, and for the generated columns, which a BEFORE trigger
+-- cannot read. A domain may refuse NULL.
+CREATE FUNCTION phasegate.create_null_values(table_id oid, column_names text[]) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT coalesce(jsonb_object_agg(attname, NULL::text), '{}') FROM pg_attribute
+    WHERE attrelid = table_id AND (attname = ANY(column_names)
+      OR attgenerated <> '' AND (SELECT typtype <> 'd' FROM pg_type WHERE oid = atttypid)));
+END $$;
+
+-- Parses the first INSERT or COPY of the client's statement. rest follows the target's name and alias.
+CREATE FUNCTION phasegate.parse_insert(OUT target_id regclass, OUT rest text) LANGUAGE plpgsql AS $$
+DECLARE
+  name_pattern CONSTANT text := '(?:[[:alpha:]_][\w$]*|(?:"[^"]+")+)';
+  statement text := left(current_query(), 8192);
+  head text := substring(statement FROM
+    format('(?i)\m(?:insert\s+into|copy)\s+%1$s(?:\.%1$s)?', name_pattern));
+BEGIN
+  IF head IS NOT NULL AND pg_trigger_depth() = 1 THEN
+    target_id := to_regclass(regexp_replace(head, '(?i)^(insert\s+into|copy)\s+', ''));
+    rest := regexp_replace(substr(statement, strpos(statement, head) + length(head)),
+      format('(?i)^\s*(as\s+%s\s*)?', name_pattern), '');
+  END IF;
+END $$ SET standard_conforming_strings = on;
+
+-- Returns the columns of a table that the view reads into which the client's statement inserts.
+CREATE FUNCTION phasegate.list_view_columns(table_id oid) RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+  view_id oid := (phasegate.parse_insert()).target_id;
+BEGIN
+  IF view_id IS NULL OR view_id = table_id OR view_id = pg_partition_root(table_id) THEN
+    RETURN '{}';
+  END IF;
+  RETURN ARRAY(
+    WITH RECURSIVE sources(id, column_number) AS (
+      SELECT view_id, 0
+      UNION SELECT refobjid, refobjsubid FROM sources
+        JOIN pg_rewrite r ON ev_class = id AND ev_type = '1'
+        JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid AND refclassid = 'pg_class'::regclass)
+    SELECT attname::text FROM sources JOIN pg_attribute ON attrelid = id AND attnum = column_number
+    WHERE id = table_id OR id IN (SELECT relid FROM pg_partition_ancestors(table_id)));
+END $$;
+
+-- Returns whether a column has a volatile default, and the client's statement cannot have supplied
+-- its value: the column list lacks the name, or the VALUES are too few to reach the column.
+CREATE FUNCTION phasegate.has_volatile_default_value(table_id oid, column_name name) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  parsed record := phasegate.parse_insert();
+  column_list text := substring(parsed.rest FROM '(?i)^[(]([^()]*)[)]\s*(?:values|select|with|overriding|from)');
+BEGIN
+  IF (parsed.target_id = table_id
+        OR parsed.target_id IN (SELECT relid FROM pg_partition_ancestors(table_id))) IS NOT TRUE
+      OR NOT EXISTS (SELECT FROM pg_attribute JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum,
+          regexp_matches(adbin, 'funcid ([0-9]+)', 'g') id JOIN pg_proc p ON p.oid = id[1]::oid
+        WHERE attrelid = table_id AND attname = column_name AND provolatile = 'v') THEN
+    RETURN false;
+  ELSIF column_list IS NOT NULL THEN
+    RETURN column_name ~ '^\w+$' AND column_list !~* ('\m' || column_name || '\M');
+  END IF;
+  RETURN parsed.rest ~* '^values[^*]*$' AND length(current_query()) <= 8192
+    AND cardinality(string_to_array(parsed.rest, ',')) < (SELECT count(*) FROM pg_attribute
+      WHERE attrelid = parsed.target_id AND NOT attisdropped AND attnum BETWEEN 1 AND
+        (SELECT attnum FROM pg_attribute WHERE attrelid = parsed.target_id AND attname = column_name));
+END $$ SET standard_conforming_strings = on;

@@ -1,0 +1,223 @@
+package io.phasegate.internal.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a write does to the columns that its version lacks. */
+class HiddenColumnTest extends SqlTableFixture {
+  private static void executeTransaction(int version, String sql) throws SQLException {
+    executeSql("SET phasegate.versions = 'items=" + version + "';" + sql);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM items; INSERT INTO items VALUES (2, 'b'), (1, 'a')",
+        "WITH deleted AS (DELETE FROM items RETURNING id, title) INSERT INTO items TABLE deleted",
+        "DELETE FROM items; SAVEPOINT s; INSERT INTO items VALUES (1, 'a'); ROLLBACK TO s; INSERT INTO items VALUES (1, 'a'), (2, 'b')",
+        "DELETE FROM items; INSERT INTO items VALUES (1, 'a'); DELETE FROM items; INSERT INTO items VALUES (1, 'a'), (2, 'b')"
+      })
+  void keepsValuesOfRowThatTransactionDeletesAndInserts(String statements) throws Exception {
+    executeSql(
+        "CREATE TABLE items (id int PRIMARY KEY, title text, twice int GENERATED ALWAYS AS (id * 2) STORED); INSERT INTO items VALUES (1, 'a'), (2, 'b')");
+    applyChange(
+        columns -> columns.renameColumn("title", "name").addColumn("tags", "text[]", "'{}'"));
+    applyChange(columns -> columns.addColumn("size", "int", "length(name)"));
+    executeAs(3, "UPDATE items SET tags = '{gift}', size = NULL WHERE id = 1");
+
+    executeTransaction(1, "BEGIN;" + statements + "; COMMIT");
+    assertThat(executeSql("SELECT (name, tags, size) FROM items ORDER BY id"))
+        .containsExactly("(a,{gift},)", "(b,{},1)");
+    assertThat(executeSql("SELECT count(*) FROM phasegate.deleted_rows")).containsExactly("0");
+  }
+
+  @Test
+  void keepsOldValueOfPartitionedRowThatNewBuildDeletesAndInserts() throws Exception {
+    executeSql(
+        """
+        CREATE TABLE items (id int PRIMARY KEY, alias text) PARTITION BY LIST (id);
+        CREATE TABLE rest (alias text, id int NOT NULL);
+        ALTER TABLE items ATTACH PARTITION rest DEFAULT;
+        INSERT INTO items VALUES (1, 'own')
+        """);
+    applyChange(columns -> columns.dropColumnAcceptingLoss("alias", "NULL"));
+    executeTransaction(2, "DELETE FROM items; INSERT INTO items (id) VALUES (1)");
+    assertThat(executeSql("SELECT alias FROM items")).containsExactly("own");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM items; INSERT INTO items VALUES (2, 'a')",
+        "DELETE FROM items; INSERT INTO items VALUES (1, 'b')",
+        "BEGIN; DELETE FROM items; COMMIT; INSERT INTO items VALUES (1, 'a')",
+        "ALTER TABLE items DROP CONSTRAINT items_pkey; DELETE FROM items; INSERT INTO items VALUES (1, 'a')",
+        "SET phasegate.versions = 'items=2'; DELETE FROM items; INSERT INTO items VALUES (1, 'a')"
+      })
+  void givesNewRowNoValueOfDeletedRow(String statements) throws Exception {
+    executeSql(
+        "CREATE TABLE items (id int PRIMARY KEY, title text); INSERT INTO items VALUES (1, 'a')");
+    applyChange(columns -> columns.addColumn("note", "text", "NULL"));
+    executeAs(2, "UPDATE items SET note = 'gift'");
+
+    executeTransaction(1, statements);
+    assertThat(executeSql("SELECT note IS NULL FROM items")).containsExactly("t");
+    assertThat(executeSql("SELECT count(*) FROM phasegate.deleted_rows")).containsExactly("0");
+  }
+
+  @Test
+  void keepsValueOfRowThatMovesToKeyOfDeletedRow() throws Exception {
+    executeSql(
+        "CREATE TABLE items (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE one PARTITION OF items FOR VALUES IN (1); CREATE TABLE rest PARTITION OF items DEFAULT");
+    applyChange(columns -> columns.addColumn("note", "text", "NULL"));
+    executeAs(2, "INSERT INTO items VALUES (1, 'moved'), (2, 'deleted')");
+
+    executeTransaction(1, "DELETE FROM items WHERE id = 2; UPDATE items SET id = 2");
+    assertThat(executeSql("SELECT note FROM items")).containsExactly("moved");
+  }
+
+  @Test
+  void writesRowWhoseConversionFails() throws Exception {
+    executeSql("CREATE TABLE items (id int PRIMARY KEY, title text)");
+    applyChange(columns -> columns.addColumn("number", "int", "title::int"));
+    executeAs(2, "INSERT INTO items VALUES (1, 'a', 0), (2, 'b', 0)");
+
+    assertThat(executeAs(1, "UPDATE items SET title = '7' WHERE id = 2 RETURNING number"))
+        .containsExactly("0");
+    executeAs(1, "DELETE FROM items WHERE id = 1");
+    executeSql("DELETE FROM items WHERE id = 2");
+    assertThat(executeSql("SELECT id FROM items")).isEmpty();
+  }
+
+  @Test
+  void replacesRowsInConcurrentSerializableTransactions() throws Exception {
+    executeSql(
+        "CREATE TABLE items (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE one PARTITION OF items FOR VALUES IN (1); CREATE TABLE two PARTITION OF items DEFAULT");
+    applyChange(columns -> columns.addColumn("note", "text", "NULL"));
+    executeAs(2, "INSERT INTO items VALUES (1, 'a'), (2, 'b')");
+
+    try (Connection first =
+            POSTGRES.database.beginTransaction("SERIALIZABLE", tagStatement(1, "DELETE FROM one"));
+        Connection second =
+            POSTGRES.database.beginTransaction(
+                "SERIALIZABLE", tagStatement(1, "DELETE FROM two"))) {
+      TestDatabase.executeSql(first, tagStatement(1, "INSERT INTO one VALUES (1)"));
+      TestDatabase.executeSql(second, tagStatement(1, "INSERT INTO two VALUES (2)"));
+      TestDatabase.executeSql(first, "COMMIT");
+      TestDatabase.executeSql(second, "COMMIT");
+    }
+    assertThat(executeSql("SELECT note FROM items ORDER BY id")).containsExactly("a", "b");
+  }
+
+  @Test
+  void resetsOnlyHiddenInputThatContradictsOldBuildsEdit() throws Exception {
+    executeSql("CREATE TABLE items (price int, stock int); INSERT INTO items VALUES (20)");
+    applyChange(
+        columns ->
+            columns
+                .addColumn("cents", "int", "price * 100")
+                .addColumn("discount", "int", "0")
+                .addColumn("minimum", "int", "0")
+                .dropColumn("price", "greatest(cents - discount, minimum) / 100"));
+    String returning = " RETURNING (price, cents, discount, minimum)";
+
+    assertThat(executeAs(2, "UPDATE items SET discount = 300, minimum = 500" + returning))
+        .containsExactly("(17,2000,300,500)");
+    assertThat(executeAs(1, "UPDATE items SET price = 17, stock = 1" + returning))
+        .containsExactly("(17,2000,300,500)");
+    assertThat(executeAs(1, "UPDATE items SET price = 25" + returning))
+        .containsExactly("(25,2500,0,500)");
+    executeAs(2, "UPDATE items SET discount = 300");
+    assertThat(executeAs(1, "UPDATE items SET price = 4" + returning))
+        .containsExactly("(4,400,0,0)");
+  }
+
+  @Test
+  void resetsHiddenInputThatContradictsNewBuildsEdit() throws Exception {
+    executeSql("CREATE TABLE items (price int, discount int); INSERT INTO items VALUES (20, 3)");
+    applyChange(
+        columns ->
+            columns
+                .addColumn("cents", "int", "(price - discount) * 100")
+                .dropColumnAcceptingLoss("price", "cents / 100")
+                .dropColumnAcceptingLoss("discount", "0"));
+
+    assertThat(executeAs(2, "UPDATE items SET cents = 1700 RETURNING (price, discount)"))
+        .containsExactly("(20,3)");
+    assertThat(executeAs(2, "UPDATE items SET cents = 2500 RETURNING (price, discount)"))
+        .containsExactly("(25,0)");
+  }
+
+  @Test
+  void keepsWrittenValueWhenOldBuildEditsItsSource() throws Exception {
+    executeSql(
+        "CREATE TABLE items (id int, city text); INSERT INTO items VALUES (1, 'Rome'), (2, 'Rome')");
+    applyChange(columns -> columns.addColumn("shipping_city", "text", "city"));
+    executeAs(2, "UPDATE items SET shipping_city = 'Oslo' WHERE id = 1");
+
+    executeAs(1, "UPDATE items SET city = 'Milan'");
+    assertThat(executeSql("SELECT shipping_city FROM items ORDER BY id"))
+        .containsExactly("Oslo", "Milan");
+  }
+
+  @Test
+  void insertsThroughViewOfOtherVersion() throws Exception {
+    executeSql(
+        "CREATE TABLE items (id int, title text DEFAULT 'none'); CREATE VIEW titles AS SELECT id, title AS label FROM items; CREATE VIEW \"Outer\" AS TABLE titles");
+    applyChange(
+        columns -> columns.renameColumn("title", "name").addColumn("size", "int", "length(title)"));
+    applyChange(
+        columns -> columns.addColumn("code", "text DEFAULT ''", "name").dropColumn("name", "code"));
+    executeSql("CREATE VIEW codes AS SELECT id, code FROM items");
+
+    executeAs(2, "INSERT INTO titles VALUES (1, 'a'), (2, NULL)");
+    executeAs(3, "INSERT INTO public.\"Outer\" VALUES (3, 'b'), (4, DEFAULT)");
+    executeAs(1, "INSERT INTO codes VALUES (5, 'cc'), (6, DEFAULT)");
+    assertThat(executeSql("SELECT concat_ws('/', title, name, code, size) FROM items ORDER BY id"))
+        .containsExactly("a/a/a/1", "", "b/b/b/1", "none/none/none/4", "cc/cc/cc/2", "///0");
+    assertThatThrownBy(() -> executeAs(2, "INSERT INTO items (title) VALUES ('a')"))
+        .hasMessageContaining("of another version");
+  }
+
+  @Test
+  void insertsBesideVolatileDefaultOfOtherVersion() throws Exception {
+    executeSql("CREATE TABLE items (id int, title text)");
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    executeSql(
+        "ALTER TABLE items ALTER name SET DEFAULT gen_random_uuid(), ALTER title SET DEFAULT random()");
+
+    executeAs(1, "INSERT INTO items VALUES (1, 'a')");
+    executeAs(1, "INSERT INTO items (id, title) VALUES (2, 'a'), (3, 'a')");
+    executeAs(2, "insert into public.items as i (name) select 'a'");
+    assertThat(executeSql("SELECT title || name FROM items")).hasSize(4).containsOnly("aa");
+    for (String rest :
+        new String[] {
+          "VALUES (4, 'a', 'b')",
+          "(id, \"name\") VALUES (4, 'b')",
+          "SELECT id, 'b', name FROM items"
+        }) {
+      assertThatThrownBy(() -> executeAs(1, "INSERT INTO items " + rest))
+          .hasMessageContaining("sets column=name of another version");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NULL", "'USD'"})
+  void keepsRowLockOfUpdateWhenNoColumnHasInputs(String up) throws Exception {
+    executeSql("CREATE TABLE items (sku text UNIQUE); INSERT INTO items VALUES ('a')");
+    applyChange(columns -> columns.addColumn("currency", "text", up));
+
+    try (Connection unused =
+        POSTGRES.database.beginTransaction("READ COMMITTED", "SELECT FROM items FOR KEY SHARE")) {
+      executeSql("SET lock_timeout = '5s'; UPDATE items SET sku = 'a'");
+    }
+    applyChange(columns -> columns.addColumn("size", "int", "length(sku)"));
+    assertThat(executeAs(1, "UPDATE items SET sku = 'bb' RETURNING size")).containsExactly("2");
+  }
+}
