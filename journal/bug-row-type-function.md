@@ -21,3 +21,8 @@ The search is textual. It can refuse a harmless function, which a comment then e
 ## Tests
 
 `ColumnTriggerTest`
+
+## Variables of another type
+
+A second tester (a model) found `contract-shifts-rowtype-variable`: `SELECT * INTO` a variable of another table's type assigns by position, so the contract shifted its fields.
+Such a function now holds the contract. An added column is ignored there, so it prevents no start. Test: `ColumnTriggerTest.holdsContractForVariableThatReceivesRowByPosition`.

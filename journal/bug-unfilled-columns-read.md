@@ -22,8 +22,6 @@ Temporary column names during the backfill were considered. They need no query, 
 
 Two queries for each connection and 500 ms until the contract, and one pair for each new connection afterwards. A table that is created for `ATTACH PARTITION` needs `INCLUDING CONSTRAINTS`.
 
-Not covered: a role that cannot read the schema `phasegate`, and a restore behind a pooler that keeps the client's connection after the contract.
-
 ## Tests
 
 `SqlTableChangeTest.returnsNoUnfilledColumnAfterRestoreWhileCoordinatorIsDown`, `ColumnReadinessTest`, `ColumnLossTest.attachesOnlyPartitionWhoseRowsHaveBothVersions`. `refusesContractUntilAttachedPartitionIsConverted` now drops the check first.
@@ -31,3 +29,11 @@ Not covered: a role that cannot read the schema `phasegate`, and a restore behin
 ## Second attempt
 
 A default passed the first check, which tested only for NULL (`attached-partition-reads-default`, found by a second tester, a model). It now also requires that one version follows from the other.
+
+## Third attempt
+
+Two gaps of K3 remained. A role without access to the schema skipped the check; it now reads a copy of the stages from a function's body in `pg_proc`, which a trigger maintains.
+A comment was rejected because a restore can omit it, and a grant because it would open the schema's functions to every role.
+After the contract an answer held for the connection's life, which a pooler or `pg_restore --clean` extends past a restore. It now always expires, so those two queries are a lasting cost.
+A pooler that switches to a restored server within 500 ms of a check can still pass queries for the rest of that time; closing that would add two round trips to every query.
+Tests: `ColumnReadinessTest.refusesUnfilledColumnsForRoleThatCannotReadSchema`, `refusesRestoredColumnsOnConnectionThatStaysOpenAfterContract`.

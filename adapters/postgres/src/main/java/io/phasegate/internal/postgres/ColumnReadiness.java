@@ -22,12 +22,20 @@ import org.postgresql.core.BaseConnection;
  */
 final class ColumnReadiness {
   /**
-   * How long an answer holds while a rollback is possible. After a rollback, the coordinator waits
-   * that long before it adds columns again.
+   * How long an answer holds. After a rollback, the coordinator waits that long before it adds
+   * columns again. A connection to a pooler also outlives a restore.
    */
   static final Duration LEASE_DURATION = Duration.ofMillis(500);
 
-  private record Attempt(String format, int version, long startEpoch, boolean canRollBack) {}
+  /** The copy of phasegate.column_changes that every role can read. */
+  private static final String PUBLISHED_CHANGES =
+      """
+      (SELECT changes.* FROM pg_proc, json_to_recordset(split_part(prosrc, '''', 2)::json)
+          changes(format text, version integer, start_epoch bigint, stage text)
+        WHERE proname = 'list_column_changes' AND pronamespace = to_regnamespace('phasegate'))
+      """;
+
+  private record Attempt(String format, int version, long startEpoch) {}
 
   private record Lease(List<Attempt> attempts, long startNanos) {}
 
@@ -51,14 +59,11 @@ final class ColumnReadiness {
     Lease lease = leases.get(connection);
     if (lease != null
         && lease.attempts().equals(attempts)
-        && (nowNanos - lease.startNanos() < LEASE_DURATION.toNanos()
-            || attempts.stream().noneMatch(Attempt::canRollBack))) {
+        && nowNanos - lease.startNanos() < LEASE_DURATION.toNanos()) {
       return Optional.empty();
     }
-    if (!canReadChanges(connection)) {
-      return Optional.empty();
-    }
-    try (ResultSet rows = connection.execSQLQuery(formatQuery(attempts))) {
+    String source = canReadChanges(connection) ? "phasegate.column_changes" : PUBLISHED_CHANGES;
+    try (ResultSet rows = connection.execSQLQuery(formatQuery(attempts, source))) {
       if (rows.next()) {
         return Optional.of(rows.getString(1));
       }
@@ -86,22 +91,17 @@ final class ColumnReadiness {
           FormatState table = state.getFormatsOrDefault(format, FormatState.getDefaultInstance());
           for (ColumnChange change : table.getColumnChangesList()) {
             if (change.getVersion() <= version && change.getAddedColumnsCount() > 0) {
-              attempts.add(
-                  new Attempt(
-                      format,
-                      change.getVersion(),
-                      change.getStartEpoch(),
-                      change.getVersion() > table.getLiveVersions(0)));
+              attempts.add(new Attempt(format, change.getVersion(), change.getStartEpoch()));
             }
           }
         });
     return attempts;
   }
 
-  private static String formatQuery(List<Attempt> attempts) {
+  private static String formatQuery(List<Attempt> attempts, String source) {
     return """
         SELECT format FROM (VALUES %s) attempts(format, version, start_epoch)
-        WHERE NOT EXISTS (SELECT FROM phasegate.column_changes stored WHERE stored.format = attempts.format
+        WHERE NOT EXISTS (SELECT FROM %s stored WHERE stored.format = attempts.format
           AND (stored.start_epoch = attempts.start_epoch AND stage NOT IN ('CHECK_ROWS', 'ADD_COLUMNS', 'BACKFILL')
             OR stored.version > attempts.version AND stage = 'CONTRACTED'))
         """
@@ -116,6 +116,7 @@ final class ColumnReadiness {
                             + ", "
                             + attempt.startEpoch()
                             + ")")
-                .collect(Collectors.joining(", ")));
+                .collect(Collectors.joining(", ")),
+            source);
   }
 }

@@ -50,6 +50,7 @@ record ContractBlockers(Pipeline pipeline, TableName table, ColumnPlan plan) {
     }
     blockers.addAll(ColumnRefusals.listDropRefusals(pipeline, table, columns));
     blockers.addAll(RowTypeUsers.listProblems(pipeline, table));
+    blockers.addAll(RowTypeUsers.listDropProblems(pipeline, table));
     for (TableObjectQuery.Row row : TableObjectQuery.loadRows(pipeline, table)) {
       TableObject object = row.object();
       if (Collections.disjoint(row.columns(), earlierColumns)

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the objects that depend on the number and the order of a table's columns, which any added
@@ -37,6 +38,8 @@ final class RowTypeUsers {
   private static final Pattern RETURN_ROW = compile("\\breturn\\s+(?:next\\s+)?(?:row\\s*)?\\(.*,");
   private static final Pattern ROW_RESULT =
       compile("\\b(?:select|returning)\\s+\\w+\\s*(?:from\\b|$)");
+  private static final Pattern ROW_VARIABLE =
+      compile("(?:(?<!insert\\s)\\binto\\s+(?:strict\\s+)?|\\bfor\\s+(?=\\w+\\s+in\\b))(\\w+)");
 
   enum Result {
     /** The row type of the table. */
@@ -93,6 +96,32 @@ final class RowTypeUsers {
       return false;
     }
 
+    /**
+     * A variable of another type receives the columns by position, and ignores further ones. So
+     * only a dropped column changes its fields.
+     */
+    boolean assignsRowByPosition() {
+      String text = COMMENT.matcher(body).replaceAll(" ");
+      String source =
+          sources.stream()
+              .map(ColumnDependent::createWordPattern)
+              .collect(Collectors.joining("|", "(?:[\\w\"]+\\.)?\"?(?:", ")"));
+      Pattern readsRow =
+          compile(
+              "(?:\\bselect|\\.)\\s*\\*(?:(?!\\bfrom\\b).)*+\\bfrom\\s+(?:only\\s+)?%1$s|\\b(?:into|update|from)\\s+(?:only\\s+)?%1$s.*\\breturning\\s*[\\w.]*\\*"
+                  .formatted(source));
+      return Stream.of(UNEXPANDED_STAR.matcher(text).replaceAll(" ").split(";", -1))
+          .filter(statement -> contains(statement, readsRow))
+          .flatMap(statement -> ROW_VARIABLE.matcher(statement).results())
+          .anyMatch(
+              variable ->
+                  contains(
+                      text,
+                      compile(
+                          "(?:\\bdeclare|;)\\s*%s\\s++(?!record\\b|alias\\b|%s)[\\w\"]"
+                              .formatted(variable.group(1), source))));
+    }
+
     private static boolean listsColumns(String statement, boolean isResult) {
       return isResult
           ? !contains(statement, STAR) && !contains(statement, ROW_RESULT)
@@ -133,25 +162,43 @@ final class RowTypeUsers {
   /** Describes each object that a further column of {@code table}, or one less, would break. */
   static List<String> listProblems(Pipeline pipeline, TableName table) throws SQLException {
     List<String> problems = new ArrayList<>(pipeline.commitTextQuery(createObjectQuery(table)));
-    String exemption = "phasegate: does not depend on the column order of " + table.table();
-    for (Function function :
-        pipeline.commitQuery(
-            createFunctionQuery(table, exemption),
-            row ->
-                new Function(
-                    row.getString(1),
-                    row.getString(2),
-                    row.getString(3),
-                    Result.valueOf(row.getString(4)),
-                    row.getBoolean(5),
-                    ResultColumns.readList(row, 6, String[].class)))) {
+    for (Function function : loadFunctions(pipeline, table)) {
       if (function.dependsOnColumnOrder()) {
         problems.add(
             "function=%s depends on the number or the order of the table's columns; make it name the columns that it copies, and return the table's row type only with *, or else add the comment `-- %s`"
-                .formatted(function.name(), exemption));
+                .formatted(function.name(), formatExemption(table)));
       }
     }
     return problems;
+  }
+
+  /** Describes each further function that one column less would break. */
+  static List<String> listDropProblems(Pipeline pipeline, TableName table) throws SQLException {
+    return loadFunctions(pipeline, table).stream()
+        .filter(Function::assignsRowByPosition)
+        .map(
+            function ->
+                "function=%s assigns the table's columns by position to a variable of another type; declare it as record, or else add the comment `-- %s`"
+                    .formatted(function.name(), formatExemption(table)))
+        .toList();
+  }
+
+  private static String formatExemption(TableName table) {
+    return "phasegate: does not depend on the column order of " + table.table();
+  }
+
+  private static List<Function> loadFunctions(Pipeline pipeline, TableName table)
+      throws SQLException {
+    return pipeline.commitQuery(
+        createFunctionQuery(table, formatExemption(table)),
+        row ->
+            new Function(
+                row.getString(1),
+                row.getString(2),
+                row.getString(3),
+                Result.valueOf(row.getString(4)),
+                row.getBoolean(5),
+                ResultColumns.readList(row, 6, String[].class)));
   }
 
   /** A variable with attribute number 0 is the whole row. */

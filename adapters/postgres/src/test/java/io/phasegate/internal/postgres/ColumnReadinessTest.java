@@ -13,7 +13,9 @@ import org.postgresql.core.BaseConnection;
 
 /** What a connection learns about its columns while its process has an outdated state. */
 class ColumnReadinessTest extends SqlTableFixture {
-  private final ColumnReadiness readiness = new ColumnReadiness(System::nanoTime);
+  private long clockOffsetNanos;
+  private final ColumnReadiness readiness =
+      new ColumnReadiness(() -> System.nanoTime() + clockOffsetNanos);
 
   private boolean isReady(Connection connection, FleetState state, int version)
       throws SQLException {
@@ -57,6 +59,39 @@ class ColumnReadinessTest extends SqlTableFixture {
       contractOldestVersion();
       contractOldestVersion();
       assertThat(isReady(connection, outdated, 3)).isTrue();
+    }
+  }
+
+  @Test
+  void refusesUnfilledColumnsForRoleThatCannotReadSchema() throws Exception {
+    executeSql("CREATE TABLE items (title text); INSERT INTO items VALUES ('a')");
+    startChange(columns -> columns.renameColumn("title", "name"));
+    advanceUntil("converting rows"::equals);
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      FleetState state = loadState(connection);
+      TestDatabase.executeSql(connection, "SET ROLE pg_monitor");
+      assertThat(isReady(connection, state, 2)).isFalse();
+
+      finishChange();
+      assertThat(isReady(connection, state, 2)).isTrue();
+      rollBackAllChanges();
+      assertThat(isReady(connection, state, 2)).isFalse();
+    }
+  }
+
+  /** A pooler keeps the client's connection open while its server is replaced. */
+  @Test
+  void refusesRestoredColumnsOnConnectionThatStaysOpenAfterContract() throws Exception {
+    executeSql("CREATE TABLE items (title text)");
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    contractOldestVersion();
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      FleetState state = loadState(connection);
+      assertThat(isReady(connection, state, 2)).isTrue();
+
+      executeSql("UPDATE phasegate.column_changes SET stage = 'BACKFILL'");
+      clockOffsetNanos = ColumnReadiness.LEASE_DURATION.toNanos();
+      assertThat(isReady(connection, state, 2)).isFalse();
     }
   }
 }

@@ -365,4 +365,29 @@ class ColumnTriggerTest extends SqlTableFixture {
     assertThat(executeSql("SELECT (count_items('a'), find_item('b'), get_title())"))
         .containsExactly("(1,2,b)");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DECLARE item history%ROWTYPE; BEGIN SELECT * INTO item FROM items; END",
+        "DECLARE n int; item history; BEGIN SELECT i.* FROM public.items i INTO STRICT item; END",
+        "DECLARE item history; BEGIN FOR item IN SELECT * FROM items LOOP END LOOP; END",
+        "DECLARE item history; BEGIN DELETE FROM items RETURNING * INTO item; END"
+      })
+  void holdsContractForVariableThatReceivesRowByPosition(String body) throws Exception {
+    String function = "CREATE OR REPLACE FUNCTION f() RETURNS void LANGUAGE plpgsql AS '%s'";
+    executeSql(TABLES + function.formatted(body));
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    assertThatThrownBy(this::contractOldestVersion).hasMessageContaining("function=f() assigns");
+
+    executeSql(
+        function.formatted(
+            """
+            DECLARE item public.items%ROWTYPE; entry record; copy history; BEGIN
+              SELECT * INTO item FROM items; SELECT * INTO entry FROM items;
+              SELECT * INTO copy FROM history WHERE id IN (SELECT id FROM items); END
+            """));
+    contractOldestVersion();
+    assertThat(describeTable()).noneMatch(line -> line.startsWith("title"));
+  }
 }

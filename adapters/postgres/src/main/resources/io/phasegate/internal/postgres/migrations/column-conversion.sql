@@ -193,3 +193,24 @@ BEGIN
       WHERE attrelid = parsed.target_id AND NOT attisdropped AND attnum BETWEEN 1 AND
         (SELECT attnum FROM pg_attribute WHERE attrelid = parsed.target_id AND attname = column_name));
 END $$ SET standard_conforming_strings = on;
+
+-- Copies the stages into a function's body. A role without access to the schema can read that in
+-- pg_proc, and every dump has it. The lock makes the query see every earlier writer.
+CREATE FUNCTION phasegate.publish_column_changes() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock(hashtextextended('phasegate.list_column_changes', 0));
+  EXECUTE format('CREATE OR REPLACE FUNCTION phasegate.list_column_changes() RETURNS json LANGUAGE sql AS %L',
+    format('SELECT %L::json', (SELECT coalesce(json_agg(changes), '[]')
+      FROM (SELECT format, version, start_epoch, stage FROM phasegate.column_changes) changes)));
+END $$;
+
+CREATE FUNCTION phasegate.track_column_change() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM phasegate.publish_column_changes();
+  RETURN NULL;
+END $$;
+
+CREATE TRIGGER phasegate_publish AFTER INSERT OR UPDATE OR DELETE ON phasegate.column_changes
+  FOR EACH ROW EXECUTE FUNCTION phasegate.track_column_change();
+ALTER TABLE phasegate.column_changes ENABLE ALWAYS TRIGGER phasegate_publish;
+SELECT phasegate.publish_column_changes();
