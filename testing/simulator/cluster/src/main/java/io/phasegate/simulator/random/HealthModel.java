@@ -4,7 +4,6 @@ import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
 import io.phasegate.simulator.cluster.SimulatedCluster;
 import io.phasegate.simulator.cluster.SimulatedNode;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,12 +17,9 @@ import java.util.stream.Stream;
  * Decides from the injected faults whether an application is healthy: its host has no fault, no
  * message is being lost, and in every store it reaches a majority of unimpaired nodes that also
  * reach each other. A node is impaired from a fault until it is ready again. With relays, an
- * application reaches a node if some unimpaired relay reaches both. It has 2 s to leave a relay
- * that is cut from a node.
+ * application reaches a node if some unimpaired relay reaches both.
  */
 final class HealthModel {
-  private static final Duration RELAY_CHANGE_TIMEOUT = Duration.ofSeconds(2);
-
   private final Simulation simulation;
   private final FleetObserver fleet;
   private final Partitions partitions;
@@ -32,7 +28,6 @@ final class HealthModel {
   private final List<String> faultyHosts = new ArrayList<>();
   private final Set<SimulatedProcess> unimpairedNodes = new HashSet<>();
   private final Map<Participant, Long> healthySinceNanos = new HashMap<>();
-  private final Map<List<String>, Long> cutSinceNanos = new HashMap<>();
   private boolean losingMessages;
   private final List<SimulatedNode> cacheNodes;
 
@@ -153,27 +148,12 @@ final class HealthModel {
     if (relays.isEmpty() || !Deployment.HOSTS.contains(host)) {
       return !partitions.isCut(host, nodeId);
     }
-    List<SimulatedNode> reachableRelays =
-        relays.stream()
-            .filter(
-                relay -> !relay.getProcess().isKilled() && !partitions.isCut(host, relay.getId()))
-            .toList();
-    return reachableRelays.stream()
-            .anyMatch(
-                relay ->
-                    !faultyHosts.contains(relay.getId())
-                        && !partitions.isCut(relay.getId(), nodeId))
-        && reachableRelays.stream().noneMatch(relay -> isRecentlyCut(relay.getId(), nodeId));
-  }
-
-  private boolean isRecentlyCut(String relayId, String nodeId) {
-    List<String> link = List.of(relayId, nodeId);
-    if (!partitions.isCut(relayId, nodeId)) {
-      cutSinceNanos.remove(link);
-      return false;
-    }
-    long nowNanos = simulation.getNowNanos();
-    return nowNanos - cutSinceNanos.computeIfAbsent(link, unused -> nowNanos)
-        < RELAY_CHANGE_TIMEOUT.toNanos();
+    return relays.stream()
+        .anyMatch(
+            relay ->
+                !relay.getProcess().isKilled()
+                    && !faultyHosts.contains(relay.getId())
+                    && !partitions.isCut(host, relay.getId())
+                    && !partitions.isCut(relay.getId(), nodeId));
   }
 }
