@@ -10,8 +10,7 @@
   further key locks once the lock table has its guaranteed size; lock IDs are CRC-32C instead of `hashCode`. Such a snapshot fails
   at once with `40001`. The first attempt took the format's lock after 1,000 keys, and two imports deadlocked on that upgrade
   (`concurrent-imports-deadlock`). Taking no lock was rejected: the revisions of a deleted key could then fall.
-- **Cost.** With default settings, a transaction of single puts is refused after about 6,400 rows. A joined batch of over 64 rows
-  still locks its format until the commit.
+- **Cost.** With default settings, a transaction of single puts is refused after about 6,400 rows.
 - **Test.** `SqlTransactionTest.commitsMessageWhileOtherCommitWaitsForDeferredConstraint`,
   `refusesJoinedWritesBeforeLockTableIsFull`, `blocksNoOtherKeyDuringLongJoinedImport`,
   `failsCommitWhoseSnapshotPrecedesResumption`.

@@ -79,8 +79,8 @@ Rejected without building: combining per process, which helps 3 processes but no
 the winner without writing it, which needs the same stored evidence as the digest.
 
 Still limited to one winner per exchange: updates, commits of several rows that change the hidden fields, puts whose
-residual's checksum changes with each value, and every merging put on PostgreSQL, whose adapter ignores all three
-mechanisms.
+residual's checksum changes with each value, and on PostgreSQL, whose adapter has only the digest, the merging
+puts of two different builds.
 
 ## Steps
 

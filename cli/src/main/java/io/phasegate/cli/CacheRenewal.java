@@ -9,7 +9,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /** Waits until the coordinator has dropped the cache entries of the tables that DDL has altered. */
 final class CacheRenewal {
@@ -18,15 +18,23 @@ final class CacheRenewal {
 
   private CacheRenewal() {}
 
+  /** Waits for no table that still has its entry of {@code earlierStamps}. */
   static void awaitRenewal(
-      Environment environment, SchemaStore table, FleetState fence, CommonOptions options) {
+      Environment environment,
+      SchemaStore table,
+      FleetState fence,
+      Map<String, String> earlierStamps,
+      CommonOptions options) {
     Duration timeout = options.getTimeout(DEFAULT_TIMEOUT);
     long startNanos = environment.getMonotonicNanos();
     List<String> formats =
         fence.getCacheBindingsList().stream().map(CacheBinding::getTableFormat).distinct().toList();
     while (!formats.isEmpty()) {
-      Set<String> alteredFormats = table.findAlteredTables(formats).join().keySet();
-      formats = List.copyOf(alteredFormats);
+      formats =
+          table.findAlteredTables(formats).join().entrySet().stream()
+              .filter(stamp -> !stamp.getValue().equals(earlierStamps.get(stamp.getKey())))
+              .map(Map.Entry::getKey)
+              .toList();
       if (!formats.isEmpty()) {
         if (environment.getMonotonicNanos() - startNanos > timeout.toNanos()) {
           throw new PhasegateException(

@@ -7,6 +7,7 @@ import io.phasegate.internal.postgres.PostgresTable;
 import io.phasegate.protocol.FleetState;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -29,7 +30,8 @@ final class EnforceCommand extends OperatorCommand {
         (environment, stores) -> {
           PostgresTable table = BaselineCommand.getPostgresTable(stores);
           FleetState fence = table.enforceTable(format).join();
-          CacheRenewal.awaitRenewal(environment, table, fence, options);
+          CacheRenewal.awaitRenewal(
+              environment, table, fence, /* earlierStamps= */ Map.of(), options);
           return fence;
         });
     printResult(

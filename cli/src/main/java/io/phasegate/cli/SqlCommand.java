@@ -67,7 +67,8 @@ final class SqlCommand extends OperatorCommand {
   @Option(
       names = "--table-version",
       paramLabel = "TABLE=VERSION",
-      description = "The version whose columns the SQL uses. An INSERT needs it during a change.")
+      description =
+          "The version whose columns or payload the SQL uses. An INSERT needs it during a change.")
   private Map<String, Integer> tableVersions = new TreeMap<>();
 
   @Option(names = "--dry-run", description = "Print the results, and roll back.")
@@ -126,13 +127,14 @@ final class SqlCommand extends OperatorCommand {
             ErrorCode.FAILED_PRECONDITION,
             "statement=ROLLBACK would end the command's transaction; use --dry-run");
       }
+      Map<String, String> earlierStamps = table.computeTableStamps().join();
       Connection connection =
           FencedConnection.wrapConnection(
               delegate, session, runner, new RowCommitter(runner, table, invalidator));
       connection.setAutoCommit(false);
       try (PreparedStatement start =
               connection.prepareStatement(
-                  "SELECT phasegate.start_edit(?), set_config('statement_timeout', ?, true)");
+                  "SELECT phasegate.start_edit(?), set_config('statement_timeout', ?, true), set_config('phasegate.assumes_write_version', 'on', true)");
           Statement statement = connection.createStatement()) {
         start.setString(
             1,
@@ -155,7 +157,7 @@ final class SqlCommand extends OperatorCommand {
       }
       if (!dryRun) {
         connection.commit();
-        CacheRenewal.awaitRenewal(environment, table, runner.getState(), options);
+        CacheRenewal.awaitRenewal(environment, table, runner.getState(), earlierStamps, options);
       }
     }
   }

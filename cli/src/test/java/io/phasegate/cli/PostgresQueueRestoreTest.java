@@ -1,5 +1,6 @@
 package io.phasegate.cli;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.client.Phasegate;
@@ -117,6 +118,25 @@ class PostgresQueueRestoreTest {
     cluster.nodes.runSuccessfully("dead-letters replay payments jobs --all");
     consumeUntil(noneIsDue, ConsumerOptions.DEFAULT, this::insertPaymentRow);
     assertThat(cluster.executeSql("TABLE phasegate.rows_payments")).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing shows which message without a sequence a lost delivery has handled",
+      withExceptions = AssertionError.class)
+  void deliversUnhandledMessageOfFirstReleaseAfterRestore() throws Exception {
+    queue.enqueue(new Payment(1)).getOrThrow();
+    waitForAssignedSequences();
+    queryQueue("UPDATE phasegate.messages SET sequence = NULL");
+    waitForHeartbeat();
+
+    queueServer.restoreBackup(queueServer.createBackup(directory));
+    consumeUntil(
+        "NOT EXISTS (SELECT FROM phasegate.messages WHERE ready_at IS NOT NULL)",
+        ConsumerOptions.DEFAULT,
+        this::insertPaymentRow);
+
+    assertThat(cluster.executeSql("TABLE phasegate.rows_payments")).hasSize(1);
   }
 
   @Test

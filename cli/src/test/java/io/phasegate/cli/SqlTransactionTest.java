@@ -52,7 +52,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** An application's SQL through {@link Phasegate#getDataSource}, on a running cluster. */
@@ -849,9 +848,6 @@ class SqlTransactionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a joined batch of over 64 rows locks its whole format until the commit",
-      withExceptions = AssertionError.class)
   void blocksNoOtherKeyAfterLargeJoinedBatch() throws Exception {
     joinTransaction();
     client
@@ -873,6 +869,32 @@ class SqlTransactionTest {
               .join();
       assertThat(result).isInstanceOf(WriteResult.Acknowledged.class);
     }
+  }
+
+  @Test
+  void locksAbsentKeyOfLargeJoinedBatchUntilCommit() throws Exception {
+    joinTransaction();
+    client
+        .writeBatch(
+            IntStream.range(100, 165)
+                .mapToObj(id -> RowMutation.delete(ITEMS, Integer.toString(id)))
+                .toList())
+        .getOrThrow();
+    CompletableFuture<WriteResult> other =
+        CompletableFuture.supplyAsync(
+            () -> items.put("100", new Item("other")), task -> new Thread(task).start());
+    TestCluster.waitUntil(
+        () ->
+            !cluster
+                .executeSql("SELECT pid FROM pg_stat_activity WHERE wait_event = 'transactionid'")
+                .isEmpty());
+
+    items.put("100", new Item("import")).getOrThrow();
+    connection.commit();
+
+    other.join().getOrThrow();
+    assertThat(cluster.executeSql("SELECT title FROM items WHERE id = 100"))
+        .containsExactly("other");
   }
 
   @Test

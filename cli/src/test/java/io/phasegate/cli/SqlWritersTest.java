@@ -284,6 +284,19 @@ class SqlWritersTest {
   }
 
   @Test
+  void commandWaitsOnlyForTablesThatItHasAltered() throws Exception {
+    cluster.nodes.stopNode("coordinator-1");
+    cluster.executeSql("VACUUM FULL products");
+
+    runSql("UPDATE products SET title = 'new'", "--timeout=10s").expectExitCode(ExitCode.SUCCESS);
+    assertThat(getTitle()).contains("new");
+    assertThat(
+            runSql("ALTER TABLE products ALTER title TYPE text USING 'newer'", "--timeout=3s")
+                .errors())
+        .contains("has not dropped the cache entries");
+  }
+
+  @Test
   void commandRefusesRollbackAndUndecodedArgument() throws Exception {
     cluster.executeSql("CREATE TABLE orders AS SELECT 1 AS id");
     for (String end : List.of("ROLLBACK; DELETE FROM orders", "ABORT")) {

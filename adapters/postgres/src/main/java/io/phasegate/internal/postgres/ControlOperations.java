@@ -91,7 +91,7 @@ record ControlOperations(StoreKind kind, SchemaChanges schemaChanges) {
         .forEach(
             (table, state) ->
                 state.getLiveVersionsList().stream()
-                    .filter(version -> state.getSqlTable() && version <= state.getWriteVersion())
+                    .filter(version -> version <= state.getWriteVersion())
                     .forEach(version -> entries.add(table + "=" + version)));
     return entries;
   }

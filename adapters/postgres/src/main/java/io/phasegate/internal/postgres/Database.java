@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.core.BaseConnection;
@@ -33,6 +34,9 @@ final class Database implements AutoCloseable {
 
   /** About half a second, within which the primary receives the fence of a new generation. */
   private static final int FENCE_WAIT_ATTEMPT_COUNT = 8;
+
+  /** A restored primary receives the fence of a new generation within this time. */
+  private static final Duration OUTDATED_SUSPENSION_TIMEOUT = Duration.ofSeconds(4);
 
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
@@ -76,6 +80,10 @@ final class Database implements AutoCloseable {
   private final Map<CallClass, WorkerPool> pools = new EnumMap<>(CallClass.class);
   private final Set<Call<?>> pendingCalls = ConcurrentHashMap.newKeySet();
   private final AbandonedCommits abandonedCommits = new AbandonedCommits();
+
+  /** Since when each call has found the server suspended in an older generation, or null. */
+  private final AtomicReference<@Nullable Long> outdatedSuspensionNanos = new AtomicReference<>();
+
   private volatile boolean prepared;
   private volatile boolean schemaCreationForbidden;
   private volatile boolean closed;
@@ -187,6 +195,15 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** Returns true once for each timeout. The caller of the refused call repeats it. */
+  private boolean recordOutdatedSuspension() {
+    long nowNanos = environment.getMonotonicNanos();
+    Long startNanos = outdatedSuspensionNanos.compareAndExchange(null, nowNanos);
+    return startNanos != null
+        && nowNanos - startNanos >= OUTDATED_SUSPENSION_TIMEOUT.toNanos()
+        && outdatedSuspensionNanos.compareAndSet(startNanos, null);
+  }
+
   private static void probeStandbys(Connection connection) {
     try {
       PrimaryLeases.probeStandbys(connection.unwrap(BaseConnection.class));
@@ -270,7 +287,11 @@ final class Database implements AutoCloseable {
         }
         abandonedCommits.removeEnded(Pipeline.createUnchecked(connection));
         isRestricted = !abandonedCommits.isEmpty();
-        return work.run(connection);
+        R value = work.run(connection);
+        if (outdatedSuspensionNanos.get() != null) {
+          outdatedSuspensionNanos.set(null);
+        }
+        return value;
       } catch (SQLException e) {
         if (e.getCause() instanceof SocketTimeoutException) {
           abandonedCommits.addBackend(backendId);
@@ -289,6 +310,7 @@ final class Database implements AutoCloseable {
           prepared = false;
           connections.reportServerLoss(connection);
         } else if (SqlErrors.isWrongServer(e)
+            || (SqlErrors.isSuspendedInOlderGeneration(e) && recordOutdatedSuspension())
             || (SqlErrors.suggestsFormerPrimary(e) && failureCount >= FENCE_WAIT_ATTEMPT_COUNT)) {
           prepared = false;
           connections.reportWrongServer(connection);

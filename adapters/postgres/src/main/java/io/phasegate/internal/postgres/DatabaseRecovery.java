@@ -139,10 +139,11 @@ final class DatabaseRecovery {
             next.recoveryId(),
             kind.name(),
             Sql.of(
-                "checked_generation = $1, replaced_heartbeat_count = $2, former_server_may_run = $3",
+                "checked_generation = $1, replaced_heartbeat_count = $2, former_server_may_run = $3, earlier_recovery_ids = $4",
                 next.succession().checkedGeneration(),
                 next.succession().replacedCount(),
-                next.succession().formerServerMayRun())));
+                next.succession().formerServerMayRun(),
+                Sql.bindLongs(next.succession().earlierRecoveryIds()))));
     if (kind == StoreKind.QUEUE) {
       pipeline.addStatement(Sql.of("SELECT phasegate.advance_queue_time()"));
     }
@@ -258,7 +259,7 @@ final class DatabaseRecovery {
                 FROM pg_stat_bgwriter),
               state, checked_generation, replaced_heartbeat_count, former_server_may_run,
               EXISTS (SELECT FROM pg_policy WHERE polrelid = 'phasegate.schema_version'::regclass)
-                AND NOT $2
+                AND NOT $2, earlier_recovery_ids
             FROM phasegate.heartbeats JOIN phasegate.control USING (store) WHERE store = $1
             """,
             kind.name(),
@@ -325,7 +326,11 @@ final class DatabaseRecovery {
             readRun(row, 4),
             Heartbeat.Suspension.valueOf(row.getString(2)),
             row.getLong(3),
-            new Heartbeat.Succession(row.getLong(13), row.getLong(14), row.getBoolean(15))),
+            new Heartbeat.Succession(
+                row.getLong(13),
+                row.getLong(14),
+                row.getBoolean(15),
+                ResultColumns.readList(row, 17, Long[].class))),
         readRun(row, 8),
         ResultColumns.readMessage(row, 12, ShardControlState.parser()).getFence(),
         row.getBoolean(16));

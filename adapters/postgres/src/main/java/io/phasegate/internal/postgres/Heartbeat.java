@@ -1,6 +1,7 @@
 package io.phasegate.internal.postgres;
 
 import io.phasegate.protocol.ReplacedServer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,13 @@ record Heartbeat(
    * @param checkedGeneration no server that was replaced up to this generation is this one
    * @param replacedCount while suspended: a heartbeat count that the previous server has reached
    * @param formerServerMayRun while suspended: the database was promoted or copied
+   * @param earlierRecoveryIds while suspended: the IDs that further crashes have replaced
    */
-  record Succession(long checkedGeneration, long replacedCount, boolean formerServerMayRun) {
+  record Succession(
+      long checkedGeneration,
+      long replacedCount,
+      boolean formerServerMayRun,
+      List<Long> earlierRecoveryIds) {
     /** The {@code checkedGeneration} from {@code accept_data_loss()} until the next heartbeat. */
     static final long ACCEPTED_GENERATION = Long.MAX_VALUE;
   }
@@ -57,7 +63,8 @@ record Heartbeat(
                 server ->
                     succession.checkedGeneration() < server.getGeneration()
                         && count >= server.getHeartbeatCount()
-                        && recoveryId != server.getRecoveryId());
+                        && recoveryId != server.getRecoveryId()
+                        && !succession.earlierRecoveryIds().contains(server.getRecoveryId()));
   }
 
   /**
@@ -82,7 +89,14 @@ record Heartbeat(
           currentRun,
           suspension,
           recoveryId,
-          new Succession(checkedGeneration, 0, false));
+          new Succession(checkedGeneration, 0, false, List.of()));
+    }
+    List<Long> earlierRecoveryIds = new ArrayList<>();
+    if (suspension != Suspension.NONE) {
+      earlierRecoveryIds.addAll(succession.earlierRecoveryIds());
+      if (mayHaveLostWrites) {
+        earlierRecoveryIds.add(recoveryId);
+      }
     }
     return new Heartbeat(
         maxCount + 1,
@@ -92,7 +106,8 @@ record Heartbeat(
         new Succession(
             checkedGeneration,
             succession.replacedCount() == 0 ? maxCount : succession.replacedCount(),
-            succession.formerServerMayRun() || !run.hasSameHistory(currentRun)));
+            succession.formerServerMayRun() || !run.hasSameHistory(currentRun),
+            earlierRecoveryIds));
   }
 
   private boolean mayHaveLostWrites(ServerRun currentRun, @Nullable Heartbeat previous) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Sends a list of records as one array per column. The relation has the alias {@code u}, and the
@@ -23,13 +24,14 @@ final class InputRows<T> {
       Sql.of("u.version, u.residuals, u.residual_versions::integer[]");
 
   private final List<T> items;
+  private final byte[][] residuals;
   private final Map<String, Sql> arrays = new LinkedHashMap<>();
 
   InputRows(List<T> items, Function<T, Envelope> getEnvelope) {
     this.items = items;
     int[] versions = new int[items.size()];
     byte[][] payloads = new byte[items.size()][];
-    byte[][] residuals = new byte[items.size()][];
+    residuals = new byte[items.size()][];
     String[] residualVersions = new String[items.size()];
     for (int index = 0; index < items.size(); index++) {
       Envelope envelope = getEnvelope.apply(items.get(index));
@@ -51,6 +53,15 @@ final class InputRows<T> {
     addArray("payload", "bytea", payloads);
     addArray("residuals", "bytea", residuals);
     addArray("residual_versions", "text", residualVersions);
+  }
+
+  /** Appends the bytea {@code suffix} to the residuals of each record. */
+  void appendToResiduals(Sql suffix) {
+    Object prefixes =
+        Stream.of(residuals)
+            .map(bytes -> bytes == null ? new byte[0] : bytes)
+            .toArray(byte[][]::new);
+    arrays.put("residuals", Sql.of("unnest($1::bytea[]) || $2 AS residuals", prefixes, suffix));
   }
 
   InputRows<T> addTexts(String name, Function<T, String> getValue) {

@@ -216,14 +216,17 @@ abstract class PostgresStore implements FencedStore {
   public final CompletableFuture<FleetState> admitProcess(AdmitProcessRequest request) {
     // A starting process has no generation, and the first primary of the URL can be a former one.
     AtomicLong highestEpoch = new AtomicLong(-1);
-    return callUnfenced(
+    return callUnchecked(
         CallClass.CONTROL,
+        Repetition.IDEMPOTENT,
         pipeline -> {
           if (highestEpoch.get() < 0) {
             highestEpoch.set(serverSurvey.getAsLong());
           }
           return control.admitProcess(
-              pipeline.withPreamble(recovery.createServingCheck(0, highestEpoch.get())),
+              pipeline
+                  .withPreamble(recovery.createServingCheck(0, highestEpoch.get()))
+                  .withPreamble(recovery.createServingCheck()),
               request.getProcess());
         });
   }

@@ -169,6 +169,11 @@ public final class PostgresTable extends PostgresStore implements SqlStore, Sche
         CallClass.BACKGROUND, pipeline -> TableStamps.findAlteredTables(pipeline, formats));
   }
 
+  /** Returns the current stamp of each cached table, as {@link #findAlteredTables} reports it. */
+  public CompletableFuture<Map<String, String>> computeTableStamps() {
+    return callIdentified(CallClass.BACKGROUND, TableStamps::computeStamps);
+  }
+
   @Override
   public CompletableFuture<Empty> recordTableStamp(String format, String stamp) {
     return callUnfenced(

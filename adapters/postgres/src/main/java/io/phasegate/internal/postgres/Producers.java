@@ -24,6 +24,8 @@ final class Producers {
   /** The number of latest assigned producer IDs whose history is kept. */
   private static final int HISTORY_CAPACITY = 1_000_000;
 
+  private static final int MAX_QUEUE_COUNT = 1_024;
+
   private Producers() {}
 
   static ProducerId openProducer(Pipeline pipeline) throws SQLException {
@@ -54,6 +56,18 @@ final class Producers {
           Sql.of(
               "INSERT INTO phasegate.producers (id) VALUES ($1) ON CONFLICT DO NOTHING",
               producerId));
+    } else {
+      // An outbox has acknowledged its messages already, so only this enqueue can be refused.
+      pipeline.addStatement(
+          Sql.of(
+              """
+              SELECT phasegate.check_queue_count($1, $2, $3) WHERE NOT EXISTS (
+                SELECT FROM phasegate.partitions WHERE $4 AND removed_at_sequence IS DISTINCT FROM last_sequence)
+              """,
+              partition.getFormat(),
+              partition.getQueue(),
+              MAX_QUEUE_COUNT,
+              Partitions.matchPartition(partition)));
     }
     pipeline.addCondition(
         "producerId=" + producerId + " is not among the latest producerCount=" + HISTORY_CAPACITY,

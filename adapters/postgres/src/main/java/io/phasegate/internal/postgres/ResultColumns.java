@@ -45,7 +45,9 @@ final class ResultColumns {
             .setVersion(version)
             .setPayload(UnsafeByteOperations.unsafeWrap(payload));
     if (row.getBytes(firstColumn + 2) != null) {
-      envelope.mergeFrom(readMessage(row, firstColumn + 2, Envelope.parser()));
+      envelope
+          .mergeFrom(readMessage(row, firstColumn + 2, Envelope.parser()))
+          .clearHiddenFieldsDigest();
     }
     return envelope.build();
   }

@@ -2,6 +2,7 @@ package io.phasegate.internal.postgres;
 
 import io.phasegate.protocol.RowWrite;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -14,42 +15,59 @@ final class Revisions {
   /** The revision that this transaction has allocated. Triggers also advance the sequence. */
   static final Sql CURRENT = Sql.of("current_setting('phasegate.revision')::bigint");
 
-  /** The default of max_locks_per_transaction. A larger commit locks its formats instead. */
+  /** The default of max_locks_per_transaction. A larger commit takes no advisory key locks. */
   private static final int MAX_KEY_LOCK_COUNT = 64;
 
   // The high 32 bits of lock IDs, which separate them from an application's advisory locks.
   private static final long FORMAT_LOCK_PREFIX = 0x5047_4654L << Integer.SIZE;
   private static final long KEY_LOCK_PREFIX = 0x5047_4B59L << Integer.SIZE;
+  private static final long BATCH_LOCK_PREFIX = 0x5047_4254L << Integer.SIZE;
+
+  private record KeyLock(long keyId, long batchId) {
+    KeyLock(RowWrite write) {
+      this(
+          KEY_LOCK_PREFIX | computeChecksum(write.getFormat() + "/" + write.getKey()),
+          BATCH_LOCK_PREFIX | computeChecksum(write.getFormat()));
+    }
+  }
 
   private Revisions() {}
 
   /** Locks the keys of {@code writes}. After the commit, the result holds the revision. */
   static List<Long> addKeyAllocation(Pipeline pipeline, List<RowWrite> writes) {
-    Stream<String> formats = writes.stream().map(RowWrite::getFormat);
-    if (writes.size() > MAX_KEY_LOCK_COUNT) {
-      return addFormatAllocation(pipeline, formats);
-    }
-    if (pipeline.isNested()) {
-      pipeline.addStatement(Sql.of("SELECT phasegate.count_key_locks($1)", writes.size()));
+    List<String> formats = writes.stream().map(RowWrite::getFormat).toList();
+    boolean isLarge = writes.size() > MAX_KEY_LOCK_COUNT;
+    if (isLarge && !pipeline.isNested()) {
+      return addFormatAllocation(pipeline, formats.stream());
     }
     pipeline.addStatement(
         Sql.of(
             "SELECT pg_advisory_xact_lock_shared(unnest($1))",
-            bindLockIds(FORMAT_LOCK_PREFIX, formats)));
-    return addAllocation(
-        pipeline,
-        bindLockIds(
-            KEY_LOCK_PREFIX,
-            writes.stream().map(write -> write.getFormat() + "/" + write.getKey())));
+            bindLockIds(FORMAT_LOCK_PREFIX, formats.stream())));
+    if (isLarge) {
+      // An application's transaction can be long, so it must not lock the other keys.
+      pipeline.addStatement(
+          Sql.of(
+              "SELECT phasegate.start_large_batch(unnest($1))",
+              bindLockIds(BATCH_LOCK_PREFIX, formats.stream())));
+    } else if (pipeline.isNested()) {
+      pipeline.addStatement(Sql.of("SELECT phasegate.count_key_locks($1)", writes.size()));
+    }
+    List<KeyLock> locks =
+        writes.stream().map(KeyLock::new).sorted(Comparator.comparingLong(KeyLock::keyId)).toList();
+    pipeline.addStatement(
+        Sql.of(
+            "SELECT phasegate.lock_keys($1, $2)",
+            Sql.bindLongs(locks.stream().map(KeyLock::keyId).toList()),
+            Sql.bindLongs(locks.stream().map(KeyLock::batchId).toList())));
+    return addNextRevision(pipeline);
   }
 
   /** Locks every key of {@code formats}. After the commit, the result holds the revision. */
   static List<Long> addFormatAllocation(Pipeline pipeline, Stream<String> formats) {
-    return addAllocation(pipeline, bindLockIds(FORMAT_LOCK_PREFIX, formats));
-  }
-
-  private static List<Long> addAllocation(Pipeline pipeline, Sql lockIds) {
-    pipeline.addStatement(Sql.of("SELECT pg_advisory_xact_lock(unnest($1))", lockIds));
+    pipeline.addStatement(
+        Sql.of(
+            "SELECT pg_advisory_xact_lock(unnest($1))", bindLockIds(FORMAT_LOCK_PREFIX, formats)));
     return addNextRevision(pipeline);
   }
 

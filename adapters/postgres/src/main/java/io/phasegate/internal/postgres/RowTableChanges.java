@@ -29,6 +29,7 @@ final class RowTableChanges implements SchemaChanges {
 
   @Override
   public void prepareProposal(Pipeline pipeline, FleetState state) throws SQLException {
+    deleteDroppedDefinitions(pipeline, state);
     for (String format :
         listChangedFormats(Catalog.load(pipeline, StoreKind.TABLE).getFence(), state)) {
       prepareVersions(pipeline, format, Catalog.getLiveVersions(state, format));
@@ -48,6 +49,7 @@ final class RowTableChanges implements SchemaChanges {
 
   @Override
   public void prepareFence(Pipeline pipeline, FleetState state) throws SQLException {
+    deleteDroppedDefinitions(pipeline, state);
     Catalog catalog = Catalog.load(pipeline, StoreKind.TABLE);
     for (String format : listChangedFormats(catalog.getFence(), state)) {
       Optional<TableDefinition> definition = catalog.findDefinition(format);
@@ -59,6 +61,29 @@ final class RowTableChanges implements SchemaChanges {
               .addMissingColumns(liveVersions)) {
         catalog = Catalog.load(pipeline, StoreKind.TABLE);
       }
+    }
+  }
+
+  /** A format that {@code state} restores gets a new table if its former, empty one was dropped. */
+  private static void deleteDroppedDefinitions(Pipeline pipeline, FleetState state)
+      throws SQLException {
+    Catalog catalog = Catalog.load(pipeline, StoreKind.TABLE);
+    List<String> addedFormats =
+        listChangedFormats(catalog.getFence(), state).stream()
+            .filter(format -> !catalog.getFence().containsFormats(format))
+            .filter(format -> catalog.findDefinition(format).isPresent())
+            .toList();
+    if (!addedFormats.isEmpty()) {
+      catalog.addRevisionIncrement(pipeline);
+      // A definition has a write version once a fence has had its format.
+      pipeline.addStatement(
+          Sql.of(
+              """
+              DELETE FROM phasegate.formats WHERE format = ANY($1)
+                AND write_version IS NOT NULL AND phasegate.find_table(definition) IS NULL
+              """,
+              Sql.bindTexts(addedFormats)));
+      pipeline.commit();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.phasegate.internal.postgres;
 
+import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.store.TableRules;
 import io.phasegate.internal.protocol.Limits;
@@ -199,6 +200,10 @@ record RowWrites(FencedSession session) {
         new InputRows<>(
             List.of(Row.newBuilder().setKey(write.getKey()).build()),
             row -> table.encodeEnvelope(write.getPut(), write.getOlderFormsList()));
+    ByteString digest = write.getPut().getHiddenFieldsDigest();
+    if (!digest.isEmpty()) {
+      input.appendToResiduals(HiddenFieldDigests.encodeDigest(digest, Revisions.CURRENT));
+    }
     Sql keyCondition = table.matchKey(write.getKey());
     Sql update =
         Sql.of(
@@ -263,6 +268,11 @@ record RowWrites(FencedSession session) {
         write.hasExpectedRevision()
             ? Sql.of("t.phasegate_revision = $1", write.getExpectedRevision())
             : Sql.of("true");
+    if (write.getExpectedRevision() != 0 && !write.getEquivalentDigest().isEmpty()) {
+      condition =
+          Sql.of(
+              "($1 OR $2)", condition, HiddenFieldDigests.matchDigest(write.getEquivalentDigest()));
+    }
     return write.getReplaceableVersionsCount() == 0
         ? condition
         : Sql.of(

@@ -26,6 +26,7 @@ final class SqlErrors {
   private static final String OLDER_GENERATION = "PG009";
   private static final String MISSING_SCHEMA = "PG020";
   private static final String EXPIRED_LEASE = "PG022";
+  private static final String SUSPENDED_IN_OLDER_GENERATION = "PG023";
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
   private static final String UNDEFINED_COLUMN = "42703";
@@ -75,6 +76,10 @@ final class SqlErrors {
     return List.of(OLDER_GENERATION, EXPIRED_LEASE).contains(getState(error));
   }
 
+  static boolean isSuspendedInOlderGeneration(SQLException error) {
+    return getState(error).equals(SUSPENDED_IN_OLDER_GENERATION);
+  }
+
   static boolean isExpiredLease(SQLException error) {
     return getState(error).equals(EXPIRED_LEASE);
   }
@@ -96,12 +101,18 @@ final class SqlErrors {
 
   /** Returns whether a newer epoch, or the coordinator's next step, can end {@code error}. */
   static boolean isFenceRefusal(SQLException error) {
-    return List.of(FENCE_RAISED, SUSPENDED, UNCHECKED_SERVER, OLDER_GENERATION)
+    return List.of(
+            FENCE_RAISED,
+            SUSPENDED,
+            SUSPENDED_IN_OLDER_GENERATION,
+            UNCHECKED_SERVER,
+            OLDER_GENERATION)
         .contains(getState(error));
   }
 
   static boolean awaitsCoordinator(SQLException error) {
-    return List.of(SUSPENDED, UNCHECKED_SERVER).contains(getState(error));
+    return List.of(SUSPENDED, SUSPENDED_IN_OLDER_GENERATION, UNCHECKED_SERVER)
+        .contains(getState(error));
   }
 
   /** Returns whether a called function, or its schema, does not exist. */
@@ -172,7 +183,7 @@ final class SqlErrors {
           OLDER_GENERATION ->
           ErrorCode.UNAVAILABLE;
       // The caller must release its epoch, because the next generation waits for that.
-      case SUSPENDED -> ErrorCode.STALE_EPOCH;
+      case SUSPENDED, SUSPENDED_IN_OLDER_GENERATION -> ErrorCode.STALE_EPOCH;
       case OTHER_CLUSTER -> ErrorCode.CLUSTER_MISMATCH;
       case INSUFFICIENT_PRIVILEGE -> ErrorCode.PERMISSION_DENIED;
       default -> getCodeOfClass(state.substring(0, 2));

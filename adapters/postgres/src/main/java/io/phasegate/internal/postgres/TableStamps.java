@@ -3,10 +3,12 @@ package io.phasegate.internal.postgres;
 import io.phasegate.protocol.CacheBinding;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.FleetState;
+import io.phasegate.protocol.StoreKind;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Finds the cached tables whose rows may have changed without an invalidation. A table's stamp
@@ -44,6 +46,18 @@ final class TableStamps {
             row -> Map.entry(row.getString(1), row.getString(2)))
         .forEach(row -> stamps.put(row.getKey(), row.getValue()));
     return stamps;
+  }
+
+  /** Returns the current stamp of each cached table. */
+  static Map<String, String> computeStamps(Pipeline pipeline) throws SQLException {
+    Sql query =
+        Sql.of(
+            "SELECT name, phasegate.compute_table_stamp(name) FROM unnest($1) name",
+            Sql.bindTexts(listBoundFormats(Catalog.load(pipeline, StoreKind.TABLE).getFence())));
+    return pipeline
+        .commitQuery(query, row -> Map.entry(row.getString(1), row.getString(2)))
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   static Empty recordStamp(Pipeline pipeline, String format, String stamp) throws SQLException {

@@ -27,7 +27,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Databases that are restarted, promoted, empty or another cluster's. */
 class DatabaseRecoveryTest extends TableFixture {
@@ -183,6 +186,59 @@ class DatabaseRecoveryTest extends TableFixture {
           awaitResult(application.admitProcess(AdmitProcessRequest.getDefaultInstance()));
 
       assertThat(fence.getEpoch()).isEqualTo(NEXT_EPOCH);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"run_id = 'before the restart'", "suspension = 'DATA_LOSS'"})
+  void passesOverFormerPrimaryThatWaitsForCoordinator(String assignment) throws Exception {
+    PostgresServer primary = POSTGRES.database.server;
+    raiseFence(1, 1, 1);
+    pollStore(getStore());
+    try (PostgresServer standby = primary.startStandby(directory, List.of());
+        Connection connection = DriverManager.getConnection(standby.getUri());
+        PostgresTable promoted = openTable(standby.getUri())) {
+      TestDatabase.executeSql(connection, "SELECT pg_promote()");
+      resumeStore(promoted, pollStore(promoted));
+      executeSql("UPDATE phasegate.heartbeats SET " + assignment);
+      String url =
+          primary
+              .getUri()
+              .replaceFirst("(:\\d+)/", "$1," + standby.getUri().split("/", -1)[2] + "/");
+
+      try (PostgresTable starting = openTable(url);
+          PostgresTable running = openTable(url)) {
+        TestDatabase.waitUntil(
+            () ->
+                Stream.of(
+                        starting.admitProcess(AdmitProcessRequest.getDefaultInstance()),
+                        running.getRow(createGet(NEXT_EPOCH, "a").build()))
+                    .map(call -> call.handle((response, error) -> error == null).join())
+                    .reduce(true, Boolean::logicalAnd));
+      }
+    }
+  }
+
+  @Test
+  void acceptsSuccessorThatCrashedAgainBeforeNewLeaderPolledIt() throws Exception {
+    raiseFence(1, 1, 1);
+    pollStore(getStore());
+    POSTGRES.database.server.restart();
+    RecoveryState logged = pollStore(getStore());
+    POSTGRES.database.server.restart();
+    assertThat(pollStore(getStore()).getRecoveryId()).isNotEqualTo(logged.getRecoveryId());
+    FleetState.Builder fence = createState(NEXT_EPOCH, 1, 1).toBuilder();
+    fence
+        .addReplacedServersBuilder()
+        .setStore("TABLE")
+        .setHeartbeatCount(logged.getReplacedHeartbeatCount())
+        .setGeneration(1)
+        .setRecoveryId(logged.getRecoveryId());
+
+    try (PostgresTable newLeader = openTable(POSTGRES.database.server.getUri())) {
+      awaitResult(newLeader.raiseFence(createFenceRequest(fence.build(), 1)));
+
+      assertThat(pollStore(newLeader).getFence().getEpoch()).isEqualTo(NEXT_EPOCH);
     }
   }
 

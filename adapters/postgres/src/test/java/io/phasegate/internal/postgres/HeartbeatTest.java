@@ -14,7 +14,7 @@ class HeartbeatTest {
   private static final ServerRun FIRST_RUN = new ServerRun("first", "original", "1", "kept");
   private static final ServerRun RUN_AFTER_CRASH =
       new ServerRun("second", "original", "1", "reset");
-  private static final Succession INITIAL = new Succession(0, 0, false);
+  private static final Succession INITIAL = new Succession(0, 0, false, List.of());
   private static final List<ReplacedServer> REPLACED_SERVERS =
       List.of(
           ReplacedServer.newBuilder()
@@ -93,7 +93,7 @@ class HeartbeatTest {
             FIRST_RUN,
             Suspension.NONE,
             recoveryId,
-            new Succession(checkedGeneration, 0, false));
+            new Succession(checkedGeneration, 0, false, List.of()));
 
     assertThat(
             stored.isOfListedServer(
@@ -103,7 +103,8 @@ class HeartbeatTest {
 
   @Test
   void keepsCheckedGenerationThroughPollOfCoordinatorWithoutState() {
-    Heartbeat stored = new Heartbeat(9, FIRST_RUN, Suspension.NONE, 6, new Succession(2, 0, false));
+    Heartbeat stored =
+        new Heartbeat(9, FIRST_RUN, Suspension.NONE, 6, new Succession(2, 0, false, List.of()));
 
     Heartbeat next = stored.createSuccessor(FIRST_RUN, null, /* generation= */ 0, 7);
 

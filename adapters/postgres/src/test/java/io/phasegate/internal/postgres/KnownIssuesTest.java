@@ -1,14 +1,10 @@
 package io.phasegate.internal.postgres;
 
 import static io.phasegate.store.conformance.TableFixtures.createPut;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import io.phasegate.harness.servers.PostgresServer;
-import io.phasegate.protocol.CommitResponse;
-import io.phasegate.protocol.Envelope;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
@@ -17,26 +13,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The adapter's open bugs. Each test states the correct behaviour. */
 class KnownIssuesTest extends TableFixture {
-  @Test
-  @ExpectedToFail(
-      value = "every merging put of a hot key needs the latest revision, so one can time out",
-      withExceptions = AssertionError.class)
-  void acceptsPutOverRowWithSameHiddenFields() {
-    raiseFence(1, 1, 1);
-    ByteString digest = ByteString.copyFromUtf8("hidden");
-    Envelope record = OLD_RECORD.toBuilder().setHiddenFieldsDigest(digest).build();
-    long revision = awaitResult(sendWrite(1, createPut("a", record))).getRevision();
-    awaitResult(sendWrite(1, createPut("a", record)));
-
-    CommitResponse response =
-        awaitResult(
-            sendWrite(
-                1,
-                createPut("a", record).setExpectedRevision(revision).setEquivalentDigest(digest)));
-
-    assertThat(response.getOutcome()).isEqualTo(CommitResponse.Outcome.COMMITTED);
-  }
-
   @Test
   @ExpectedToFail(
       value = "only the coordinator can tell a restart from the start of a copy",

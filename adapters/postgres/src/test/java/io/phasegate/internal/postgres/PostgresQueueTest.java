@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReceivedMessage;
 import io.phasegate.protocol.Settlement;
@@ -46,6 +48,24 @@ class PostgresQueueTest extends QueueConformance {
     new CompletableFuture<Boolean>()
         .completeOnTimeout(true, duration.toMillis(), TimeUnit.MILLISECONDS)
         .join();
+  }
+
+  @Test
+  void refusesQueueBeyondLimitUntilOneIsRemoved() throws Exception {
+    enqueuePayloads("1");
+    POSTGRES.database.executeSql(
+        "INSERT INTO phasegate.partitions SELECT 'cart', generate_series(2, 1024)");
+    EnqueueRequest.Builder added = createEnqueue(openProducer(), 0, "2");
+    added.getPartitionBuilder().setQueue("added");
+
+    assertFailure(getStore().enqueueMessages(added.build()), ErrorCode.LIMIT_EXCEEDED);
+    enqueuePayloads("3");
+    QueuePartition removed = added.getPartition().toBuilder().setQueue("2").build();
+    awaitResult(getStore().removeQueue(removed));
+    awaitResult(getStore().enqueueMessages(added.build()));
+    assertFailure(
+        getStore().enqueueMessages(added.setPartition(removed).setFirstProducerSequence(1).build()),
+        ErrorCode.LIMIT_EXCEEDED);
   }
 
   @Test

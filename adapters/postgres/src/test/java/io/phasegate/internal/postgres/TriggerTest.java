@@ -55,6 +55,39 @@ class TriggerTest extends TableFixture {
     assertThat(getRow(2, "a").getEnvelope().getVersion()).isEqualTo(2);
   }
 
+  @Test
+  void refusesEditOfPayloadInAnotherVersionThanItNames() throws SQLException {
+    baselineAndEnforceCarts("CREATE TABLE carts (id text PRIMARY KEY, body jsonb, note text)");
+    String edit = "BEGIN; SELECT phasegate.start_edit('%s'); UPDATE carts SET %s; COMMIT";
+    awaitResult(sendWrite(1, createPut("a", OLD_RECORD)));
+    executeSql(edit.formatted("", "body = '3'"));
+    raiseFence(2, 2, 1, 2);
+    awaitResult(sendWrite(2, createPut("a", createEnvelope(2, "2"))));
+
+    for (String versions : List.of("", FORMAT + "=1")) {
+      assertThatThrownBy(() -> executeSql(edit.formatted(versions, "body = '1'")))
+          .hasMessageContaining("WRONG_VERSION");
+    }
+    executeSql(edit.formatted("", "note = 'unmapped'"));
+    executeSql("SET phasegate.assumes_write_version = on; " + edit.formatted("", "body = '4'"));
+    executeSql(edit.formatted(FORMAT + "=2", "body = (body::int + 1)::text::jsonb"));
+    assertThat(executeSql("SELECT body FROM carts")).containsExactly("5");
+  }
+
+  @Test
+  void createsDroppedTableOfRemovedFormatAgain() throws SQLException {
+    raiseFence(1, 1, 1);
+    FleetState withoutFormat = createState(2, 1, 1).toBuilder().clearFormats().build();
+    awaitResult(
+        getStore().raiseFence(RaiseFenceRequest.newBuilder().setState(withoutFormat).build()));
+    executeSql("DROP TABLE phasegate.rows_cart");
+
+    raiseFence(3, 1, 1);
+
+    awaitResult(sendWrite(3, createPut("a", OLD_RECORD)));
+    assertThat(getRow(3, "a").getEnvelope()).isEqualTo(OLD_RECORD);
+  }
+
   private List<String> replayInvalidations() {
     List<String> keys = new ArrayList<>();
     List<PendingInvalidation> listed;

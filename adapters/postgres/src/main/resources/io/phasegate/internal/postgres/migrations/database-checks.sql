@@ -4,10 +4,11 @@ ALTER TABLE phasegate.heartbeats
   DROP synchronous,
   -- A field of ServerRun.
   ADD statistics_reset_time text NOT NULL DEFAULT '',
-  -- The next three columns are the fields of Heartbeat.Succession.
+  -- The next four columns are the fields of Heartbeat.Succession.
   ADD checked_generation bigint NOT NULL DEFAULT 0,
   ADD replaced_heartbeat_count bigint NOT NULL DEFAULT 0,
   ADD former_server_may_run boolean NOT NULL DEFAULT false,
+  ADD earlier_recovery_ids bigint[] NOT NULL DEFAULT '{}',
   -- Producers.assignMissingSequences has ended.
   ADD sequences_assigned boolean NOT NULL DEFAULT false;
 UPDATE phasegate.heartbeats SET suspension = 'DATA_LOSS' WHERE suspension = 'FAILOVER';
@@ -16,14 +17,18 @@ UPDATE phasegate.heartbeats SET suspension = 'DATA_LOSS' WHERE suspension = 'FAI
 -- one shows that a restore has ended.
 CREATE POLICY restore_complete ON phasegate.schema_version USING (true);
 
+CREATE FUNCTION phasegate.get_minimum_epoch(store_name text) RETURNS bigint LANGUAGE sql AS $$
+  SELECT coalesce(pg_sequence_last_value(CASE store_name
+    WHEN 'TABLE' THEN 'phasegate.table_fence'::regclass ELSE 'phasegate.queue_fence'::regclass END), 0)
+$$;
+
 -- Fails if the database is another cluster's, is empty, or lacks the generation of the caller's epoch.
 -- A caller without a state passes 0 for both.
 CREATE FUNCTION phasegate.check_identity(
   store_name text, stored_cluster_id bigint, caller_cluster_id bigint, epoch bigint)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  minimum_epoch bigint := coalesce(pg_sequence_last_value(CASE store_name
-    WHEN 'TABLE' THEN 'phasegate.table_fence'::regclass ELSE 'phasegate.queue_fence'::regclass END), 0);
+  minimum_epoch bigint := phasegate.get_minimum_epoch(store_name);
 BEGIN
   IF stored_cluster_id NOT IN (0, caller_cluster_id) AND caller_cluster_id <> 0 THEN
     RAISE 'the store belongs to clusterId=%, but the caller to clusterId=%',
@@ -65,7 +70,8 @@ BEGIN
     CASE state.suspension WHEN 'NONE' THEN epoch ELSE 0 END);
   IF state.suspension <> 'NONE' THEN
     RAISE 'the database was restored, copied or promoted, and waits for the coordinator to resume it'
-      USING ERRCODE = 'PG006';
+      USING ERRCODE = CASE WHEN phasegate.get_minimum_epoch(store_name) / 1000000 < epoch / 1000000
+        THEN 'PG023' ELSE 'PG006' END;
   ELSIF state.heartbeat_count > 0 AND state.run_id <> phasegate.get_run_id() THEN
     RAISE 'the server has started, and waits for the coordinator to check that it lost no write'
       USING ERRCODE = 'PG007';

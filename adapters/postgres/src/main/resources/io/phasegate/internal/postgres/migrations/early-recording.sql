@@ -113,3 +113,117 @@ END $$ SET enable_seqscan = off;
 CREATE CONSTRAINT TRIGGER phasegate_store AFTER INSERT ON phasegate.staged_messages
   INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION phasegate.store_staged_message();
 ALTER TABLE phasegate.staged_messages ENABLE ALWAYS TRIGGER phasegate_store;
+
+-- A payload has the same column in each version, so an edit must name the version that it writes.
+UPDATE phasegate.control SET admitted_versions = admitted_versions
+  || ARRAY(SELECT format || '=' || write_version FROM phasegate.formats WHERE write_version IS NOT NULL)
+WHERE store = 'TABLE';
+
+CREATE FUNCTION phasegate.check_payload_edit(format_name text, old_row jsonb, new_row jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  payload_column text;
+  edit_version integer;
+BEGIN
+  SELECT definition::jsonb #>> '{mapping,payloadColumn}', coalesce(phasegate.find_writer_version(format_name),
+    CASE current_setting('phasegate.assumes_write_version', true) WHEN 'on' THEN write_version END,
+    (definition::jsonb #>> '{mapping,baselineVersion}')::integer)
+  INTO payload_column, edit_version FROM phasegate.formats WHERE format = format_name;
+  IF new_row -> payload_column IS DISTINCT FROM old_row -> payload_column
+      AND (new_row ->> 'phasegate_version')::integer <> edit_version THEN
+    RAISE 'WRONG_VERSION: a row of format=% has version=%, but the edit writes a payload of version=%',
+      format_name, new_row ->> 'phasegate_version', edit_version
+      USING HINT = 'Pass FORMAT=VERSION to start_edit or --table-version, and select rows by phasegate_version.';
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION phasegate.assign_revision() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+  state record;
+  column_name text;
+  inserted_version text := TG_ARGV[0] || '=' || NEW.phasegate_version;
+BEGIN
+  SELECT write_version, converted_columns INTO state FROM phasegate.formats
+  WHERE format = TG_ARGV[0];
+  IF NEW.phasegate_version <> state.write_version
+      AND NEW.phasegate_version IS DISTINCT FROM OLD.phasegate_version THEN
+    RAISE 'WRONG_VERSION: a new row of table=% needs phasegate_version=%, not %',
+      TG_TABLE_NAME, state.write_version, NEW.phasegate_version;
+  END IF;
+  IF NEW.phasegate_version = OLD.phasegate_version
+      AND current_setting('phasegate.autocommit_header', true) = 'edit' THEN
+    PERFORM phasegate.check_payload_edit(TG_ARGV[0], to_jsonb(OLD), to_jsonb(NEW));
+  END IF;
+  -- No count sees an uncommitted row, so check_commit must find its version unchanged.
+  IF NEW.phasegate_version IS DISTINCT FROM OLD.phasegate_version THEN
+    PERFORM set_config('phasegate.inserted_versions', (inserted_version || array_remove(
+      nullif(current_setting('phasegate.inserted_versions', true), '')::text[], inserted_version))::text, true)
+    WHERE state.write_version IS NOT NULL;
+  END IF;
+  FOREACH column_name IN ARRAY state.converted_columns LOOP
+    IF to_jsonb(NEW) -> column_name IS DISTINCT FROM to_jsonb(OLD) -> column_name THEN
+      RAISE 'only the library can write column=% of table=% until the change of format=% ends',
+        column_name, TG_TABLE_NAME, TG_ARGV[0];
+    END IF;
+  END LOOP;
+  NEW.phasegate_revision := nextval('phasegate.revisions');
+  RETURN NEW;
+END $$;
+
+-- Stays empty. An inserted ID blocks other insertions until the commit, also after its deletion, and
+-- needs no entry in the server's lock table.
+CREATE UNLOGGED TABLE phasegate.key_locks (id bigint PRIMARY KEY);
+
+CREATE FUNCTION phasegate.insert_key_lock(key_id bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  lock_id tid;
+BEGIN
+  INSERT INTO phasegate.key_locks VALUES (key_id) RETURNING ctid INTO lock_id;
+  DELETE FROM phasegate.key_locks WHERE ctid = lock_id;
+END $$ SET enable_seqscan = off;
+
+-- Makes the transaction lock the keys of a format only in key_locks. It waits for the writers that
+-- have locked theirs without that table.
+CREATE FUNCTION phasegate.start_large_batch(batch_id bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock(batch_id);
+  PERFORM set_config('phasegate.batch_ids', (batch_id || array_remove(
+    nullif(current_setting('phasegate.batch_ids', true), '')::bigint[], batch_id))::text, true);
+END $$;
+
+-- batch_ids has the argument of start_large_batch for the format of each key.
+CREATE FUNCTION phasegate.lock_keys(key_ids bigint[], batch_ids bigint[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  own_batch_ids bigint[] := nullif(current_setting('phasegate.batch_ids', true), '');
+  unused text;
+BEGIN
+  FOR key_index IN 1 .. cardinality(key_ids) LOOP
+    IF batch_ids[key_index] = ANY(own_batch_ids) THEN
+      unused := phasegate.insert_key_lock(key_ids[key_index]);
+    ELSE
+      unused := pg_advisory_xact_lock(key_ids[key_index]);
+      IF NOT pg_try_advisory_xact_lock_shared(batch_ids[key_index]) THEN
+        unused := phasegate.insert_key_lock(key_ids[key_index]);
+      END IF;
+    END IF;
+  END LOOP;
+END $$;
+
+-- Fails unless the queue is in use, or fewer than max_count others are.
+CREATE FUNCTION phasegate.check_queue_count(format_name text, queue_name text, max_count integer)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  queue_count bigint;
+  is_counted boolean;
+BEGIN
+  PERFORM pg_advisory_xact_lock(hashtext('phasegate.queue_count'));
+  SELECT count(*), bool_or(format = format_name AND queue = queue_name) INTO queue_count, is_counted
+  FROM phasegate.partitions p
+  WHERE removed_at_sequence IS DISTINCT FROM last_sequence OR EXISTS (SELECT FROM phasegate.messages
+    WHERE format = p.format AND queue = p.queue AND ready_at IS NOT NULL AND requirement = '');
+  IF queue_count >= max_count AND NOT is_counted THEN
+    RAISE 'queueCount=% exceeds the limit of %', queue_count + 1, max_count
+      USING ERRCODE = 'program_limit_exceeded';
+  END IF;
+END $$;
