@@ -2,19 +2,14 @@ package io.phasegate.internal.redis;
 
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
-import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.internal.runtime.Futures;
-import io.phasegate.internal.spi.EntryBatches;
 import io.phasegate.protocol.CopiedEntry;
-import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
-import io.phasegate.protocol.RequestHeader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Copies the cache-only entries of its peers to a started server. Every peer must report a key,
@@ -151,60 +146,21 @@ final class EntryCopier {
       recordUnconvertedEntry();
       return CompletableFuture.completedFuture(false);
     }
-    // A TTL counts from before the request, so that a delayed response does not extend it.
-    long elapsedNanos = environment.getMonotonicNanos() - requestNanos;
-    long ttlMillis =
-        entry.getRemainingNanos() == 0
-            ? 0
-            : Math.max(1, TimeUnit.NANOSECONDS.toMillis(entry.getRemainingNanos() - elapsedNanos));
     FunctionCall call =
-        new FunctionCall("store_copy")
-            .addAddress(format, key)
-            .addIdentifier(state.incarnation())
-            .addIdentifier(entry.getRevision())
-            .addOrder(entry.getOrder())
-            .addNumber(Integer.toUnsignedLong(entry.getWriterVersion()))
-            .addBytes(entry.getMergedWrites())
-            .addNumber(ttlMillis);
-    RequestHeader header =
-        RequestHeader.newBuilder()
-            .setEpoch(fence.getEpoch())
-            .setClusterId(state.fence().getCluster().getId())
-            .build();
-    return (entry.hasEnvelope()
-            ? target.storeEnvelope(call, header, format, entry.getEnvelope())
-            : target.runOperation(call.addEnvelope(Envelope.getDefaultInstance()), unused -> {}))
+        new FunctionCall("store_copy").addAddress(format, key).addIdentifier(state.incarnation());
+    return PeerEntries.sendEntry(
+            target, fence, call, format, entry, environment.getMonotonicNanos() - requestNanos)
         .thenApply(reply -> true);
   }
 
   private static CompletableFuture<CopiedEntry> fetchEntry(
       FencedReplica peer, ReplicaState state, String format, String key) {
     return callPeer(peer, state, new FunctionCall("fetch_entry").addAddress(format, key))
-        .thenApply(
-            reply -> {
-              CopiedEntry.Builder entry = CopiedEntry.newBuilder().setOrder(reply.readOrder());
-              if (reply.hasRemaining()) {
-                entry
-                    .setRevision(reply.readIdentifier())
-                    .setWriterVersion((int) reply.readNumber())
-                    .setRemainingNanos(TimeUnit.MILLISECONDS.toNanos(reply.readNumber()));
-                Envelope envelope = reply.readMessage(Envelope.parser());
-                if (envelope.getVersion() != EntryBatches.TOMBSTONE_VERSION) {
-                  entry.setEnvelope(envelope);
-                }
-                entry.setMergedWrites(reply.readBytes());
-              }
-              return entry.build();
-            });
+        .thenApply(PeerEntries::readEntry);
   }
 
   private static CompletableFuture<FunctionReply> callPeer(
       FencedReplica peer, ReplicaState state, FunctionCall call) {
-    return peer.runOperation(
-        call.addIdentifier(state.startNumber()),
-        fence -> {
-          ClusterIdentities.checkStore(fence, state.fence().getCluster().getId());
-          peer.checkGeneration(fence, state.fence().getCacheReplicaMap().getGeneration());
-        });
+    return PeerEntries.callPeer(peer, state, call.addIdentifier(state.startNumber()));
   }
 }

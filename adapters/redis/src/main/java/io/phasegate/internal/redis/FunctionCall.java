@@ -22,7 +22,7 @@ final class FunctionCall {
 
   private static final int SLOT_COUNT = 16_384;
   private static final Set<String> STORING_FUNCTIONS =
-      Set.of("fill_entry", "write_entry", "store_copy", "check_memory");
+      Set.of("fill_entry", "write_entry", "store_copy", "store_missed_entry", "check_memory");
 
   private final String name;
   private final List<byte[]> arguments = new ArrayList<>();

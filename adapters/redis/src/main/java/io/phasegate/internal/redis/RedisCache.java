@@ -67,6 +67,7 @@ final class RedisCache implements CacheStore {
   private final int replicaCount;
   private final List<FencedReplica> replicas;
   private final List<EntryCopier> copiers;
+  private final List<EntryRepairer> repairers;
   private final List<EntrySweeper> sweepers;
   private final String serversDigest;
 
@@ -90,6 +91,12 @@ final class RedisCache implements CacheStore {
     this.environment = environment;
     this.replicas = connections.stream().map(FencedReplica::new).toList();
     this.sweepers = replicas.stream().map(EntrySweeper::new).toList();
+    this.repairers =
+        IntStream.range(0, replicas.size())
+            .mapToObj(
+                shard ->
+                    new EntryRepairer(environment, replicas.get(shard), listGroupMembers(shard)))
+            .toList();
     this.copiers =
         IntStream.range(0, replicas.size())
             .mapToObj(
@@ -290,6 +297,7 @@ final class RedisCache implements CacheStore {
             state -> {
               ClusterIdentities.checkStore(state.fence(), clusterId);
               copiers.get(shard).resumeCopying(state);
+              repairers.get(shard).resumeRepair(state);
               sweepers.get(shard).resumeSweeps(state.fence());
               return EMPTY;
             });

@@ -273,6 +273,7 @@ end
 
 -- Keeps the key's order at least as high as order after its entry is removed.
 local function record_write(control, key, slot, previous_entry, order)
+  redis.call('HINCRBY', CONTROL, 'write_count', 1)
   if not previous_entry or previous_entry.order == NO_ORDER
       or is_higher(get_start_order(control), previous_entry.order) then
     mark_written(control, key)
@@ -405,7 +406,8 @@ end
 local function fetch_entry(control, key, slot, start_number)
   raise_start_number(control, ZERO .. start_number .. ZERO)
   local entry = get_entry(control, key, 'envelope')
-  local reply = {get_key_order(control, key, slot, entry)}
+  local order = get_key_order(control, key, slot, entry)
+  local reply = {order}
   if entry and entry.table_backed == '0' then
     reply[2], reply[3], reply[4], reply[5] = entry.revision, entry.writer_version, get_ttl_millis(key), entry.extra
     reply[6] = redis.call('HGET', key, 'merged_writes') or ''
@@ -425,10 +427,7 @@ local function needs_copy(control, key)
   return {(is_written or get_entry(control, key)) and 0 or 1}
 end
 
-local function store_copy(control, key, slot, incarnation, revision, order, writer_version, merged_writes, ...)
-  if incarnation ~= control.incarnation or needs_copy(control, key)[1] == 0 then
-    return {}
-  end
+local function store_peer_entry(control, key, slot, revision, order, writer_version, merged_writes, ...)
   store_entry(control, key, revision, 0, order, writer_version, ...)
   redis.call('HSET', key, 'merged_writes', merged_writes)
   -- The start order already exceeds the order of an older entry.
@@ -439,6 +438,12 @@ local function store_copy(control, key, slot, incarnation, revision, order, writ
       reservation.writer_version or tonumber(writer_version), reservation.priority)
     record_write(control, key, slot, nil, order)
   end
+end
+
+local function store_copy(control, key, slot, incarnation, ...)
+  if incarnation == control.incarnation and needs_copy(control, key)[1] == 1 then
+    store_peer_entry(control, key, slot, ...)
+  end
   return {}
 end
 
@@ -446,6 +451,52 @@ local function finish_copy(control, incarnation)
   if incarnation == control.incarnation then
     redis.call('HSET', CONTROL, 'ready_run_id', control.run_id)
     redis.call('UNLINK', RECENT_KEYS)
+  end
+  return {}
+end
+
+-- The next five functions give a running server an entry that both of its peers hold.
+
+-- Unlike list_entries, it leaves the keys' rank for eviction unchanged.
+local function list_keys(_, pattern, cursor, count)
+  local page = redis.call('SCAN', cursor, 'MATCH', pattern, 'COUNT', count)
+  return {redis.call('HGET', CONTROL, 'write_count') or 0, page[1], unpack(page[2])}
+end
+
+-- Returns the server's number of evictions, followed by the keys without an entry.
+local function find_absent_keys(control, ...)
+  local reply = {string.match(redis.call('INFO', 'stats'), 'evicted_keys:(%d+)')}
+  for _, key in ipairs({...}) do
+    local ttl_millis = redis.call('PTTL', key)
+    -- A hash that expires soon can be a pinned order.
+    if ttl_millis ~= -1 and ttl_millis <= PINNED_ORDER_TTL_MILLIS and not get_entry(control, key) then
+      table.insert(reply, key)
+    end
+  end
+  return reply
+end
+
+-- Returns a bound of the writes of an absent key that this server has applied.
+local function pin_absent_key(control, key, slot)
+  if get_entry(control, key) then
+    return {}
+  end
+  pin_key_order(control, key, slot)
+  local order = get_key_order(control, key, slot)
+  return {order}
+end
+
+-- After this, the peer refuses every write up to bound, so none of them can still reach a majority.
+local function revoke_and_fetch_entry(control, key, slot, bound)
+  local reservation, sequence = get_reservation(control, slot), get_sequence(bound)
+  store_reservation(slot, reservation, sequence, reservation.writer_version or 0, reservation.priority, sequence)
+  return fetch_entry(control, key, slot, bound:sub(17, 32))
+end
+
+local function store_missed_entry(control, key, slot, incarnation, bound, ...)
+  if incarnation == control.incarnation and not get_entry(control, key)
+      and get_key_order(control, key, slot) == bound then
+    store_peer_entry(control, key, slot, ...)
   end
   return {}
 end
@@ -507,6 +558,8 @@ local OPERATIONS = {
   repair_entry = repair_entry, list_copy_keys = list_copy_keys, fetch_entry = fetch_entry,
   needs_copy = needs_copy, store_copy = store_copy, finish_copy = finish_copy,
   count_entries = count_entries, repeat_write = write_entry, sweep_entries = sweep_entries,
+  list_keys = list_keys, find_absent_keys = find_absent_keys, pin_absent_key = pin_absent_key,
+  revoke_and_fetch_entry = revoke_and_fetch_entry, store_missed_entry = store_missed_entry,
 }
 
 -- The arguments are the name, argument count and arguments of each operation.

@@ -51,6 +51,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RedisCacheTest extends CacheConformance {
   @TempDir Path directory;
@@ -670,6 +671,74 @@ class RedisCacheTest extends CacheConformance {
 
     assertThat(awaitResult(sendRead(2, 1)).getRevision()).isZero();
     assertThat(sendToShard(1, write.setRevision(6)).getApplied()).isFalse();
+  }
+
+  @Test
+  void completesCopyAfterOnePeerMissedDelete() throws Exception {
+    FleetState state = createState(2, 1, 1);
+    raiseAllFences(state);
+    IntStream.range(0, 3).forEach(shard -> sendToShard(shard, createWrite(1)));
+    // The peer has applied a later write of the key, which has expired.
+    sendToShard(1, createWrite(2));
+    peer.sendCommand("DEL phasegate:v1:entry:cart:key");
+
+    server.sendCommand("FLUSHALL");
+    waitUntilHealthContains(state, "healthy");
+
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isZero();
+  }
+
+  @Test
+  void repairsMissedEntryAndRevokesWriteThatOnlyItsServerHadApplied() throws Exception {
+    FleetState state = createState(2, 1, 1);
+    raiseAllFences(state);
+    waitUntilHealthContains(state, "healthy");
+    IntStream.range(1, 3).forEach(shard -> sendToShard(shard, createWrite(1)));
+    assertThat(sendToShard(0, createWrite(2)).getApplied()).isTrue();
+    server.sendCommand("DEL phasegate:v1:entry:cart:key");
+
+    for (int attemptCount = 0;
+        attemptCount < 600 && awaitResult(sendRead(2, 1)).getRevision() == 0;
+        attemptCount++) {
+      restoreFence(0, state);
+      advanceTime(Duration.ofMillis(100));
+    }
+
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isOne();
+    assertThat(sendToShard(1, createWrite(2)).getApplied()).isFalse();
+    assertThat(sendToShard(1, createWrite(3)).getApplied()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "before a repair, a missed write of one key looks like a missed delete of it",
+      withExceptions = AssertionError.class)
+  void copiesEntryThatOnePeerHasJustMissed() throws Exception {
+    FleetState state = createState(2, 1, 1);
+    raiseAllFences(state);
+    sendToShard(1, createWrite(1));
+    peer.sendCommand("DEL phasegate:v1:entry:cart:key");
+    IntStream.of(0, 2).forEach(shard -> sendToShard(shard, createWrite(2)));
+    // This key has the hash code, and so the slot, of "key".
+    sendToShard(1, createWrite(3).setKey(ByteString.copyFromUtf8("kfZ")));
+
+    server.sendCommand("FLUSHALL");
+    waitUntilHealthContains(state, "healthy");
+
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isEqualTo(2);
+  }
+
+  private void raiseAllFences(FleetState state) {
+    IntStream.range(0, 3)
+        .forEach(shard -> awaitResult(store.raiseFence(createFenceRequest(shard, state))));
+  }
+
+  /** Returns a write whose revision is its {@code sequence}. */
+  private EntryCommand.Builder createWrite(long sequence) {
+    return createCommand(EntryCommand.Kind.SET)
+        .setRevision(sequence)
+        .setOrder(WriteOrders.createOrder(0, startNumber, sequence))
+        .setEnvelope(createEnvelope(1, "1"));
   }
 
   private EntryReply sendToShard(int shard, EntryCommand.Builder command) {
