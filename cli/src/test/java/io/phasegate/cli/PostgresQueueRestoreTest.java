@@ -1,6 +1,5 @@
 package io.phasegate.cli;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.phasegate.client.Phasegate;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The queue's database is restored, and the table's keeps the steps of the lost deliveries. */
 class PostgresQueueRestoreTest {

@@ -199,6 +199,26 @@ class SqlWritersTest {
   }
 
   @Test
+  void commitsAfterSwitchToRoleWithoutAccessToLibrarySchema() throws Exception {
+    cluster.executeSql(
+        """
+        CREATE ROLE tenant; CREATE TABLE visits (name text); GRANT ALL ON visits TO tenant;
+        CREATE FUNCTION record_role() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN UPDATE visits SET name = current_user; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER record_role AFTER INSERT ON visits INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION record_role()
+        """);
+    try (Connection connection = client.getDataSource().getConnection()) {
+      connection.setAutoCommit(false);
+      for (String sql : List.of("TABLE visits", "INSERT INTO visits VALUES ('')")) {
+        executeSql(connection, "SET LOCAL ROLE tenant; " + sql);
+        connection.commit();
+      }
+    }
+    assertThat(cluster.executeSql("TABLE visits")).containsExactly("tenant");
+  }
+
+  @Test
   void dropsEntriesWhenColumnIsReplacedButNotWhenOneIsAdded() throws Exception {
     cluster.nodes.runSuccessfully(
         "sql --file " + cluster.writeFile("ALTER TABLE products ADD name text DEFAULT 'new'"));

@@ -219,15 +219,18 @@ final class ApplicationSession implements SqlSession {
   @Override
   public Commit commit(RequestHeader header, FleetState state, List<OutboxMessage> messages)
       throws SQLException {
-    return runWithoutAutosave(() -> sendCommit(header, state, messages));
+    return runWithoutAutosave(
+        () -> sendCommit(header, state, messages, /* usesSessionUser= */ false));
   }
 
-  private Commit sendCommit(RequestHeader header, FleetState state, List<OutboxMessage> messages)
+  /** With {@code usesSessionUser}, only the deferred triggers run as the role of a SET ROLE. */
+  private Commit sendCommit(
+      RequestHeader header, FleetState state, List<OutboxMessage> messages, boolean usesSessionUser)
       throws SQLException {
-    Sql statements =
+    Sql check =
         Sql.of(
             // The deferred triggers need the versions, and run in statements without a comment.
-            "SAVEPOINT phasegate; $1 SELECT phasegate.check_commit($2, $3, $4, $5), set_config('phasegate.version_comment', $6, true); COMMIT",
+            "$1 SELECT phasegate.check_commit($2, $3, $4, $5), set_config('phasegate.version_comment', $6, true)",
             messages.isEmpty() ? Sql.of("") : Sql.of("$1;", Outbox.createStaging(messages)),
             header.getEpoch(),
             header.getClusterId(),
@@ -239,6 +242,15 @@ final class ApplicationSession implements SqlSession {
                     .map(format -> format.getKey() + "=" + format.getValue().getWriteVersion())
                     .toList()),
             formatVersions());
+    Sql statements =
+        Sql.of(
+            usesSessionUser
+                ? """
+                SAVEPOINT phasegate; SELECT set_config('phasegate.role', current_setting('role'), true);
+                SET LOCAL ROLE NONE; $1; SELECT set_config('role', current_setting('phasegate.role'), true); COMMIT
+                """
+                : "SAVEPOINT phasegate; $1; COMMIT",
+            check);
     try (PreparedStatement prepared = connection.prepareStatement(statements.text())) {
       statements.bindParameters(prepared);
       prepared.execute();
@@ -246,15 +258,32 @@ final class ApplicationSession implements SqlSession {
       return new Commit(
           messages.isEmpty() ? 0 : Outbox.findFirstSequence(warnings).orElseThrow(), warnings);
     } catch (SQLException e) {
-      if (!isFenceRefusal(e) || getTransactionState() != TransactionState.FAILED) {
+      boolean triesSessionUser = !usesSessionUser && SqlErrors.isPermissionDenied(e);
+      if (!(isFenceRefusal(e) || triesSessionUser)
+          || getTransactionState() != TransactionState.FAILED) {
         throw e;
       }
       try (Statement rollback = connection.createStatement()) {
         rollback.execute("ROLLBACK TO phasegate; RELEASE phasegate");
       }
+      if (triesSessionUser) {
+        return sendCommit(header, state, messages, /* usesSessionUser= */ true);
+      }
       checkSnapshotCanServe(e);
-      throw createFenceRefusal(
-          e, Catalog.load(Pipeline.createNested(connection), StoreKind.TABLE).getFence());
+      throw createFenceRefusal(e, usesSessionUser ? loadFenceAsSessionUser() : loadFence());
+    }
+  }
+
+  private FleetState loadFence() throws SQLException {
+    return Catalog.load(Pipeline.createNested(connection), StoreKind.TABLE).getFence();
+  }
+
+  private FleetState loadFenceAsSessionUser() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("SAVEPOINT phasegate_role; SET LOCAL ROLE NONE");
+      FleetState fence = loadFence();
+      statement.execute("ROLLBACK TO phasegate_role; RELEASE phasegate_role");
+      return fence;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.phasegate.internal.postgres;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.phasegate.core.store.QueueRules;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.spi.ExemptMessages;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.postgresql.PGConnection;
 
 /** Leases and settles messages. */
 final class Deliveries {
@@ -178,6 +181,13 @@ final class Deliveries {
             partition,
             Sql.bindLongs(
                 request.getSettlementsList().stream().map(Settlement::getSequence).toList())));
+    boolean isUnicode =
+        "UTF8"
+            .equals(
+                pipeline
+                    .getConnection()
+                    .unwrap(PGConnection.class)
+                    .getParameterStatus("server_encoding"));
     List<Settlement> acknowledged = new ArrayList<>();
     Map<Long, List<Boolean>> extendedRowsBySequence = new TreeMap<>();
     for (Settlement settlement : request.getSettlementsList()) {
@@ -186,7 +196,7 @@ final class Deliveries {
         continue;
       }
       List<Boolean> updatedRows =
-          pipeline.addQuery(createUpdate(partition, settlement), row -> true);
+          pipeline.addQuery(createUpdate(partition, settlement, isUnicode), row -> true);
       if (settlement.getAction() == Settlement.Action.EXTEND) {
         extendedRowsBySequence.put(settlement.getSequence(), updatedRows);
       }
@@ -207,7 +217,7 @@ final class Deliveries {
   }
 
   /** Returns {@link QueueRules#recordSettlement} in SQL. */
-  private static Sql createUpdate(Sql partition, Settlement settlement) {
+  private static Sql createUpdate(Sql partition, Settlement settlement, boolean isUnicode) {
     return Sql.of(
         """
         UPDATE phasegate.messages SET $1,
@@ -215,7 +225,7 @@ final class Deliveries {
           recorded_delivery_count = CASE WHEN $7 THEN $5 ELSE recorded_delivery_count END
         WHERE $2 AND sequence = $3 AND lease = $4 AND $5 IN (0, delivery_count) RETURNING true
         """,
-        createAssignments(settlement),
+        createAssignments(settlement, isUnicode),
         partition,
         settlement.getSequence(),
         settlement.getLease(),
@@ -224,7 +234,13 @@ final class Deliveries {
         settlement.getStepShardsComplete());
   }
 
-  private static Sql createAssignments(Settlement settlement) {
+  /** One character that the database cannot store would fail every settlement of the request. */
+  private static String encodeReason(String reason, boolean isUnicode) {
+    String text = reason.replace('\0', ' ');
+    return isUnicode ? text : new String(text.getBytes(US_ASCII), US_ASCII);
+  }
+
+  private static Sql createAssignments(Settlement settlement, boolean isUnicode) {
     Sql delay =
         Sql.of(
             "ready_at = (SELECT phasegate.get_queue_time()) + $1 * interval '1 millisecond'",
@@ -239,11 +255,10 @@ final class Deliveries {
               """,
               delay,
               settlement.getRequirement().toByteArray());
-      // A text value cannot contain NUL.
       case DEAD_LETTER ->
           Sql.of(
               "ready_at = NULL, lease = NULL, unsettled_delivery_count = 0, reason = $1",
-              settlement.getReason().replace('\0', ' '));
+              encodeReason(settlement.getReason(), isUnicode));
       default -> Sql.of("$1, lease = NULL, unsettled_delivery_count = 0", delay);
     };
   }

@@ -129,6 +129,10 @@ final class SqlErrors {
     return getState(error).equals(READ_ONLY_TRANSACTION);
   }
 
+  static boolean isPermissionDenied(SQLException error) {
+    return getState(error).equals(INSUFFICIENT_PRIVILEGE);
+  }
+
   static boolean isLockTimeout(SQLException error) {
     return getState(error).equals(LOCK_NOT_AVAILABLE);
   }

@@ -5,15 +5,20 @@ import static io.phasegate.store.conformance.QueueFixtures.createReceive;
 import static io.phasegate.store.conformance.QueueFixtures.getPayloads;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.phasegate.core.store.QueueStore;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.EnqueueRequest;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.ListDeadLettersRequest;
 import io.phasegate.protocol.QueuePartition;
 import io.phasegate.protocol.ReceiveResponse;
 import io.phasegate.protocol.ReceivedMessage;
+import io.phasegate.protocol.SettleRequest;
 import io.phasegate.protocol.Settlement;
+import io.phasegate.protocol.StoreKind;
 import io.phasegate.store.conformance.QueueConformance;
+import io.phasegate.store.conformance.QueueFixtures;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -66,6 +71,36 @@ class PostgresQueueTest extends QueueConformance {
     assertFailure(
         getStore().enqueueMessages(added.setPartition(removed).setFirstProducerSequence(1).build()),
         ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void storesReasonThatDatabaseEncodingLacks() throws Exception {
+    POSTGRES.database.executeSql(
+        "CREATE DATABASE latin ENCODING LATIN1 LOCALE 'C' TEMPLATE template0");
+    POSTGRES.queue.close();
+    POSTGRES.queue =
+        (QueueStore)
+            POSTGRES.database.openStore(
+                StoreKind.QUEUE,
+                JsonNodeFactory.instance
+                    .objectNode()
+                    .put("url", POSTGRES.database.server.getUri() + "&dbname=latin"));
+    enqueuePayloads("1");
+    SettleRequest.Builder request =
+        QueueFixtures.createSettlement(
+            1, Settlement.Action.DEAD_LETTER, receiveMessages(createReceive(1)))
+            .toBuilder();
+    request.getSettlementsBuilder(0).setReason("5 € missing");
+
+    awaitResult(getStore().settleMessages(request.build()));
+
+    ListDeadLettersRequest listing =
+        ListDeadLettersRequest.newBuilder()
+            .setPartition(request.getPartition())
+            .setMaxCount(1)
+            .build();
+    assertThat(awaitResult(getStore().listDeadLetters(listing)).getEntries(0).getReason())
+        .isEqualTo("5 ? missing");
   }
 
   @Test

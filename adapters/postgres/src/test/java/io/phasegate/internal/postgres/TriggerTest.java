@@ -88,6 +88,34 @@ class TriggerTest extends TableFixture {
     assertThat(getRow(3, "a").getEnvelope()).isEqualTo(OLD_RECORD);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      tag       | ALTER TYPE tag RENAME VALUE 'old' TO 'new'
+      tag[]     | ALTER TYPE tag RENAME VALUE 'old' TO 'new'
+      label[]   | ALTER TYPE tag RENAME VALUE 'old' TO 'new'
+      tag_range | ALTER TYPE tag RENAME VALUE 'old' TO 'new'
+      pair      | ALTER TYPE tag RENAME VALUE 'old' TO 'new'
+      pair      | ALTER TYPE pair DROP ATTRIBUTE first
+      """)
+  void reportsTableWhoseValuesChangeWithNestedType(String type, String change) throws SQLException {
+    baselineAndEnforceCarts(
+        """
+        CREATE TYPE tag AS ENUM ('old'); CREATE DOMAIN label AS tag;
+        CREATE TYPE tag_range AS RANGE (subtype = tag); CREATE TYPE pair AS (first int, second label);
+        CREATE TABLE carts (id text PRIMARY KEY, body jsonb, other %s)
+        """
+            .formatted(type));
+    assertThat(awaitResult(getStore().findAlteredTables(List.of(FORMAT)))).isEmpty();
+
+    executeSql(change);
+
+    assertThat(awaitResult(getStore().findAlteredTables(List.of(FORMAT)))).containsKey(FORMAT);
+  }
+
   private List<String> replayInvalidations() {
     List<String> keys = new ArrayList<>();
     List<PendingInvalidation> listed;

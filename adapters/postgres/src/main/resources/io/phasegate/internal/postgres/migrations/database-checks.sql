@@ -220,6 +220,22 @@ END $$;
 -- The stamp of each cached table when its entries were last known to be valid.
 CREATE TABLE phasegate.table_stamps (format text PRIMARY KEY, stamp jsonb NOT NULL);
 
+-- Changes with each enum label and attribute that a value of the type can contain. NULL without any.
+CREATE FUNCTION phasegate.compute_type_digest(type_id oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  -- The lower IDs are those of built-in types.
+  IF type_id < 16384 THEN
+    RETURN NULL;
+  END IF;
+  RETURN (SELECT md5(nullif(concat(
+      (SELECT array_agg(enumlabel ORDER BY e.oid) FROM pg_enum e WHERE enumtypid = t.oid),
+      (SELECT array_agg(concat_ws(' ', attnum, attname, phasegate.compute_type_digest(atttypid)) ORDER BY attnum)
+        FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped),
+      phasegate.compute_type_digest(typelem), phasegate.compute_type_digest(typbasetype),
+      (SELECT phasegate.compute_type_digest(rngsubtype) FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid))), ''))
+    FROM pg_type t WHERE t.oid = type_id);
+END $$;
+
 -- Has a value for each column name, and one under the empty name that changes when the table is replaced
 -- or rewritten, and with its primary key and its triggers.
 CREATE FUNCTION phasegate.compute_table_stamp(format_name text) RETURNS jsonb
@@ -234,7 +250,7 @@ BEGIN
       (SELECT string_agg(oid || '/' || xmin, ' ' ORDER BY oid) FROM pg_trigger
         WHERE tgrelid = table_id AND tgname IN ('phasegate_fence', 'phasegate_write', 'phasegate_delete'))))
     || (SELECT coalesce(jsonb_object_agg(attname, concat_ws(' ', attnum,
-        (SELECT md5(string_agg(enumlabel, ' ' ORDER BY oid)) FROM pg_enum WHERE enumtypid = atttypid))), '{}')
+        phasegate.compute_type_digest(atttypid))), '{}')
       FROM pg_attribute WHERE attrelid = table_id AND attnum > 0 AND NOT attisdropped);
 END $$;
 
