@@ -57,7 +57,8 @@ public interface CacheStore extends FencedStore {
 
   /**
    * Fails with FAILED_PRECONDITION unless the node {@code nodeId} answers at {@code address}, and a
-   * majority of each group at its current addresses.
+   * majority of each group at its current addresses. Also fails while a peer is copying the entries
+   * of that node.
    */
   @Internal
   default CompletableFuture<?> checkReplacement(String nodeId, Address address) {

@@ -195,6 +195,7 @@ class BarrierTest extends FleetFixture {
             CacheReplicaMap.newBuilder()
                 .setGeneration(1)
                 .putReplacedAddresses(STORE_NODE.id(), "spare:7000")
+                .putAddressGenerations(STORE_NODE.id(), 1)
                 .build());
     assertThat(executeCommand(replacement).getChanged()).isFalse();
     cache.unavailableShards.clear();
@@ -275,6 +276,27 @@ class BarrierTest extends FleetFixture {
 
     cache.unavailableShards.add(0);
 
+    waitForPhase(Phase.STABLE);
+  }
+
+  @Test
+  void contractCountsCacheReplicaAgainThatHasCopiedSinceItsCountOfZero() {
+    startApplication("web", NEW_BUILD);
+    cache.copyEpoch = 1;
+    cache.shardsWithUnfinishedCount.add(1);
+    table.recordCounts.put(1, 1L);
+    executeCommand(createStart(FORMAT, 2));
+    simulation.runFor(LONG_WAIT);
+
+    cache.recordCounts.put(1, 1L);
+    cache.copyEpoch++;
+    simulation.runFor(Duration.ofSeconds(3));
+    cache.unavailableShards.add(1);
+    table.recordCounts.clear();
+    simulation.runFor(LONG_WAIT);
+
+    assertThat(getChangeStatus().getChange().getPhase()).isEqualTo(Phase.MIGRATING);
+    cache.recordCounts.clear();
     waitForPhase(Phase.STABLE);
   }
 

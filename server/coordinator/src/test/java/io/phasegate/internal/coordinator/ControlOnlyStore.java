@@ -40,6 +40,7 @@ final class ControlOnlyStore extends StubStore {
   Set<MemberIdentity> announcedSessions = new LinkedHashSet<>();
 
   int quorumSize;
+  long copyEpoch;
 
   private final List<ShardControlState> shards;
 
@@ -80,6 +81,7 @@ final class ControlOnlyStore extends StubStore {
             control ->
                 VersionCounts.newBuilder()
                     .setFenceEpoch(control.getFence().getEpoch())
+                    .setCopyEpoch(copyEpoch)
                     .putAllRecordCounts(request.getShard() == 0 ? recordCounts : Map.of())
                     .build());
   }

@@ -1,5 +1,6 @@
 package io.phasegate.internal.store.driver;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UInt64Value;
 import io.phasegate.core.PhasegateException;
@@ -12,6 +13,7 @@ import io.phasegate.core.store.ReplicaStart;
 import io.phasegate.internal.rpc.ChannelPool;
 import io.phasegate.internal.rpc.RpcChannel;
 import io.phasegate.internal.rpc.RpcMethod;
+import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ConvertRequest;
 import io.phasegate.protocol.ConvertResponse;
@@ -23,6 +25,7 @@ import io.phasegate.protocol.RaiseFenceRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,6 +37,10 @@ import java.util.stream.IntStream;
 public final class CacheDriver extends StoreDriver implements CacheStore {
   private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The operator's client repeats its command after 1 s, and then ignores the earlier refusal. */
+  private static final Duration COPY_CHECK_TIMEOUT = Duration.ofMillis(700);
+
   private static final int MAX_PENDING_OFFER_COUNT = 16;
 
   private final Map<Integer, Semaphore> offerPermits = new ConcurrentHashMap<>();
@@ -78,7 +85,41 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
               }
               return answer;
             })
-        .thenCompose(unused -> checkMajorityAnswers());
+        .thenCompose(unused -> checkMajorityAnswers())
+        .thenCompose(unused -> checkNoPeerCopies(nodeId));
+  }
+
+  /** Replacing a replica that has its entries, while a peer still copies them, would lose them. */
+  private CompletableFuture<Void> checkNoPeerCopies(String nodeId) {
+    List<String> nodeIds = config.nodes().stream().map(NodeConfig::id).toList();
+    int replacedShard = nodeIds.indexOf(nodeId);
+    int firstShard = replacedShard - replacedShard % getReplicaCount();
+    return Futures.collectResults(
+            IntStream.range(firstShard, firstShard + getReplicaCount())
+                .mapToObj(
+                    shard ->
+                        routes
+                            .channels()
+                            .get(shard)
+                            .call(
+                                CacheMethods.IS_COPY_COMPLETE,
+                                Empty.getDefaultInstance(),
+                                COPY_CHECK_TIMEOUT)
+                            .handle((answer, error) -> Optional.ofNullable(answer)))
+                .toList())
+        .thenAccept(
+            answers -> {
+              int copyingIndex = answers.indexOf(Optional.of(BoolValue.of(false)));
+              if (copyingIndex >= 0
+                  && answers
+                      .get(replacedShard - firstShard)
+                      .equals(Optional.of(BoolValue.of(true)))) {
+                throw new PhasegateException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "nodeId=%s is still copying the entries of nodeId=%s, for which every replica of the group must answer; repeat the command afterwards"
+                        .formatted(nodeIds.get(firstShard + copyingIndex), nodeId));
+              }
+            });
   }
 
   /** A seal that one group cannot store would stop every other group, and every later step. */

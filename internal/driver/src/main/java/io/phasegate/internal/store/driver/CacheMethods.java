@@ -1,5 +1,6 @@
 package io.phasegate.internal.store.driver;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.UInt64Value;
 import io.phasegate.internal.rpc.Priority;
@@ -93,6 +94,16 @@ public final class CacheMethods {
           "cache.getNodeId",
           Empty.parser(),
           StringValue.parser(),
+          Priority.CONTROL,
+          Set.of(Role.COORDINATOR));
+
+  /** Returns whether the replica has copied the cache-only entries of its peers. */
+  public static final RpcMethod<Empty, BoolValue> IS_COPY_COMPLETE =
+      new RpcMethod<>(
+          578,
+          "cache.isCopyComplete",
+          Empty.parser(),
+          BoolValue.parser(),
           Priority.CONTROL,
           Set.of(Role.COORDINATOR));
 

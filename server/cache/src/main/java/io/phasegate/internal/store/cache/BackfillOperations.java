@@ -22,8 +22,10 @@ import io.phasegate.protocol.VersionCounts;
 final class BackfillOperations {
   private final ReplicaMemory memory;
   private final ReplicaFence fence;
+  private final StartNumbers startNumbers;
 
-  BackfillOperations(ReplicaMemory memory, ReplicaFence fence) {
+  BackfillOperations(ReplicaMemory memory, ReplicaFence fence, StartNumbers startNumbers) {
+    this.startNumbers = startNumbers;
     this.memory = memory;
     this.fence = fence;
   }
@@ -33,13 +35,15 @@ final class BackfillOperations {
       // A copy of an unconverted entry could follow a count of zero.
       throw new PhasegateException(ErrorCode.UNAVAILABLE, EntryCopier.COPYING_REASON);
     }
-    if (memory.isAwaitingCopies()) {
-      throw new PhasegateException(ErrorCode.UNAVAILABLE, EntryCopier.COPYING_REASON);
-    }
     VersionCounts.Builder counts =
         VersionCounts.newBuilder().setFenceEpoch(fence.getFence().getEpoch());
     memory.visitSegments(segment -> segment.addCounts(request.getFormat(), counts));
-    return counts.build();
+    // Read after the entries, so that it covers each peer that has copied one before its
+    // conversion.
+    return counts
+        .setCopyEpoch(
+            fence.getFence().getCacheReplicaMap().getGeneration() + startNumbers.getHighestNumber())
+        .build();
   }
 
   ConvertResponse convertRecords(ConvertRequest request) {

@@ -1,6 +1,7 @@
 package io.phasegate.internal.store.cache;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.UInt64Value;
@@ -98,9 +99,11 @@ public final class CacheNode implements NodeService {
               return CompletableFuture.completedFuture(batchHandler.runBatch(batch));
             });
     node.registerStoreMethods(
-        new BackfillOperations(memory, node.fence),
+        new BackfillOperations(memory, node.fence, node.startNumbers),
         new EntryScanner(memory, node.fence, shard % config.replicaCount()));
     node.registerRecoveryMethods(new CopySource(memory, node.fence, node.startNumbers, peers));
+    node.registerMethod(
+        CacheMethods.IS_COPY_COMPLETE, request -> BoolValue.of(memory.isCopyComplete()));
     RemovalReceiver removals = new RemovalReceiver(memory, node.fence, node.startNumbers);
     context
         .handlers()
@@ -126,7 +129,8 @@ public final class CacheNode implements NodeService {
               peers.indexOf(peer),
               () ->
                   peerChannels.getChannel(
-                      CacheDriver.getReplicaAddress(fence.getFence().getCacheReplicaMap(), peer)))
+                      CacheDriver.getReplicaAddress(fence.getFence().getCacheReplicaMap(), peer)),
+              new SkipPreparer(controlLoop, peers, copier, memory))
           .startSending();
     }
   }

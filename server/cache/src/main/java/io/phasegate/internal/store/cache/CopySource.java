@@ -3,6 +3,7 @@ package io.phasegate.internal.store.cache;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.internal.protocol.Limits;
+import io.phasegate.internal.spi.WriteOrders;
 import io.phasegate.internal.store.cache.StoredEntry.Field;
 import io.phasegate.internal.store.cache.StoredEntry.Flag;
 import io.phasegate.internal.store.driver.CacheDriver;
@@ -13,6 +14,7 @@ import io.phasegate.protocol.CopiedKey;
 import io.phasegate.protocol.CopiedKeyPage;
 import io.phasegate.protocol.EntryCopyRequest;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.WriteOrder;
 import java.util.List;
 
 /** Serves the cache-only entries of a replica to a peer's {@link EntryCopier}. Thread-safe. */
@@ -36,6 +38,12 @@ final class CopySource {
     admitRequest(request);
     CopiedKeyPage.Builder page = CopiedKeyPage.newBuilder();
     ScanPosition position = ScanPosition.parseStart(request.getPosition());
+    if (request.hasRevokedOrder() && request.getPosition().isEmpty()) {
+      revokeWrites(request.getRevokedOrder());
+    }
+    if (memory.isCopyComplete()) {
+      page.setStartOrder(memory.getStartOrder(Long.MAX_VALUE, startNumbers.getOwnNumber()));
+    }
     for (int scannedBytes = 0; position.segmentIndex() < memory.getSegments().size(); ) {
       if (scannedBytes >= MAX_PAGE_BYTES) {
         return page.setNextPosition(position.toBytes()).build();
@@ -55,16 +63,24 @@ final class CopySource {
           entry != null;
           entry = entry.findNextLiveEntry()) {
         if (!entry.hasFlag(Flag.TABLE_BACKED)) {
-          page.addKeys(
+          CopiedKey.Builder key =
               CopiedKey.newBuilder()
                   .setFormat(formats.get(entry.getFormatId()))
-                  .setKey(entry.copyKey()));
+                  .setKey(entry.copyKey());
+          page.addKeys(request.hasRevokedOrder() ? key.setOrder(entry.getOrder()) : key);
         }
       }
       scannedBytes += chunk.buffer.position();
       position = new ScanPosition(position.segmentIndex(), chunk.getNextChunkAddress());
     }
     return page.build();
+  }
+
+  private void revokeWrites(WriteOrder order) {
+    WriteOrders.checkOrder(order);
+    startNumbers.raiseHighestGeneration(order.getGeneration());
+    startNumbers.raiseHighestNumber(order.getStartNumber());
+    memory.revokeWrites(order.getSequence());
   }
 
   CopiedEntries fetchEntries(EntryCopyRequest request) {

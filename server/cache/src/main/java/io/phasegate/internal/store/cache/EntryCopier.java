@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * because any one of them may have acknowledged its last write together with the replica's earlier
  * incarnation. Confined to its event loop, except for {@link #findUnreadyReason}.
  */
-final class EntryCopier {
+final class EntryCopier implements SkipPreparer.PeerCalls {
   static final String COPYING_REASON = "the cache replica is copying the entries of its peers";
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
@@ -202,15 +202,11 @@ final class EntryCopier {
                             .handle(
                                 (entries, error) -> error == null && entries.getCopyIncomplete()))
                 .toList());
-    Futures.collectResults(
-            peers.stream()
-                .map(peer -> context.transport().probe(getAddress(peer), CALL_TIMEOUT))
-                .toList())
+    Futures.collectResults(peers.stream().map(this::isRefusingConnections).toList())
         .thenApplyAsync(
-            probes -> {
+            refusals -> {
               refusedByPeer = failure.getCode() == ErrorCode.NOT_FOUND;
-              boolean isReady =
-                  !refusedByPeer && probes.stream().anyMatch(ProbeResult.Refused.class::isInstance);
+              boolean isReady = !refusedByPeer && refusals.contains(true);
               if (isReady) {
                 memory.setAwaitingCopies(false);
               }
@@ -344,6 +340,21 @@ final class EntryCopier {
   private boolean isUnwritten(Segment segment, EntryKey key) {
     return segment.findEntry(key, memory.getElapsedNanos()) == null
         && !segment.removedOrders.isKnownAsRemoved(key.hash());
+  }
+
+  @Override
+  public CompletableFuture<CopiedKeyPage> listKeys(
+      NodeConfig peer, EntryCopyRequest.Builder request) {
+    return callPeer(
+        peer, CacheMethods.LIST_KEYS, request.mergeFrom(createRequest().build()).build());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isRefusingConnections(NodeConfig peer) {
+    return context
+        .transport()
+        .probe(getAddress(peer), CALL_TIMEOUT)
+        .thenApply(ProbeResult.Refused.class::isInstance);
   }
 
   private EntryCopyRequest.Builder createRequest() {

@@ -16,6 +16,7 @@ import io.phasegate.protocol.FillToken;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RemovalEvidence;
 import io.phasegate.protocol.WriteOrder;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryOperations {
   private static final EntryReply APPLIED = EntryReply.newBuilder().setApplied(true).build();
+  private static final Set<EntryCommand.Kind> STORING_KINDS =
+      Set.of(EntryCommand.Kind.FILL, EntryCommand.Kind.SET, EntryCommand.Kind.DELETE);
   private static final EntryReply NOT_COPIED =
       EntryReply.newBuilder()
           .setFailure(
@@ -54,6 +57,12 @@ final class EntryOperations {
           key.checkKey();
         }
         default -> {}
+      }
+      if (memory.getRemovalQueues().isFull() && STORING_KINDS.contains(command.getKind())) {
+        throw new PhasegateException(
+            ErrorCode.OVERLOADED,
+            "the cache replica has queued removalCount=%d for a peer, and stores no entry until it has sent or skipped them"
+                .formatted(memory.getRemovalQueues().getCapacity()));
       }
       Target target = new Target(segment, key, segment.findEntry(key, nowNanos), nowNanos);
       if (target.entry == null

@@ -4,7 +4,10 @@ import io.phasegate.internal.spi.WriteOrders;
 import io.phasegate.protocol.Removal;
 import io.phasegate.protocol.RemovalEvidence;
 import io.phasegate.protocol.WriteOrder;
+import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 
 /** What a segment needs for a {@link RemovalEvidence}, by hash slot. Not thread-safe. */
 final class RemovalHistory {
@@ -33,18 +36,41 @@ final class RemovalHistory {
     }
   }
 
+  /** Bounds of the removals that one peer will not receive. A tracked key has its own. */
+  private final class SkippedOrders {
+    private final OrderBounds slotBounds = new OrderBounds();
+    private Long2ObjectHashMap<WriteOrder> keyBounds = new Long2ObjectHashMap<>();
+
+    WriteOrder getBound(long keyHash) {
+      WriteOrder bound = keyBounds.get(keyHash);
+      return bound == null ? slotBounds.getBound(keyHash) : bound;
+    }
+
+    void raiseBound(long keyHash, WriteOrder order) {
+      slotBounds.raiseBound(keyHash, order);
+      if (keyBounds.containsKey(keyHash)) {
+        keyBounds.put(keyHash, WriteOrders.getHigherOrder(getBound(keyHash), order));
+      }
+    }
+
+    void trackKeys(LongHashSet keyHashes) {
+      Long2ObjectHashMap<WriteOrder> bounds = new Long2ObjectHashMap<>();
+      keyHashes.forEachLong(keyHash -> bounds.put(keyHash, getBound(keyHash)));
+      keyBounds = bounds;
+    }
+  }
+
   private final int slotCount;
   private final RemovalQueues queues;
   private final long[] sequences;
   private final OrderBounds evictedOrders = new OrderBounds();
-  private final List<OrderBounds> skippedOrdersByPeer;
+  private final List<SkippedOrders> skippedOrdersByPeer = new ArrayList<>();
 
   RemovalHistory(int slotCount, RemovalQueues queues) {
     this.slotCount = slotCount;
     this.queues = queues;
     this.sequences = new long[slotCount];
-    this.skippedOrdersByPeer =
-        queues.getStreams().stream().map(unused -> new OrderBounds()).toList();
+    queues.getStreams().forEach(unused -> skippedOrdersByPeer.add(new SkippedOrders()));
   }
 
   void recordEviction(long keyHash, WriteOrder order) {
@@ -56,6 +82,16 @@ final class RemovalHistory {
     sequences[RemovedOrders.getSlot(keyHash, slotCount)] =
         queues.addRemoval(
             Removal.newBuilder().setKeyHash(keyHash).setOrder(order).setRevision(revision).build());
+  }
+
+  /** Keeps later skips of other keys from raising the bounds of exactly {@code keyHashes}. */
+  void trackSkippedKeys(int peerIndex, LongHashSet keyHashes) {
+    skippedOrdersByPeer.get(peerIndex).trackKeys(keyHashes);
+  }
+
+  /** Call it only if the replica's start order now covers every write that it has applied. */
+  void clearSkippedOrders() {
+    skippedOrdersByPeer.replaceAll(unused -> new SkippedOrders());
   }
 
   void recordSkippedRemoval(int peerIndex, Removal removal) {

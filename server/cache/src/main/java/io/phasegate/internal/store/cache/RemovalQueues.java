@@ -1,8 +1,10 @@
 package io.phasegate.internal.store.cache;
 
+import io.phasegate.internal.spi.WriteOrders;
 import io.phasegate.protocol.Removal;
 import io.phasegate.protocol.RemovalBatch;
 import io.phasegate.protocol.RemovalPosition;
+import io.phasegate.protocol.WriteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,8 +22,12 @@ final class RemovalQueues {
   private final LongSupplier streamIdSource;
   private volatile List<PeerStream> streams;
   private long lastSequence;
+  private WriteOrder highestOrder = WriteOrder.getDefaultInstance();
+  private final long capacity;
+  private volatile boolean full;
 
-  RemovalQueues(int peerCount, LongSupplier streamIdSource) {
+  RemovalQueues(int peerCount, long capacity, LongSupplier streamIdSource) {
+    this.capacity = capacity;
     this.streamIdSource = streamIdSource;
     this.streams =
         IntStream.range(0, peerCount)
@@ -33,7 +39,31 @@ final class RemovalQueues {
   /** Returns the sequence of {@code removal}. */
   synchronized long addRemoval(Removal removal) {
     queues.forEach(queue -> queue.add(removal));
+    highestOrder = WriteOrders.getHigherOrder(highestOrder, removal.getOrder());
+    updateFullFlag();
     return ++lastSequence;
+  }
+
+  /** Returns the highest order of the removals so far. */
+  synchronized WriteOrder getHighestOrder() {
+    return highestOrder;
+  }
+
+  long getCapacity() {
+    return capacity;
+  }
+
+  /** A full queue accepts removals too, so the replica must store no further entries. */
+  boolean isFull() {
+    return full;
+  }
+
+  private void updateFullFlag() {
+    int maxCount = 0;
+    for (Deque<Removal> queue : queues) {
+      maxCount = Math.max(maxCount, queue.size());
+    }
+    full = maxCount >= capacity;
   }
 
   /** Returns the streams by peer index. */
@@ -55,7 +85,10 @@ final class RemovalQueues {
 
   /** Removes and returns the oldest {@code removalCount} removals of a peer. */
   synchronized List<Removal> takeRemovals(int peerIndex, int removalCount) {
-    return Stream.generate(queues.get(peerIndex)::remove).limit(removalCount).toList();
+    List<Removal> removals =
+        Stream.generate(queues.get(peerIndex)::remove).limit(removalCount).toList();
+    updateFullFlag();
+    return removals;
   }
 
   synchronized int countRemovals(int peerIndex) {

@@ -13,9 +13,6 @@ final class RemovalSender {
   /** A peer that is further behind is spared the queued removals, which then only raise a bound. */
   private static final int MAX_QUEUED_COUNT = 65_536;
 
-  /** Expiry is lazy, so one write can queue a burst, which a peer that answers soon drains. */
-  private static final int MAX_QUEUED_COUNT_OF_ANSWERING_PEER = 1 << 20;
-
   private static final int MAX_BATCH_COUNT = 8192;
   private static final Duration SEND_INTERVAL = Duration.ofMillis(100);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
@@ -30,6 +27,7 @@ final class RemovalSender {
   private final String nodeId;
   private final int peerIndex;
   private final Supplier<RpcChannel> channelSource;
+  private final SkipPreparer skipPreparer;
   private int idleTickCount;
   private boolean peerAnswers = true;
 
@@ -39,7 +37,9 @@ final class RemovalSender {
       ReplicaFence fence,
       String nodeId,
       int peerIndex,
-      Supplier<RpcChannel> channelSource) {
+      Supplier<RpcChannel> channelSource,
+      SkipPreparer skipPreparer) {
+    this.skipPreparer = skipPreparer;
     this.eventLoop = eventLoop;
     this.memory = memory;
     this.fence = fence;
@@ -55,10 +55,25 @@ final class RemovalSender {
   }
 
   private void sendNextBatch() {
-    if (queues.countRemovals(peerIndex)
-        > (peerAnswers ? MAX_QUEUED_COUNT_OF_ANSWERING_PEER : MAX_QUEUED_COUNT)) {
-      skipQueuedRemovals();
+    int queuedCount = queues.countRemovals(peerIndex);
+    // Expiry is lazy, so one write can queue a burst, which a peer that answers soon drains.
+    if (queuedCount <= (peerAnswers ? queues.getCapacity() / 2 : MAX_QUEUED_COUNT)) {
+      sendQueuedRemovals();
+      return;
     }
+    skipPreparer
+        .prepareSkip(peerIndex, queues.getHighestOrder())
+        .whenCompleteAsync(
+            (unused, error) -> {
+              if (error == null) {
+                skipQueuedRemovals(queuedCount);
+              }
+              sendQueuedRemovals();
+            },
+            eventLoop);
+  }
+
+  private void sendQueuedRemovals() {
     RemovalBatch batch = queues.createBatch(peerIndex, MAX_BATCH_COUNT).setNodeId(nodeId).build();
     if (batch.getPosition().getSequence() == 0
         || !fence.isInMap(fence.getFence().getCacheReplicaMap())
@@ -92,8 +107,8 @@ final class RemovalSender {
   }
 
   /** The bounds rise first, so that evidence with the new stream has them. */
-  private void skipQueuedRemovals() {
-    for (Removal removal : queues.takeRemovals(peerIndex, queues.countRemovals(peerIndex))) {
+  private void skipQueuedRemovals(int removalCount) {
+    for (Removal removal : queues.takeRemovals(peerIndex, removalCount)) {
       Segment segment = memory.getSegment(removal.getKeyHash());
       synchronized (segment) {
         segment.removalHistory.recordSkippedRemoval(peerIndex, removal);

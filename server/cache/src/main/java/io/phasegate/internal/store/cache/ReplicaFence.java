@@ -76,7 +76,7 @@ final class ReplicaFence {
     if (state.getEpoch() > fence.getEpoch()) {
       CacheReplicaMap replicaMap = state.getCacheReplicaMap();
       if (isInMap(replicaMap)) {
-        if (recovered && mayHaveLeftMap(replicaMap.getGeneration())) {
+        if (recovered && mayHaveLeftMap(replicaMap.getAddressGenerationsOrDefault(node.id(), 0))) {
           // Outside the map it has received no write or invalidation.
           memory.dropEntries();
           resetListener.run();

@@ -29,7 +29,8 @@ final class ReplicaMemory {
   private volatile long copiedGeneration = Long.MAX_VALUE;
 
   ReplicaMemory(Environment environment, MemoryLayout layout, int peerCount) {
-    this.removalQueues = new RemovalQueues(peerCount, environment::nextRandomLong);
+    this.removalQueues =
+        new RemovalQueues(peerCount, layout.getRemovalCapacity(), environment::nextRandomLong);
     this.layout = layout;
     this.environment = environment;
     this.startNanos = environment.getMonotonicNanos();
@@ -73,6 +74,11 @@ final class ReplicaMemory {
     awaitingCopies = true;
     copiedGeneration = Long.MAX_VALUE;
     visitSegments(segment -> segment.dropEntries(getNextCounter()));
+  }
+
+  /** Refuses every later write up to {@code sequence}, and reserves only higher ones. */
+  void revokeWrites(long sequence) {
+    visitSegments(segment -> segment.reservations.revokeWritesOfAllKeys(sequence));
   }
 
   boolean isCopyComplete() {

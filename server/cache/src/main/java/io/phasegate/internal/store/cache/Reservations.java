@@ -22,6 +22,9 @@ final class Reservations {
   private final int slotCount;
   private long[] slots = {};
 
+  /** Raises both sequences of each slot when it is next used. */
+  private long revokedSequence;
+
   Reservations(int slotCount) {
     this.slotCount = slotCount;
   }
@@ -65,6 +68,11 @@ final class Reservations {
     slots[index + TAKEOVER_OFFSET] = Math.max(slots[index + TAKEOVER_OFFSET], sequence);
   }
 
+  /** Refuses every later write up to {@code sequence}, and makes each reservation exceed it. */
+  void revokeWritesOfAllKeys(long sequence) {
+    revokedSequence = Math.max(revokedSequence, sequence);
+  }
+
   /** Records a write, unless another writer version has reserved at least {@code sequence}. */
   boolean tryRecordWrite(long keyHash, long sequence, int writerVersion) {
     int index = allocateSlot(keyHash);
@@ -93,6 +101,9 @@ final class Reservations {
       slots = new long[slotCount * SLOT_LENGTH];
     }
     // With the same slots, a reservation exceeds the bound of the key's removed entries.
-    return RemovedOrders.getSlot(keyHash, slotCount) * SLOT_LENGTH;
+    int index = RemovedOrders.getSlot(keyHash, slotCount) * SLOT_LENGTH;
+    slots[index + SEQUENCE_OFFSET] = Math.max(slots[index + SEQUENCE_OFFSET], revokedSequence);
+    slots[index + TAKEOVER_OFFSET] = Math.max(slots[index + TAKEOVER_OFFSET], revokedSequence);
+    return index;
   }
 }

@@ -200,6 +200,7 @@ final class Segment {
       log.freeOldestChunk(this::removeEntry);
     }
     Arrays.fill(minTokenCounters, counter);
+    removalHistory.clearSkippedOrders();
   }
 
   /** Removes an entry that is still valid on the other replicas. */

@@ -1,20 +1,28 @@
 package io.phasegate.internal.store.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
 import io.phasegate.core.config.Address;
 import io.phasegate.core.config.NodeConfig;
 import io.phasegate.internal.rpc.RpcChannel;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.Removal;
 import io.phasegate.protocol.RemovalBatch;
+import io.phasegate.protocol.WriteOrder;
 import io.phasegate.simulator.SimulatedProcess;
 import io.phasegate.simulator.Simulation;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RemovalSenderTest {
@@ -44,10 +52,45 @@ class RemovalSenderTest {
       memory.getRemovalQueues().addRemoval(Removal.newBuilder().setKeyHash(index).build());
     }
 
-    new RemovalSender(process.createEventLoop("control"), memory, fence, "cache-1", 0, () -> peer)
+    new RemovalSender(
+            process.createEventLoop("control"),
+            memory,
+            fence,
+            "cache-1",
+            0,
+            () -> peer,
+            /* skipPreparer= */ null)
         .startSending();
     simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(receivedCount).hasValue(REMOVAL_COUNT);
+  }
+
+  @Test
+  void refusesWritesUntilFullQueueHasSpace() {
+    SimulatedProcess process = new Simulation(1).startProcess("cache-1");
+    ReplicaMemory memory =
+        new ReplicaMemory(process, MemoryLayout.create(16 << 20, 64 << 20, 1 << 30), 1);
+    ReplicaFence fence =
+        new ReplicaFence(
+            memory, new NodeConfig("cache-1", new Address("cache-1", 7000), 0), () -> {});
+    fence.recoverFence(FleetState.getDefaultInstance());
+    StartNumbers startNumbers = new StartNumbers();
+    startNumbers.markAnnounced();
+    EntryOperations operations = new EntryOperations(memory, fence, startNumbers);
+    EntryCommand.Builder command =
+        EntryCommand.newBuilder()
+            .setKind(EntryCommand.Kind.DELETE)
+            .setKey(ByteString.copyFromUtf8("key"))
+            .setOrder(WriteOrder.newBuilder().setSequence(1));
+    Supplier<EntryReply> sender =
+        () -> operations.runCommand(EntryBatch.getDefaultInstance(), command.build(), 0);
+    RemovalQueues queues = memory.getRemovalQueues();
+    LongStream.range(0, queues.getCapacity())
+        .forEach(unused -> queues.addRemoval(Removal.getDefaultInstance()));
+
+    assertThatThrownBy(sender::get).hasMessageContaining("OVERLOADED");
+    queues.takeRemovals(0, 1);
+    assertThat(sender.get().getApplied()).isTrue();
   }
 }

@@ -153,7 +153,7 @@ class SegmentTest {
         0,
         new MemoryLayout(1, maxBytes, maxEntryCount),
         new ChunkPool(maxBytes),
-        new RemovalQueues(/* peerCount= */ 0, () -> 1),
+        new RemovalQueues(/* peerCount= */ 0, /* capacity= */ 1, () -> 1),
         () -> nowNanos);
   }
 

@@ -128,7 +128,12 @@ final class ShardJob {
       }
       passProgress.settleIfDue(() -> job.recordProgress(this, 0));
     } else if (!counting
-        && (!countCurrent || remainingCount > 0 || isPassRunning() || staging.needsRefreshes())
+        && (!countCurrent
+            || remainingCount > 0
+            || isPassRunning()
+            || staging.needsRefreshes()
+            // A built-in cache replica that restarts can copy unconverted entries.
+            || counts.getCopyEpoch() != 0)
         && context.getNowNanos() - nextCountNanos >= 0) {
       startCount();
     }

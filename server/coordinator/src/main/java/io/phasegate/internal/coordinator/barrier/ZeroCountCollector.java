@@ -47,6 +47,9 @@ public final class ZeroCountCollector {
     /** The cache groups in which a replica has counted a cache-only entry of any version. */
     final Set<Integer> occupiedGroups = new HashSet<>();
 
+    /** By cache group: the highest copy epoch of a count of zero. */
+    final Map<Integer, Long> copyEpochs = new HashMap<>();
+
     final ZeroCount.Builder count;
     long startNanos;
     boolean submitting;
@@ -136,6 +139,9 @@ public final class ZeroCountCollector {
             key -> startTally(count));
     tally.count.setFenceEpoch(Math.min(tally.count.getFenceEpoch(), count.getFenceEpoch()));
     tally.zeroShards.addShard(shard.store(), shard.index());
+    if (shard.store() == StoreKind.CACHE) {
+      awaitGroupAfterCopy(tally, getCacheGroup(shard), counts.getCopyEpoch());
+    }
     tally.awaitedShards.remove(shard);
     tally.needed |= needed;
     if (shard.store() == StoreKind.CACHE
@@ -144,6 +150,17 @@ public final class ZeroCountCollector {
     }
     if (tally.zeroShards.isQuorum()) {
       term.requestEvaluation();
+    }
+  }
+
+  /** A replica that counted zero may since have restarted, and copied an unconverted entry. */
+  private void awaitGroupAfterCopy(Tally tally, int group, long copyEpoch) {
+    if (copyEpoch > tally.copyEpochs.getOrDefault(group, 0L)) {
+      tally.copyEpochs.put(group, copyEpoch);
+      IntStream.range(0, Objects.requireNonNull(stores.get(StoreKind.CACHE)).getShardCount())
+          .mapToObj(index -> new Shard(StoreKind.CACHE, index))
+          .filter(shard -> getCacheGroup(shard) == group)
+          .forEach(tally.awaitedShards::add);
     }
   }
 

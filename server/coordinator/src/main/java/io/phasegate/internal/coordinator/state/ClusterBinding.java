@@ -3,6 +3,7 @@ package io.phasegate.internal.coordinator.state;
 import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.internal.config.ClusterLayouts;
 import io.phasegate.internal.coordinator.log.Operation;
+import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ClusterIdentity;
 import io.phasegate.protocol.FleetState;
 import java.util.List;
@@ -33,7 +34,11 @@ record ClusterBinding(LogEncoding encoding, FleetStepProgress steps, AuditLog au
           .getCacheReplicaMapBuilder()
           .setGeneration(state.getCacheReplicaMap().getGeneration() + 1);
       if (!encoding.isLegacy()) {
-        state.getCacheReplicaMapBuilder().clearReplacedAddresses().clearSealed();
+        CacheReplicaMap.Builder replicaMap = state.getCacheReplicaMapBuilder();
+        for (String nodeId : replicaMap.getReplacedAddressesMap().keySet()) {
+          replicaMap.putAddressGenerations(nodeId, replicaMap.getGeneration());
+        }
+        replicaMap.clearReplacedAddresses().clearSealed();
         steps.abandonReplacement();
       }
     }

@@ -147,6 +147,9 @@ final class FleetStepTransitions {
         .setGeneration(replicaMap.getGeneration() + 1)
         .setSealed(false)
         .putReplacedAddresses(replacement.getNodeId(), replacement.getAddress());
+    if (!encoding.isLegacy()) {
+      replicaMap.putAddressGenerations(replacement.getNodeId(), replicaMap.getGeneration());
+    }
     steps.commitState(
         state, List.of(Operation.newBuilder().setKind(Operation.Kind.PUBLISH_REPLICA_MAP).build()));
   }

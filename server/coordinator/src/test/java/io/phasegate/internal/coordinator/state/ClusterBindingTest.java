@@ -37,7 +37,8 @@ class ClusterBindingTest extends StateFixture {
     runReadySteps();
 
     assertThat(steps.getCommittedState().getCacheReplicaMap())
-        .isEqualTo(CacheReplicaMap.newBuilder().setGeneration(2).build());
+        .isEqualTo(
+            CacheReplicaMap.newBuilder().setGeneration(2).putAddressGenerations("a", 2).build());
   }
 
   private void replaceReplica(String nodeId) {

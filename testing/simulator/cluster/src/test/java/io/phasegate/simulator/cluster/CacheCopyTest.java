@@ -1,0 +1,236 @@
+package io.phasegate.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.phasegate.client.cache.Cache;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
+import io.phasegate.core.store.CacheStore;
+import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.ReplaceCacheReplica;
+import io.phasegate.internal.store.cache.CacheNode;
+import io.phasegate.protocol.CountVersionsRequest;
+import io.phasegate.protocol.EntryBatch;
+import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.EntryReply;
+import io.phasegate.protocol.RequestHeader;
+import io.phasegate.protocol.StoreKind;
+import io.phasegate.protocol.VersionCounts;
+import io.phasegate.protocol.WriteOrder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restarts and replacements of cache replicas after one of them has been silent. */
+class CacheCopyTest extends AccountFixture {
+  private static final List<String> KEYS =
+      IntStream.range(0, 50).mapToObj(index -> "key-" + index).toList();
+  private static final AccountV1 VALUE = new AccountV1(1, "");
+  private static final int SKIPPED_REMOVAL_COUNT = 70_000;
+
+  private final Cache<AccountV1> reader = startCache("reader", OLD_BUILD);
+  private final Cache<AccountV1> writer = startCache("writer", OLD_BUILD);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"paused", "isolated", "restartedDuringPause", "olderEntryExpires"})
+  void keepsEntriesThatOneReplicaMissedBeforeItSkippedRemovals(String variant) {
+    if (variant.equals("olderEntryExpires")) {
+      KEYS.forEach(
+          key ->
+              simulation
+                  .awaitResult(writer.setAsync(key, new AccountV1(0, ""), Duration.ofSeconds(15)))
+                  .getOrThrow());
+    }
+    simulation.getNetwork().dropTraffic("writer", "cache-3");
+    setEntries();
+    if (variant.equals("isolated")) {
+      simulation.getNetwork().partitionHosts(List.of("cache-3"), List.of("cache-1", "cache-2"));
+    } else {
+      cluster.getNode("cache-1").getProcess().pause();
+    }
+    removeOtherKeys(/* shard= */ 2);
+    if (variant.equals("restartedDuringPause")) {
+      cluster.getNode("cache-2").restart();
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+    endFaults();
+
+    restartReplicas();
+
+    assertEntries(Optional.of(VALUE));
+  }
+
+  @Test
+  void keepsEntriesThatOneReplicaMissedAfterItSkippedRemovals() {
+    cluster.getNode("cache-1").getProcess().pause();
+    removeOtherKeys(/* shard= */ 2);
+    endFaults();
+    simulation.getNetwork().dropTraffic("writer", "cache-3");
+    setEntries();
+
+    restartReplicas();
+
+    assertEntries(Optional.of(VALUE));
+  }
+
+  @Test
+  void restoresNoEntryWhoseRemovalWasSkipped() {
+    setEntries();
+    simulation.getNetwork().partitionHosts(List.of("cache-1"), List.of("cache-2", "cache-3"));
+    simulation.getNetwork().dropTraffic("writer", "cache-1");
+    KEYS.forEach(key -> simulation.awaitResult(writer.deleteAsync(key)).getOrThrow());
+    simulation.runFor(Duration.ofMinutes(1));
+    KEYS.forEach(key -> simulation.awaitResult(writer.getAsync(key)).getOrThrow());
+    removeOtherKeys(/* shard= */ 1);
+    removeOtherKeys(/* shard= */ 2);
+    endFaults();
+
+    restartReplicas();
+
+    assertEntries(Optional.empty());
+  }
+
+  @Test
+  void replicaKeepsEntriesThroughReplacementsOfAnotherNode() {
+    setEntries();
+    cluster.getNode("cache-1").getProcess().pause();
+    replaceReplica("cache-2", "first-replacement");
+    simulation.runFor(Duration.ofSeconds(2));
+    simulation.getNetwork().dropTraffic("coordinator-1", "cache-1");
+    simulation.getNetwork().dropTraffic("coordinator-2", "cache-1");
+    simulation.getNetwork().dropTraffic("coordinator-3", "cache-1");
+    cluster.getNode("cache-1").getProcess().resume();
+    replaceReplica("cache-2", "second-replacement");
+    simulation.runFor(Duration.ofSeconds(2));
+
+    endFaults();
+
+    assertEntries(Optional.of(VALUE));
+  }
+
+  @Test
+  void replacementWaitsUntilEarlierOneHasCopied() {
+    setEntries();
+    simulation.getNetwork().partitionHosts(List.of("new-1"), List.of("cache-3"));
+    replaceReplica("cache-1", "new-1");
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThatThrownBy(() -> replaceReplica("cache-2", "new-2"))
+        .hasMessageContaining("nodeId=cache-1 is still copying");
+
+    endFaults();
+    replaceReplica("cache-2", "other-2");
+    simulation.runFor(Duration.ofMillis(100));
+    replaceReplica("cache-3", "new-3");
+    simulation.runFor(Duration.ofSeconds(5));
+    assertEntries(Optional.of(VALUE));
+  }
+
+  @Test
+  void restartOfPeerRaisesCopyEpochOfCounts() {
+    long earlierEpoch = countVersions(/* shard= */ 1).getCopyEpoch();
+
+    restartNode("cache-1");
+
+    assertThat(countVersions(/* shard= */ 1).getCopyEpoch()).isGreaterThan(earlierEpoch);
+  }
+
+  private VersionCounts countVersions(int shard) {
+    return simulation.awaitResult(
+        cluster
+            .getStores()
+            .getCache()
+            .countVersions(
+                CountVersionsRequest.newBuilder().setShard(shard).setFormat(FORMAT).build()));
+  }
+
+  private void setEntries() {
+    KEYS.forEach(key -> simulation.awaitResult(writer.setAsync(key, VALUE)).getOrThrow());
+    simulation.runFor(Duration.ofMillis(10));
+  }
+
+  private void assertEntries(Optional<AccountV1> expected) {
+    assertThat(KEYS.stream().map(key -> simulation.awaitResult(reader.getAsync(key)).getOrThrow()))
+        .containsOnly(expected);
+  }
+
+  /** Deletes keys of nearly every hash slot, with an order above those of {@link #KEYS}. */
+  private void removeOtherKeys(int shard) {
+    EntryCommand.Builder command =
+        EntryCommand.newBuilder()
+            .setKind(EntryCommand.Kind.RESERVE)
+            .setHeader(
+                RequestHeader.newBuilder()
+                    .setEpoch(cluster.getStatus().getCommittedState().getEpoch()))
+            .setFormat(FORMAT)
+            .setKey(ByteString.copyFromUtf8("other"));
+    WriteOrder order =
+        runBatch(EntryBatch.newBuilder().setShard(shard).addCommands(command))
+            .get(0)
+            .getReservedOrder();
+    command.setKind(EntryCommand.Kind.DELETE).setOrder(order.toBuilder().setSequence(10_000));
+    for (int index = 0; index < SKIPPED_REMOVAL_COUNT; ) {
+      EntryBatch.Builder batch = EntryBatch.newBuilder().setShard(shard);
+      while (batch.getCommandsCount() < CacheStore.MAX_COMMAND_COUNT) {
+        batch.addCommands(command.setKey(ByteString.copyFromUtf8("other-" + index++)));
+      }
+      assertThat(runBatch(batch)).noneMatch(EntryReply::hasFailure);
+    }
+    simulation.runFor(Duration.ofSeconds(8));
+  }
+
+  private List<EntryReply> runBatch(EntryBatch.Builder batch) {
+    return simulation
+        .awaitResult(cluster.getStores().getCache().runBatch(batch.build()))
+        .getRepliesList();
+  }
+
+  private void endFaults() {
+    cluster.getNode("cache-1").getProcess().resume();
+    simulation.getNetwork().healPartitions();
+    simulation.runFor(Duration.ofSeconds(15));
+  }
+
+  private void restartReplicas() {
+    List.of("cache-2", "cache-1", "cache-3").forEach(this::restartNode);
+  }
+
+  private void restartNode(String nodeId) {
+    cluster.getNode(nodeId).restart();
+    simulation.runUntil(cluster.getNode(nodeId)::isReady, Duration.ofSeconds(5));
+  }
+
+  private void replaceReplica(String nodeId, String host) {
+    ClusterConfig config = cluster.getConfig();
+    StoreConfig cache = config.getStore(StoreKind.CACHE);
+    NodeConfig replacement = new NodeConfig(nodeId, new Address(host, 7000), 0);
+    List<NodeConfig> nodes =
+        cache.nodes().stream().map(node -> node.id().equals(nodeId) ? replacement : node).toList();
+    new SimulatedNode(
+        simulation,
+        new ClusterConfig(
+            config.name(),
+            config.dataDirectory(),
+            null,
+            config.coordinator(),
+            Map.of(StoreKind.CACHE, new StoreConfig(cache.type(), 1, 3, nodes, cache.options()))),
+        replacement,
+        (context, disk) -> CacheNode.start(context));
+    simulation.runFor(Duration.ofSeconds(1));
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setReplaceCacheReplica(
+                ReplaceCacheReplica.newBuilder()
+                    .setNodeId(nodeId)
+                    .setAddress(replacement.address().toString())));
+  }
+}
