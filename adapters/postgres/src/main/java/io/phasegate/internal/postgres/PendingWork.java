@@ -1,5 +1,6 @@
 package io.phasegate.internal.postgres;
 
+import io.phasegate.internal.protocol.Limits;
 import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.CompletePendingWorkRequest;
 import io.phasegate.protocol.Empty;
@@ -32,9 +33,15 @@ final class PendingWork {
     List<PendingInvalidation> invalidations =
         pipeline.addQuery(
             Sql.of(
-                "SELECT id, cache_keys FROM phasegate.invalidations WHERE id < $1 ORDER BY id LIMIT $2",
+                """
+                SELECT id, cache_keys FROM (
+                  SELECT *, sum(octet_length(cache_keys)) OVER (ORDER BY id) - octet_length(cache_keys) AS earlier_bytes
+                  FROM (SELECT id, cache_keys FROM phasegate.invalidations WHERE id < $1 ORDER BY id LIMIT $2) oldest) sized
+                WHERE earlier_bytes < $3
+                """,
                 idLimit,
-                Integer.toUnsignedLong(request.getMaxInvalidationCount())),
+                Integer.toUnsignedLong(request.getMaxInvalidationCount()),
+                Limits.MAX_LISTED_INVALIDATION_BYTES),
             row ->
                 ResultColumns.readMessage(row, 2, PendingInvalidation.parser()).toBuilder()
                     .setId(row.getLong(1))
@@ -47,7 +54,9 @@ final class PendingWork {
             .commitQuery(
                 Sql.of("SELECT last_value + 1 FROM phasegate.revisions"), row -> row.getLong(1))
             .get(0);
-    invalidations.addAll(ChangedRowLog.listInvalidations(pipeline, idLimit));
+    if (request.getMaxInvalidationCount() != 0) {
+      invalidations.addAll(ChangedRowLog.listInvalidations(pipeline, idLimit));
+    }
     return ListPendingWorkResponse.newBuilder()
         .addAllInvalidations(
             invalidations.stream()

@@ -35,6 +35,10 @@ final class ExclusiveJob {
                     .build());
   }
 
+  boolean isRunning() {
+    return running.get();
+  }
+
   /** Starts {@code run} unless a run is in progress. Logs the first of consecutive failures. */
   void startIfIdle(Supplier<CompletableFuture<?>> run) {
     if (!running.compareAndSet(false, true)) {

@@ -13,10 +13,12 @@ import io.phasegate.protocol.ListPendingWorkRequest;
 import io.phasegate.protocol.ListPendingWorkResponse;
 import io.phasegate.protocol.PendingInvalidation;
 import io.phasegate.protocol.StoreKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -28,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardMaintenance {
   private static final int MAX_INVALIDATION_COUNT = 1_000;
+
+  /** The keys of one shard that are invalidated at once. A replay of more is large. */
+  private static final int MAX_BATCH_KEY_COUNT = 1_000;
+
   private static final String INVALIDATION_JOB = "Invalidation replay";
   private static final String RELAY_JOB_PREFIX = "Outbox relay for format=";
 
@@ -39,7 +45,13 @@ final class ShardMaintenance {
   private final int shard;
   private final Map<String, ExclusiveJob> jobs = new ConcurrentHashMap<>();
 
+  /** Shared by the shards of the process. */
+  private final Semaphore largeReplayPermits;
+
   private volatile long invalidationIdLimit;
+
+  /** The number of keys in the latest listing of invalidations. */
+  private volatile int pendingKeyCount;
 
   /** The jobs for which the latest poll found work. The failure of any other is outdated. */
   private volatile List<String> pendingJobNames = List.of();
@@ -48,8 +60,10 @@ final class ShardMaintenance {
       OperationRunner runner,
       Stores stores,
       @Nullable CacheQuorum cache,
+      Semaphore largeReplayPermits,
       MarkerCleanup markerCleanup,
       int shard) {
+    this.largeReplayPermits = largeReplayPermits;
     this.runner = runner;
     this.stores = stores;
     this.table = stores.getTable();
@@ -70,33 +84,56 @@ final class ShardMaintenance {
   }
 
   void pollInvalidations() {
-    pollPendingWork(this::startInvalidations);
+    pollPendingWork(work -> {});
   }
 
   private void pollPendingWork(Consumer<ListPendingWorkResponse> handler) {
+    boolean listsInvalidations =
+        !getJob(INVALIDATION_JOB).isRunning()
+            && (pendingKeyCount <= MAX_BATCH_KEY_COUNT
+                || largeReplayPermits.availablePermits() > 0);
     ListPendingWorkRequest request =
         ListPendingWorkRequest.newBuilder()
             .setShard(shard)
             .setInvalidationIdLimit(invalidationIdLimit)
-            .setMaxInvalidationCount(MAX_INVALIDATION_COUNT)
+            .setMaxInvalidationCount(listsInvalidations ? MAX_INVALIDATION_COUNT : 0)
             .build();
-    startJob("Polling", () -> table.listPendingWork(request).thenAccept(handler));
+    startJob(
+        "Polling",
+        () ->
+            table
+                .listPendingWork(request)
+                .thenAccept(
+                    work -> {
+                      invalidationIdLimit = work.getNextInvalidationId();
+                      if (listsInvalidations) {
+                        startInvalidations(work.getInvalidationsList());
+                      }
+                      handler.accept(work);
+                    }));
   }
 
-  private void startInvalidations(ListPendingWorkResponse work) {
-    invalidationIdLimit = work.getNextInvalidationId();
-    if (cache != null && work.getInvalidationsCount() > 0) {
-      startJob(INVALIDATION_JOB, () -> replayInvalidations(cache, work.getInvalidationsList()));
+  private void startInvalidations(List<PendingInvalidation> invalidations) {
+    pendingKeyCount = invalidations.stream().mapToInt(PendingInvalidation::getKeysCount).sum();
+    int permitCount = pendingKeyCount > MAX_BATCH_KEY_COUNT ? 1 : 0;
+    CacheQuorum quorum = cache;
+    if (quorum != null && !invalidations.isEmpty()) {
+      startJob(
+          INVALIDATION_JOB,
+          () ->
+              largeReplayPermits.tryAcquire(permitCount)
+                  ? replayInvalidations(quorum, invalidations)
+                      .whenComplete((unused, error) -> largeReplayPermits.release(permitCount))
+                  : CompletableFuture.allOf());
     }
   }
 
   private void startPendingWork(ListPendingWorkResponse work) {
     pendingJobNames =
         Stream.concat(
-                work.getInvalidationsCount() > 0 ? Stream.of(INVALIDATION_JOB) : Stream.empty(),
+                pendingKeyCount > 0 ? Stream.of(INVALIDATION_JOB) : Stream.empty(),
                 work.getOutboxFormatsList().stream().map(format -> RELAY_JOB_PREFIX + format))
             .toList();
-    startInvalidations(work);
     for (String format : work.getOutboxFormatsList()) {
       startJob(
           RELAY_JOB_PREFIX + format,
@@ -106,8 +143,11 @@ final class ShardMaintenance {
   }
 
   private void startJob(String name, Supplier<CompletableFuture<?>> run) {
-    jobs.computeIfAbsent(name, unused -> new ExclusiveJob(name + " of tableShard=" + shard))
-        .startIfIdle(run);
+    getJob(name).startIfIdle(run);
+  }
+
+  private ExclusiveJob getJob(String name) {
+    return jobs.computeIfAbsent(name, unused -> new ExclusiveJob(name + " of tableShard=" + shard));
   }
 
   private CompletableFuture<Empty> replayInvalidations(
@@ -122,8 +162,18 @@ final class ShardMaintenance {
             .setShard(shard)
             .addAllInvalidationIds(invalidations.stream().map(PendingInvalidation::getId).toList())
             .build();
-    return quorum
-        .invalidate(runner.getState(), keys)
+    List<CompletableFuture<?>> batches = new ArrayList<>();
+    CompletableFuture<?> previousEnd = CompletableFuture.allOf();
+    for (int start = 0; start < keys.size(); start += MAX_BATCH_KEY_COUNT) {
+      List<CacheKey> batch =
+          keys.subList(start, Math.min(keys.size(), start + MAX_BATCH_KEY_COUNT));
+      CompletableFuture<?> invalidated =
+          previousEnd.thenCompose(unused -> quorum.invalidate(runner.getState(), batch));
+      batches.add(invalidated);
+      // After a failure too, because the other cache groups may be available.
+      previousEnd = invalidated.handle((unused, error) -> batch);
+    }
+    return CompletableFuture.allOf(batches.toArray(CompletableFuture<?>[]::new))
         .thenCompose(unused -> table.completePendingWork(completion));
   }
 }

@@ -9,6 +9,7 @@ import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -26,6 +27,9 @@ public final class StoreMaintenance implements AutoCloseable {
 
   /** Every application that reads through the cache polls during an outage. */
   private static final long APPLICATION_POLL_SPACING_MILLIS = 100;
+
+  /** Bounds the heap that a backlog of invalidations takes, however many shards have one. */
+  private static final int MAX_LARGE_REPLAY_COUNT = 4;
 
   private final Environment environment;
   private final SettlementCollector settlements;
@@ -105,10 +109,12 @@ public final class StoreMaintenance implements AutoCloseable {
         stores.getAll().containsKey(StoreKind.CACHE)
             ? new CacheQuorum(environment, stores.getCache())
             : null;
+    Semaphore largeReplayPermits = new Semaphore(MAX_LARGE_REPLAY_COUNT);
     for (int shard = 0; shard < shardCount; shard++) {
       MarkerCleanup cleanup = new MarkerCleanup(runner, stores.getTable(), settlements, shard);
       markerCleanups.add(cleanup);
-      ShardMaintenance maintenance = new ShardMaintenance(runner, stores, cache, cleanup, shard);
+      ShardMaintenance maintenance =
+          new ShardMaintenance(runner, stores, cache, largeReplayPermits, cleanup, shard);
       shards.add(maintenance);
       schedulePoll(
           () -> poller.accept(maintenance),

@@ -15,6 +15,9 @@ public final class Limits {
   /** The limit of one batch of records: an atomic commit, a scan or a conversion. */
   public static final int MAX_BATCH_BYTES = 8 << 20;
 
+  /** A listing of pending invalidations ends with the one that reaches this size. */
+  public static final int MAX_LISTED_INVALIDATION_BYTES = 1 << 20;
+
   public static final int MAX_FRAME_BYTES = 64 << 20;
 
   private Limits() {}

@@ -8,6 +8,7 @@ import static io.phasegate.store.conformance.TableFixtures.createDelete;
 import static io.phasegate.store.conformance.TableFixtures.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.phasegate.internal.protocol.Limits;
 import io.phasegate.protocol.AdvanceWatermarksRequest;
 import io.phasegate.protocol.AdvanceWatermarksResponse;
 import io.phasegate.protocol.CacheKey;
@@ -32,6 +33,7 @@ import io.phasegate.protocol.PendingInvalidation;
 import io.phasegate.protocol.SettledRange;
 import io.phasegate.protocol.StoredMarker;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -248,6 +250,19 @@ public abstract class TableConformance extends TableRowConformance {
     assertThat(listPendingWork().getInvalidationsList())
         .extracting(PendingInvalidation::getId)
         .containsExactly(secondId);
+  }
+
+  @Test
+  void endsListingOfInvalidationsAtSizeLimit() {
+    raiseFence(1, 1, 1);
+    CacheKey longKey = CACHE_KEY.toBuilder().setKey("k".repeat(1000)).build();
+    List<CacheKey> keys =
+        Collections.nCopies(Limits.MAX_LISTED_INVALIDATION_BYTES * 6 / 10_000, longKey);
+    for (int sequence = 1; sequence <= 3; sequence++) {
+      commit(createStep(sequence).addAllInvalidations(keys));
+    }
+
+    assertThat(listPendingWork().getInvalidationsCount()).isEqualTo(2);
   }
 
   private static InboxMarker createMarker(long sequence) {

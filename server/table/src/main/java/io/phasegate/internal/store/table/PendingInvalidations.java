@@ -1,5 +1,6 @@
 package io.phasegate.internal.store.table;
 
+import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.store.replicated.Keys;
 import io.phasegate.internal.store.replicated.ShardTransaction;
 import io.phasegate.protocol.CacheKey;
@@ -25,7 +26,12 @@ final class PendingInvalidations {
     long idLimit =
         request.hasInvalidationIdLimit() ? request.getInvalidationIdLimit() : Long.MAX_VALUE;
     return getEntries(transaction)
-        .listEntries(idLimit, request.getMaxInvalidationCount(), PendingInvalidation.parser())
+        .listEntries(
+            /* minSequence= */ 0,
+            idLimit,
+            request.getMaxInvalidationCount(),
+            Limits.MAX_LISTED_INVALIDATION_BYTES,
+            PendingInvalidation.parser())
         .values();
   }
 

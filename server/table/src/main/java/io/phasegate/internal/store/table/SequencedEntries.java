@@ -50,9 +50,15 @@ final class SequencedEntries {
 
   <M> NavigableMap<Long, M> listEntries(
       long minSequence, long sequenceLimit, int maxCount, Parser<M> parser) {
+    return listEntries(minSequence, sequenceLimit, maxCount, Limits.MAX_BATCH_BYTES, parser);
+  }
+
+  /** The last entry can exceed {@code maxBytes}. */
+  <M> NavigableMap<Long, M> listEntries(
+      long minSequence, long sequenceLimit, int maxCount, long maxBytes, Parser<M> parser) {
     NavigableMap<Long, M> entries = new TreeMap<>();
     long countLimit = Math.min(Integer.toUnsignedLong(maxCount), MAX_LISTED_COUNT);
-    long remainingBytes = Limits.MAX_BATCH_BYTES;
+    long remainingBytes = maxBytes;
     try (Cursor cursor = openCursor(minSequence, sequenceLimit)) {
       while (entries.size() < countLimit && remainingBytes > 0 && cursor.advance()) {
         byte[] value = cursor.getValue();
