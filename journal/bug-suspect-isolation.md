@@ -10,7 +10,10 @@ kept the session's flag until the handler ended, so no other suspect ran beside 
 **Failed attempt.** Ending the isolation for every suspect let a poison suspect start beside a slow, healthy one's last attempt
 (`poison-beside-slow-suspect`). A last attempt now excludes other suspects until it ends.
 
-**Still open.** `poison-in-other-queue-dead-letters-healthy` still fails: the last attempt counts from its receive, and another queue's poison message can crash the
-process while it waits for the running handlers. Releasing it meanwhile would starve it in a busy session. The queue must count an attempt only when its handler starts.
+**Second cause.** An attempt counted from its receive. So another queue's poison message, or a lost response, used the last attempt of a message whose handler never started.
+The attempt of a suspect, and every last attempt, is now stored by an extension just before the handler. A receive that overlaps the start of a pause returns its messages.
+Releasing the suspect during the wait was rejected: it would starve in a busy session.
 
-**Cost.** A suspect now pauses the session's other queues too, for up to two visibility timeouts. **Test.** `SuspectIsolationTest`.
+**Cost.** A suspect pauses the session's other queues too, for up to two visibility timeouts. Each such attempt takes one more write, so with `maxAttempts` of 1 every message does.
+
+**Tests.** `SuspectIsolationTest`, `QueueConsumerTest.suspectUsesNoAttemptWhileMessageOfAnotherQueueTerminatesItsProcess`, `QueueConformance.countsDeferredAttemptOnlyFromItsStart`.

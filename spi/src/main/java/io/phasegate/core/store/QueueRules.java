@@ -81,9 +81,12 @@ public final class QueueRules {
     if (settlement.getStepShardsComplete()) {
       settled.setRecordedDeliveryCount(settlement.getDeliveryCount());
     }
+    if (settlement.getAttemptCount() != 0) {
+      settled.setAttemptCount(settlement.getAttemptCount());
+    }
     if (settlement.getAction() == Settlement.Action.RELEASE) {
       settled
-          .setAttemptCount(Math.max(0, message.getAttemptCount() - 1))
+          .setAttemptCount(Math.max(0, settled.getAttemptCount() - 1))
           .setUnsettledDeliveryCount(Math.max(0, message.getUnsettledDeliveryCount() - 1));
     } else if (settlement.getAction() != Settlement.Action.EXTEND) {
       settled.clearUnsettledDeliveryCount();
@@ -98,6 +101,21 @@ public final class QueueRules {
   public static boolean isSuspect(QueuedMessage delivered, int maxAttempts) {
     return delivered.getUnsettledDeliveryCount()
         > (delivered.getAttemptCount() < maxAttempts ? 2 : 1);
+  }
+
+  /**
+   * Returns whether the attempt of the {@code delivered} message counts only from the start of its
+   * handler, so that a lost response or another message's crash cannot make it a dead letter.
+   */
+  public static boolean isAttemptDeferred(QueuedMessage delivered, int maxAttempts) {
+    return isSuspect(delivered, maxAttempts) || delivered.getAttemptCount() >= maxAttempts;
+  }
+
+  /** Returns the state that a store keeps for the {@code delivered} message. */
+  public static QueuedMessage deferAttempt(QueuedMessage delivered, ReceiveRequest request) {
+    return request.getDefersAttempts() && isAttemptDeferred(delivered, request.getMaxAttempts())
+        ? delivered.toBuilder().setAttemptCount(delivered.getAttemptCount() - 1).build()
+        : delivered;
   }
 
   public static boolean meetsRequirement(

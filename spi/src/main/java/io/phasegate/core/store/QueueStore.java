@@ -55,7 +55,7 @@ public interface QueueStore extends FencedStore {
    * meet, uses no attempt and blocks no other message. An {@linkplain ExemptMessages exempt} one
    * then waits for a consumer with its version. A response ends at its first {@linkplain
    * QueueRules#isSuspect suspect} message. The messages of a lost response are delivered again
-   * after the visibility timeout.
+   * after the visibility timeout. It stores each message as {@link QueueRules#deferAttempt} says.
    */
   CompletableFuture<ReceiveResponse> receiveMessages(ReceiveRequest request);
 

@@ -34,7 +34,7 @@ final class Deliveries {
       """
       WITH ready AS (
         SELECT producer_id, producer_sequence, sequence, ready_at, insertion_index,
-          attempt_count >= $4 AS exhausted, $8,
+          attempt_count >= $4 AS exhausted, attempt_count = $4 - 1 AS is_last_attempt, $8,
           greatest(delivery_count, (SELECT delivery_count_floor FROM phasegate.heartbeats
             WHERE store = 'QUEUE' AND sequence < sequence_floor)) AS earlier_delivery_count,
           delivery_count = 0 AS is_first_delivery,
@@ -53,6 +53,7 @@ final class Deliveries {
       selected AS (
         SELECT * FROM (
           SELECT producer_id, producer_sequence, earlier_delivery_count, is_first_delivery,
+            defers_attempts AND (suspect OR is_last_attempt) AS is_deferred,
             row_number() OVER delivery_order AS delivery_index,
             count(*) FILTER (WHERE sequence IS NULL) OVER delivery_order AS sequence_offset,
             sum(byte_count) OVER delivery_order AS cumulative_bytes,
@@ -69,7 +70,7 @@ final class Deliveries {
         UPDATE phasegate.messages t SET
           sequence = coalesce(sequence, (SELECT previous_sequence FROM counter) + sequence_offset),
           ready_at = (SELECT phasegate.get_queue_time()) + $6 * interval '1 millisecond',
-          attempt_count = attempt_count + 1,
+          attempt_count = attempt_count + (NOT is_deferred)::integer,
           delivery_count = earlier_delivery_count + 1,
           lease = earlier_delivery_count + 1,
           requirement = '',
@@ -78,7 +79,7 @@ final class Deliveries {
             recorded_delivery_count + ($7 AND recorded_delivery_count = earlier_delivery_count)::integer
         FROM selected s
         WHERE (t.producer_id, t.producer_sequence) = (s.producer_id, s.producer_sequence)
-        RETURNING t.*, delivery_index, is_first_delivery),
+        RETURNING t.*, delivery_index, is_first_delivery, is_deferred),
       delivered_sequence AS (
         INSERT INTO phasegate.delivered_sequences AS t
         SELECT format, queue, max(sequence) FROM delivered WHERE is_first_delivery GROUP BY format, queue
@@ -142,21 +143,26 @@ final class Deliveries {
             request.getVisibilityTimeoutMillis(),
             request.getRecordsStepShards(),
             Sql.of(
-                "$1 AS byte_count, $2 AS version_requirement",
+                "$1 AS byte_count, $2 AS version_requirement, $3 AS defers_attempts",
                 RecordTable.ENVELOPE_BYTES,
-                WaitingGroups.selectVersionRequirement(unreadableVersions)),
+                WaitingGroups.selectVersionRequirement(unreadableVersions),
+                request.getDefersAttempts()),
             Limits.MAX_BATCH_BYTES);
     List<ReceivedMessage> messages =
         pipeline.commitQuery(
             Sql.of(
-                "$1 SELECT phasegate_version, payload, phasegate_residuals, lease, $2 FROM delivered ORDER BY delivery_index",
+                "$1 SELECT phasegate_version, payload, phasegate_residuals, lease, is_deferred, $2 FROM delivered ORDER BY delivery_index",
                 delivery,
                 Partitions.MESSAGE_COLUMNS),
             row ->
                 ReceivedMessage.newBuilder()
                     .setEnvelope(ResultColumns.readEnvelope(row, 1))
                     .setLease(row.getLong("lease"))
-                    .setMessage(Partitions.readMessage(row))
+                    .setMessage(
+                        Partitions.readMessage(row).toBuilder()
+                            .setAttemptCount(
+                                row.getInt("attempt_count")
+                                    + (row.getBoolean("is_deferred") ? 1 : 0)))
                     .build());
     ReceiveResponse response = ReceiveResponse.newBuilder().addAllMessages(messages).build();
     boolean limitReached =
@@ -221,6 +227,7 @@ final class Deliveries {
     return Sql.of(
         """
         UPDATE phasegate.messages SET $1,
+          attempt_count = coalesce(nullif($8, 0), attempt_count) - $9,
           step_shards = ARRAY(SELECT DISTINCT unnest(step_shards || $6) ORDER BY 1),
           recorded_delivery_count = CASE WHEN $7 THEN $5 ELSE recorded_delivery_count END
         WHERE $2 AND sequence = $3 AND lease = $4 AND $5 IN (0, delivery_count) RETURNING true
@@ -231,7 +238,9 @@ final class Deliveries {
         settlement.getLease(),
         settlement.getDeliveryCount(),
         Sql.bindIntegers(settlement.getStepShardsList()),
-        settlement.getStepShardsComplete());
+        settlement.getStepShardsComplete(),
+        settlement.getAttemptCount(),
+        settlement.getAction() == Settlement.Action.RELEASE ? 1 : 0);
   }
 
   /** One character that the database cannot store would fail every settlement of the request. */
@@ -250,7 +259,7 @@ final class Deliveries {
       case RELEASE ->
           Sql.of(
               """
-              $1, lease = NULL, requirement = $2, attempt_count = attempt_count - 1,
+              $1, lease = NULL, requirement = $2,
               unsettled_delivery_count = unsettled_delivery_count - 1
               """,
               delay,

@@ -135,6 +135,29 @@ final class Delivery {
         .thenRun(this::markEarlierShardsKnown);
   }
 
+  /** Completes when the queue counts this attempt. Must precede the handler. */
+  CompletableFuture<Void> startAttempt() {
+    if (!isAttemptDeferred()) {
+      return CompletableFuture.allOf();
+    }
+    return extendLease(createExtension().setAttemptCount(getAttemptCount()));
+  }
+
+  private boolean isAttemptDeferred() {
+    return QueueRules.isAttemptDeferred(message, options.maxAttempts());
+  }
+
+  private CompletableFuture<Void> extendLease(Settlement.Builder extension) {
+    return client
+        .sendSettlements(partition, List.of(extension.build()))
+        .thenAccept(
+            response -> {
+              if (response.getLostSequencesCount() > 0) {
+                throw new MessageSettledException(getMessageId());
+              }
+            });
+  }
+
   synchronized List<String> getCommittedSteps() {
     return List.copyOf(shardsByCommittedStep.keySet());
   }
@@ -174,15 +197,7 @@ final class Delivery {
     if (!client.recordsStepShards(options) || hasStepShard(shard)) {
       return CompletableFuture.allOf().thenRun(() -> addStepShard(shard));
     }
-    return client
-        .sendSettlements(partition, List.of(createExtension().addStepShards(shard).build()))
-        .thenAccept(
-            response -> {
-              if (response.getLostSequencesCount() > 0) {
-                throw new MessageSettledException(getMessageId());
-              }
-              addStepShard(shard);
-            });
+    return extendLease(createExtension().addStepShards(shard)).thenRun(() -> addStepShard(shard));
   }
 
   Settlement.Builder createExtension() {
@@ -200,6 +215,7 @@ final class Delivery {
     return action == Settlement.Action.ACKNOWLEDGE
         ? settlement
         : settlement
+            .setAttemptCount(isAttemptDeferred() ? getAttemptCount() : 0)
             .addAllStepShards(shardsByCommittedStep.values())
             .addAllStepShards(stepShards)
             .setStepShardsComplete(earlierShardsKnown);

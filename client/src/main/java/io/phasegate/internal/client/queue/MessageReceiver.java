@@ -65,6 +65,7 @@ final class MessageReceiver<T> {
             .setMaxCount(permitCount)
             .setVisibilityTimeoutMillis(options.visibilityTimeout().toMillis())
             .setMaxAttempts(options.maxAttempts())
+            .setDefersAttempts(true)
             .setConsumer(profile)
             .setRecordsStepShards(client.recordsStepShards(options));
     return client
@@ -122,6 +123,10 @@ final class MessageReceiver<T> {
   }
 
   private CompletableFuture<Settlement> startDelivery(Delivery delivery) {
+    if (!delivery.isSuspect() && permits.isPaused()) {
+      // Its receive began before the pause.
+      return CompletableFuture.completedFuture(postponeMessage(delivery));
+    }
     return delivery.isSuspect()
         ? isolation
             .tryRunAlone(
@@ -140,6 +145,7 @@ final class MessageReceiver<T> {
     }
     return delivery
         .fenceEarlierDeliveries()
+        .thenCompose(unused -> delivery.startAttempt())
         .thenComposeAsync(
             unused -> runHandler(delivery), client.getRunner().getApplicationExecutor())
         .exceptionally(

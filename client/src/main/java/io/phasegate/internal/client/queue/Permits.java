@@ -128,6 +128,10 @@ final class Permits {
     generation++;
   }
 
+  synchronized boolean isPaused() {
+    return pause != null;
+  }
+
   synchronized boolean isClosed() {
     return closed;
   }

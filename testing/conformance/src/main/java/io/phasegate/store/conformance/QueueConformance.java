@@ -231,6 +231,27 @@ public abstract class QueueConformance extends FencedStoreConformance {
   }
 
   @Test
+  void countsDeferredAttemptOnlyFromItsStart() {
+    enqueuePayloads("1");
+    ReceiveRequest.Builder request = createReceive(1).setMaxAttempts(1).setDefersAttempts(true);
+    receiveMessages(request.clone().setVisibilityTimeoutMillis(1));
+    advanceTime(SHORT_WAIT);
+    sendSettlement(
+        Action.RELEASE, receiveMessages(request), settlement -> settlement.setAttemptCount(1));
+    List<ReceivedMessage> started = receiveMessages(request);
+    assertThat(started)
+        .extracting(received -> received.getMessage().getAttemptCount())
+        .containsExactly(1);
+
+    sendSettlement(
+        Action.EXTEND, started, settlement -> settlement.setAttemptCount(1).setDelayMillis(1));
+    advanceTime(SHORT_WAIT);
+
+    assertThat(receiveMessages(request)).isEmpty();
+    assertThat(listDeadLetters(0)).hasSize(1);
+  }
+
+  @Test
   void replaysDeadLetterOnceWithItsIdentity() {
     enqueuePayloads("1", "2");
     List<ReceivedMessage> received = receiveMessages(createReceive(1));

@@ -54,7 +54,9 @@ final class ReceiveOperation {
     returnUnreadableMessages();
     long lease =
         schedule.addMessages(
-            deliverable.stream().map(Candidate::message).toList(),
+            deliverable.stream()
+                .map(candidate -> QueueRules.deferAttempt(candidate.message(), request))
+                .toList(),
             request.getVisibilityTimeoutMillis());
     ReceiveResponse.Builder response = ReceiveResponse.newBuilder().setHasMore(isFull());
     for (Candidate candidate : deliverable) {

@@ -3,6 +3,7 @@ package io.phasegate.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.client.queue.ConsumerOptions;
 import io.phasegate.client.queue.DeadLetters;
 import io.phasegate.client.queue.MessageBatch;
 import io.phasegate.client.queue.QueueConsumer;
@@ -235,5 +236,34 @@ class QueueConsumerTest extends QueueFixture {
 
     assertThat(handledCount).hasValue(5);
     assertThat(simulation.awaitResult(worker.payments.getDeadLetters().listAsync(10))).hasSize(1);
+  }
+
+  @Test
+  void suspectUsesNoAttemptWhileMessageOfAnotherQueueTerminatesItsProcess() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    ConsumerOptions options = OPTIONS.withMaxAttempts(2);
+    for (int startCount = 0; startCount < 4; startCount++) {
+      simulation.awaitResult(worker.receipts.enqueueAsync(PAYMENT)).getOrThrow();
+      Worker<Payment> started = new Worker<>(DUAL_BUILD);
+      CompletableFuture<Void> poisonStarted = new CompletableFuture<>();
+      started.receipts.consumeAsync(
+          OPTIONS.withMaxAttempts(1),
+          message -> {
+            poisonStarted.complete(null);
+            return new CompletableFuture<>();
+          });
+      simulation.awaitResult(poisonStarted);
+      started.payments.consumeAsync(options, message -> new CompletableFuture<>());
+      simulation.runFor(Duration.ofSeconds(1));
+      started.process.kill();
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    assertThat(simulation.awaitResult(worker.payments.getDeadLetters().listAsync(10))).isEmpty();
+    assertThat(
+            worker
+                .handleNextMessage(worker.payments, options, QueueFixture::acknowledgeMessage)
+                .getAttemptCount())
+        .isEqualTo(2);
   }
 }
