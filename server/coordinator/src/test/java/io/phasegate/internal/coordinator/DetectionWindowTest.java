@@ -10,6 +10,7 @@ import io.phasegate.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -66,16 +67,36 @@ class DetectionWindowTest extends FleetFixture {
     waitForPhase(Phase.EXPANDED);
   }
 
-  @Test
-  @ExpectedToFail("A decision rests on link checks that are up to 900 ms old")
-  void decidesNothingRightAfterLinkFails() {
-    Runnable endDelay = delayDecision(Decision.FENCE);
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void decidesNothingRightAfterLinkFails(Decision decision, Peer peer) {
+    applications.forEach(SimulatedApplication::connectToStore);
+    Runnable endDelay = delayDecision(decision);
     executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
     simulation.runFor(Duration.ofSeconds(1));
     List<Long> expectedEpochs = getStageEpochs();
 
-    cutLink(applications.get(1234), Peer.LEADER);
+    cutLink(applications.get(1234), peer);
     endDelay.run();
+    simulation.runFor(DETECTION_WINDOW);
+
+    assertThat(getStageEpochs()).isEqualTo(expectedEpochs);
+  }
+
+  @Test
+  @ExpectedToFail("The leader receives the same messages as without the partition")
+  void decidesNothingAfterLinkFailsBehindItsLastReport() {
+    Runnable endDelay = delayDecision(Decision.FENCE);
+    executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
+    simulation.runFor(Duration.ofSeconds(1));
+    List<Long> expectedEpochs = getStageEpochs();
+    // The last check then waits for the probe of this process.
+    applications.get(1).process.pause();
+    endDelay.run();
+    simulation.runFor(Duration.ofMillis(100));
+    Assumptions.assumeTrue(getStageEpochs().equals(expectedEpochs));
+
+    cutLink(applications.get(1234), Peer.LEADER);
     simulation.runFor(DETECTION_WINDOW);
 
     assertThat(getStageEpochs()).isEqualTo(expectedEpochs);

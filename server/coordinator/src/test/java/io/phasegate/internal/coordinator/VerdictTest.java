@@ -184,8 +184,8 @@ class VerdictTest extends FleetFixture {
     simulation.getNetwork().dropTraffic(STORE_NODE.id(), "web-1");
     executeCommand(createHostEviction("web-0"));
 
-    waitForPhase(Phase.EXPANDED);
     assertBlocked("web-1", "cannot reach nodeId=cache-0");
+    assertThat(getChangeStatus().getChange().getPhase()).isEqualTo(Phase.PENDING);
     assertThat(getStatus().getCommittedState().getFormatsOrThrow(FORMAT).getWriteVersion())
         .isEqualTo(1);
 

@@ -253,8 +253,17 @@ public final class Barrier {
 
   /** Returns the command that ends {@code stage}, if its condition holds. */
   private Optional<LogCommand.Builder> decideStageEnd(Stage stage) {
-    boolean mayAdvance =
-        !advanceBlocked.getAsBoolean() && isForwardStepAdopted() && hasLinkEvidence();
+    boolean isUnblocked = !advanceBlocked.getAsBoolean() && isForwardStepAdopted();
+    boolean isWorkDone = isWorkDone(stage);
+    if (isUnblocked && isWorkDone) {
+      links.requireFinalCheck(
+          stage == Stage.CONFIRM
+              ? Objects.requireNonNull(round).getAge()
+              : Duration.ofNanos(term.getNowNanos() - lastAppendNanos));
+    } else {
+      links.cancelFinalCheck();
+    }
+    boolean mayAdvance = isUnblocked && hasLinkEvidence();
     boolean mayFence =
         mayAdvance || hasIncompleteOperation(operation -> !Operations.isForward(operation));
     LogCommand.Builder command = LogCommand.newBuilder();
@@ -268,15 +277,15 @@ public final class Barrier {
           case CONFIRM -> {
             Round confirmation = Objects.requireNonNull(round);
             command.setCommitProposalId(confirmation.getProposalId());
-            yield mayAdvance && confirmation.isAnswered();
+            yield mayAdvance && isWorkDone;
           }
           case ADOPT -> {
             command.setFenceEpoch(steps.getCommittedEpoch());
-            yield mayFence && Objects.requireNonNull(adoption).isOver();
+            yield mayFence && isWorkDone;
           }
           case FENCE -> {
             long fenceEpoch = steps.getFence().getEpoch();
-            if (!fenceSender.isFenceStored() && steps.findSeal(fenceEpoch).isPresent()) {
+            if (!isWorkDone && steps.findSeal(fenceEpoch).isPresent()) {
               // A sealed cache serves nothing, so it must not wait for another store.
               command.setSealedCacheEpoch(fenceEpoch);
               yield fenceSender.isFenceStoredInCache();
@@ -285,10 +294,20 @@ public final class Barrier {
                 Completion.newBuilder()
                     .setEpoch(steps.getFence().getEpoch())
                     .setIncludesForward(mayAdvance));
-            yield mayFence && fenceSender.isFenceStored();
+            yield mayFence && isWorkDone;
           }
         };
     return ready ? Optional.of(command) : Optional.empty();
+  }
+
+  /** Returns whether the members and shards have done what {@code stage} asks of them. */
+  private boolean isWorkDone(Stage stage) {
+    return switch (stage) {
+      case PROPOSE -> false;
+      case CONFIRM -> Objects.requireNonNull(round).isAnswered();
+      case ADOPT -> Objects.requireNonNull(adoption).isOver();
+      case FENCE -> fenceSender.isFenceStored();
+    };
   }
 
   private boolean hasLinkEvidence() {
@@ -310,6 +329,7 @@ public final class Barrier {
 
   private void endStage(Stage stage, LogCommand.Builder command) {
     logStageEnd(stage);
+    links.cancelFinalCheck();
     lastAppendNanos = term.getNowNanos();
     appending = true;
     term.appendCommand(command)

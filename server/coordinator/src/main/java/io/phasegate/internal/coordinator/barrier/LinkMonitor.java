@@ -8,6 +8,7 @@ import io.phasegate.internal.membership.ExternalServer;
 import io.phasegate.internal.protocol.Heartbeat;
 import io.phasegate.internal.protocol.LinkCheck;
 import io.phasegate.protocol.MemberIdentity;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +29,9 @@ public final class LinkMonitor {
 
   /** The age up to which a check is evidence. It leaves 100 ms of the promised second. */
   private static final long MAX_AGE_MILLIS = 900;
+
+  /** A shorter stage accepts a check of this age, so a fast step needs no further round trip. */
+  private static final long SHORT_STAGE_MILLIS = 100;
 
   /** Evidence stays fresh if two checks are lost. */
   private static final long INTERVAL_MILLIS = 200;
@@ -62,6 +66,9 @@ public final class LinkMonitor {
   private long lastCheckId;
   private long lastPollId;
   private boolean wasAdvanceBlocked;
+
+  /** The oldest check that a decision which waits only for the links accepts, or 0. */
+  private long minDecisionCheckId;
 
   /** The member whose evidence the latest decision lacked. Its next report repeats the decision. */
   private long awaitedSessionId;
@@ -194,7 +201,7 @@ public final class LinkMonitor {
     long elapsedMillis = getNowId() - lastCheckId;
     if (check == null
         || elapsedMillis >= SLOW_INTERVAL_MILLIS
-        || (elapsedMillis >= intervalMillis
+        || ((elapsedMillis >= intervalMillis || lastCheckId < minDecisionCheckId)
             && countOutstandingReports() <= MAX_OUTSTANDING_REPORT_COUNT)) {
       issueCheck(intervalMillis);
     }
@@ -222,18 +229,39 @@ public final class LinkMonitor {
     servers.forEach(server -> server.pollServer(checkId));
   }
 
-  /** Returns whether every link has fresh evidence, and has passed {@code requiredCheckId}. */
+  /**
+   * Notes that every other condition of a forward decision holds. The decision then needs a later
+   * check, so that each partition which has already begun blocks it. Idempotent.
+   */
+  void requireFinalCheck(Duration stageDuration) {
+    if (minDecisionCheckId == 0) {
+      minDecisionCheckId =
+          stageDuration.toMillis() < SHORT_STAGE_MILLIS
+              ? getNowId() - SHORT_STAGE_MILLIS
+              : Math.max(lastCheckId + 1, getNowId());
+      term.requestEvaluation();
+    }
+  }
+
+  void cancelFinalCheck() {
+    minDecisionCheckId = 0;
+  }
+
+  /**
+   * Returns whether every link has passed {@code requiredCheckId}, and has evidence that is fresh
+   * enough for the next decision.
+   */
   boolean isConnected(long requiredCheckId) {
     long minCheckId = Math.max(firstCheckId, requiredCheckId);
     long minFreshId = getMinFreshId();
     for (MemberLinks links : linksBySessionId.values()) {
-      if (!links.isConnected(minCheckId, minFreshId)) {
+      if (!links.isConnected(minCheckId, minFreshId, minDecisionCheckId)) {
         awaitedSessionId = links.member.getSessionId();
         return false;
       }
     }
-    return servers.stream()
-        .allMatch(server -> server.isConnected(Math.max(minCheckId, minFreshId)));
+    long minServerCheckId = Math.max(minCheckId, Math.max(minFreshId, minDecisionCheckId));
+    return servers.stream().allMatch(server -> server.isConnected(minServerCheckId));
   }
 
   /**

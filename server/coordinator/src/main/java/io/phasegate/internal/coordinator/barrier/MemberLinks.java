@@ -66,10 +66,12 @@ final class MemberLinks {
 
   /**
    * Returns whether every link has passed {@code requiredCheckId}, and there is evidence from
-   * {@code minFreshId} on. For a paused member, which uses no link, a probe is such evidence.
+   * {@code minFreshId} on. For a paused member, which uses no link, a probe is such evidence. Any
+   * other member must also have passed {@code finalCheckId}.
    */
-  boolean isConnected(long requiredCheckId, long minFreshId) {
+  boolean isConnected(long requiredCheckId, long minFreshId, long finalCheckId) {
     return passedCheckId >= requiredCheckId
-        && (passedCheckId >= minFreshId || (isPaused(minFreshId) && failedNodeIds.isEmpty()));
+        && (passedCheckId >= Math.max(minFreshId, finalCheckId)
+            || (isPaused(minFreshId) && failedNodeIds.isEmpty()));
   }
 }
