@@ -44,6 +44,11 @@ final class AdaptiveBudget {
   /** The stores whose unexplained p99 led to the current long stop. */
   private final Set<StoreKind> suspectStores = EnumSet.noneOf(StoreKind.class);
 
+  /**
+   * The suspect stores whose p99 is within the limit, but too high for their low budget to grow.
+   */
+  private final Set<StoreKind> stalledStores = EnumSet.noneOf(StoreKind.class);
+
   private LongStopSchedule longStops = new LongStopSchedule();
   private boolean hasExemptLease;
   private int emptyWindowCount;
@@ -145,6 +150,7 @@ final class AdaptiveBudget {
       closeStoppedWindow();
     } else {
       suspectStores.clear();
+      stalledStores.clear();
       stores.forEach(this::closeRunningWindow);
       longStops.closeRunningWindow(!suspectStores.isEmpty());
     }
@@ -162,6 +168,12 @@ final class AdaptiveBudget {
         getInitialConcurrency());
     if (isActive && baselineExcess > 1 && store.getConcurrency() >= previousConcurrency) {
       suspectStores.add(kind);
+    } else if (isActive
+        && baselineExcess >= StoreBudget.MAX_GROWTH_EXCESS
+        && store.getConcurrency() < INITIAL_CONCURRENCY
+        && listOperations(kind).stream().noneMatch(operation -> operation.pairs.showsHarm())) {
+      suspectStores.add(kind);
+      stalledStores.add(kind);
     }
   }
 
@@ -171,9 +183,12 @@ final class AdaptiveBudget {
     boolean hasRecovered = harmfulStores.size() == suspectStores.size();
     longStops.closeStoppedWindow(hasRecovered);
     if (!isStopped()) {
-      harmfulStores.forEach(kind -> getStore(kind).recordLastingHarm());
+      harmfulStores.stream()
+          .filter(kind -> !stalledStores.contains(kind))
+          .forEach(kind -> getStore(kind).recordLastingHarm());
       if (!hasRecovered) {
-        operations.values().forEach(operation -> operation.baseline.adoptStoppedWindow());
+        double maxExcess = stalledStores.isEmpty() ? 1 : StoreBudget.MAX_GROWTH_EXCESS;
+        operations.values().forEach(operation -> operation.baseline.adoptStoppedWindow(maxExcess));
       }
     }
   }

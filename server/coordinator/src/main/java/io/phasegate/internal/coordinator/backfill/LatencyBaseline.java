@@ -42,9 +42,12 @@ final class LatencyBaseline {
     excess = LatencyWindow.computeExcess(p99Micros, getBaselineMicros());
   }
 
-  /** Makes the latest window, which ended a long stop, the baseline if it is above the limit. */
-  void adoptStoppedWindow() {
-    if (excess > 1) {
+  /**
+   * Makes the latest window, which ended a long stop, the baseline if it is above {@code
+   * maxExcess}.
+   */
+  void adoptStoppedWindow(double maxExcess) {
+    if (excess > maxExcess) {
       stoppedMicros = p99Micros;
       runningMicros.clear();
     }

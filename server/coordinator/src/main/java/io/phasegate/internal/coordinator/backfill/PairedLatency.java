@@ -60,6 +60,11 @@ final class PairedLatency {
     return Optional.ofNullable(signal);
   }
 
+  /** Returns whether the latest comparison attributes some of the latency to the backfill. */
+  boolean showsHarm() {
+    return signal != null && harmlessCount == 0;
+  }
+
   private Budget.Signal compareSlots(long runningMicros, long stoppedMicros) {
     double excess =
         Math.max(

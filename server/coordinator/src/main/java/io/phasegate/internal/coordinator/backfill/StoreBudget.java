@@ -16,7 +16,7 @@ final class StoreBudget {
   private static final double MAX_GROWTH = 0.5;
 
   /** The excess over an earlier baseline at which growth ends. */
-  private static final double MAX_GROWTH_EXCESS = 0.7;
+  static final double MAX_GROWTH_EXCESS = 0.7;
 
   private static final double LASTING_HARM_FACTOR = 0.5;
 

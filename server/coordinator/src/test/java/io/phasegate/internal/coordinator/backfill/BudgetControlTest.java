@@ -76,6 +76,15 @@ class BudgetControlTest {
         .isLessThan(1.2);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {1.16, 1.17, 1.18, 1.19})
+  void leavesItsMinimumAfterASwitchThatSlowsTheForegroundWithinTheLimit(double slowdown) {
+    Outcome outcome =
+        runTrace(second -> second < 0 ? 1 : slowdown, second -> second < 20 ? 50 : 0, 0, 120, 180);
+
+    assertThat(outcome.meanConcurrency()).isGreaterThan(AdaptiveBudget.INITIAL_CONCURRENCY);
+  }
+
   @Test
   void doesNotAdoptLastingHarmAboveARaisedBaseline() {
     assertThat(runTrace(second -> second < 0 ? 1 : 2, 0.5, 4, 0).p99Ratio()).isLessThan(1.2);
@@ -114,13 +123,22 @@ class BudgetControlTest {
     return runTrace(noise, harm, lingerSeconds, firstMeasuredSecond, 600);
   }
 
+  private static Outcome runTrace(
+      IntToDoubleFunction noise,
+      double harm,
+      int lingerSeconds,
+      int firstMeasuredSecond,
+      int endSecond) {
+    return runTrace(noise, second -> harm, lingerSeconds, firstMeasuredSecond, endSecond);
+  }
+
   /**
    * Runs a backfill until {@code endSecond}, of which each unit of concurrency adds {@code harm}
    * times the latency, for {@code lingerSeconds} longer than it runs. Reports are one second late.
    */
   private static Outcome runTrace(
       IntToDoubleFunction noise,
-      double harm,
+      IntToDoubleFunction harm,
       int lingerSeconds,
       int firstMeasuredSecond,
       int endSecond) {
@@ -138,7 +156,8 @@ class BudgetControlTest {
         budget.recordLease(StoreKind.TABLE, /* isRateLimited= */ false);
       }
       recentConcurrency[Math.floorMod(second, recentConcurrency.length)] = concurrency;
-      double harmFactor = 1 + harm * Arrays.stream(recentConcurrency).max().orElseThrow();
+      double harmFactor =
+          1 + harm.applyAsDouble(second) * Arrays.stream(recentConcurrency).max().orElseThrow();
       double medianMicros = MEDIAN_MICROS * noise.applyAsDouble(second);
       List<LatencyReport.Builder> reports =
           Stream.of(
