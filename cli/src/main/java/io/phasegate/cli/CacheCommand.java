@@ -1,12 +1,19 @@
 package io.phasegate.cli;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
 import io.phasegate.internal.membership.AdminClient;
 import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.rpc.ChannelPool;
+import io.phasegate.internal.store.driver.CacheDriver;
 import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.StoreKind;
+import io.phasegate.rpc.Role;
+import io.phasegate.rpc.SystemEnvironment;
+import io.phasegate.rpc.netty.NettyTransport;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -66,24 +73,24 @@ final class CacheCommand {
       if (!address.equals(replicaMap.getReplacedAddressesMap().get(nodeId))) {
         return false;
       }
-      int shard =
-          loadClusterWithStores().getStore(StoreKind.CACHE).nodes().stream()
-              .map(NodeConfig::id)
-              .toList()
-              .indexOf(nodeId);
-      return callStores(
-          (environment, stores) -> {
-            stores.getCache().adoptReplicaMap(replicaMap);
-            return stores
-                .getCache()
-                .getRecoveryState(shard)
-                .handle(
-                    (state, error) ->
-                        error == null
-                            && state.getFence().getCacheReplicaMap().getGeneration()
-                                >= replicaMap.getGeneration())
-                .join();
-          });
+      ClusterConfig cluster = loadClusterWithStores();
+      StoreConfig config = cluster.getStore(StoreKind.CACHE);
+      int shard = config.nodes().stream().map(NodeConfig::id).toList().indexOf(nodeId);
+      // Only the cache is opened, because the table and the queue may be down.
+      try (SystemEnvironment environment = new SystemEnvironment();
+          NettyTransport transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
+          ChannelPool channels = new ChannelPool(transport)) {
+        CacheDriver cache = new CacheDriver(environment, channels, config);
+        cache.adoptReplicaMap(replicaMap);
+        return cache
+            .getRecoveryState(shard)
+            .handle(
+                (state, error) ->
+                    error == null
+                        && state.getFence().getCacheReplicaMap().getGeneration()
+                            >= replicaMap.getGeneration())
+            .join();
+      }
     }
   }
 

@@ -25,8 +25,10 @@ final class ExpectedDatabase {
   /**
    * Gives each PostgreSQL store the coordinator's state, or else the generation of the newest
    * server in its URL.
+   *
+   * @return the coordinator's state, if it answers and the cluster has a database or a cache
    */
-  static void adoptState(
+  static Optional<FleetState> adoptState(
       Environment environment,
       NettyTransport transport,
       ClusterConfig cluster,
@@ -36,8 +38,8 @@ final class ExpectedDatabase {
         cluster.stores().keySet().stream()
             .filter(kind -> cluster.getStore(kind).type().equals(new PostgresProvider().getType()))
             .toList();
-    if (kinds.isEmpty()) {
-      return;
+    if (kinds.isEmpty() && !cluster.stores().containsKey(StoreKind.CACHE)) {
+      return Optional.empty();
     }
     Optional<FleetState> committed = findCommittedState(environment, transport, cluster);
     for (StoreKind kind : kinds) {
@@ -46,6 +48,7 @@ final class ExpectedDatabase {
         stores.getStore(kind).adoptState(state);
       }
     }
+    return committed;
   }
 
   private static Optional<FleetState> findCommittedState(

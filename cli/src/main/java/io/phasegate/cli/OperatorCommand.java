@@ -5,6 +5,7 @@ import com.google.protobuf.MessageOrBuilder;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.ClusterConfig;
 import io.phasegate.core.runtime.Environment;
+import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.internal.config.ClusterDescriptions;
 import io.phasegate.internal.config.ClusterIdentities;
@@ -90,10 +91,17 @@ abstract class OperatorCommand implements Callable<Integer> {
     try (SystemEnvironment environment = new SystemEnvironment()) {
       try (NettyTransport transport = NettyTransport.create(cluster, Role.OPERATOR, 1);
           Stores stores = StoreConnector.openStores(cluster, environment, transport)) {
-        ExpectedDatabase.adoptState(environment, transport, cluster, stores, mayCreateSchema());
+        Optional<FleetState> state =
+            ExpectedDatabase.adoptState(environment, transport, cluster, stores, mayCreateSchema());
         // A built-in node compares the layouts in its handshake.
         if (stores.getAll().get(StoreKind.TABLE) instanceof PostgresTable table) {
-          checkLayout(cluster, table.readFence().join());
+          FleetState fence = table.readFence().join();
+          checkLayout(cluster, fence);
+          state = state.or(() -> Optional.of(fence));
+        }
+        if (state.isPresent() && stores.getAll().get(StoreKind.CACHE) instanceof CacheStore cache) {
+          checkCacheServers(cache, state.get());
+          cache.adoptReplicaMap(state.get().getCacheReplicaMap());
         }
         return operation.apply(environment, stores);
       }
@@ -123,6 +131,16 @@ abstract class OperatorCommand implements Callable<Integer> {
       throw new PhasegateException(
           ErrorCode.CLUSTER_MISMATCH,
           "the cluster file does not match the table's cluster: it has " + mismatch.get());
+    }
+  }
+
+  /** The layout has a secret reference as text, so it does not show which servers that names. */
+  private static void checkCacheServers(CacheStore cache, FleetState state) {
+    String expectedDigest = state.getCluster().getCacheServersDigest();
+    if (!expectedDigest.isEmpty() && !expectedDigest.equals(cache.getServersDigest())) {
+      throw new PhasegateException(
+          ErrorCode.CLUSTER_MISMATCH,
+          "cache.options, with its secret references, names other servers or another order than the coordinator's");
     }
   }
 

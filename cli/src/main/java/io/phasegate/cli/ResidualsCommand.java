@@ -38,6 +38,13 @@ final class ResidualsCommand {
     String format;
 
     final StoredResiduals openResiduals(AdminClient admin, Stores stores) {
+      if (stores.getAll().containsKey(StoreKind.CACHE)) {
+        // The state from the opening of the stores is absent if the coordinator was slow.
+        stores
+            .getCache()
+            .adoptReplicaMap(
+                admin.getStatus(format).join().getCommittedState().getCacheReplicaMap());
+      }
       return new StoredResiduals(
           stores, format, () -> admin.getStatus(format).join().getCommittedState());
     }

@@ -1,0 +1,102 @@
+package io.phasegate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.client.Phasegate;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
+import io.phasegate.harness.servers.FreePorts;
+import io.phasegate.harness.servers.RedisServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Commands whose cluster file does not name the cache's present servers. */
+class CacheCommandsTest {
+  record Note(String text) {}
+
+  private static final Format<Note> NOTE = Format.define("note", 1, JsonCodec.of(Note.class));
+
+  @TempDir private Path directory;
+
+  @Test
+  void replacesReplicaWithoutLayoutAndScansTheReplacement() throws Exception {
+    String address = allocateAddress();
+    try (TestCluster cluster = TestCluster.start(directory);
+        Phasegate client = cluster.connectClient("web", NOTE);
+        TestCluster moved = startReplacement(cluster, address)) {
+      client.getTable(NOTE).put("key", new Note("stored")).getOrThrow();
+      Path coordinatorsFile =
+          Files.writeString(
+              directory.resolve("coordinators.yaml"),
+              Files.readString(moved.clusterFile).replaceAll("(?m)^(table|queue|cache):.*$", ""));
+
+      CommandResult.runCommand(
+              "cache", "replace", "cache-1", address, "--timeout=2m", "-c", coordinatorsFile)
+          .expectExitCode(ExitCode.SUCCESS);
+      cluster.stopNode("cache-1");
+
+      cluster.runSuccessfully("residuals list note");
+    }
+  }
+
+  @Test
+  void replacesReplicaWhileDatabaseIsDown() throws Exception {
+    String address = allocateAddress();
+    try (PostgresCluster cluster = new PostgresCluster(directory);
+        TestCluster moved = startReplacement(cluster.nodes, address)) {
+      cluster.server.close();
+
+      assertThat(moved.runSuccessfully("cache replace cache-1 " + address)).contains(address);
+    }
+  }
+
+  @Test
+  void refusesSqlWithSecretOfAnotherCacheServer() throws Exception {
+    ServerAssumptions.assumeServersInstalled();
+    Path secretFile = directory.resolve("redis-url");
+    try (RedisServer current = startRedis("current");
+        RedisServer former = startRedis("former")) {
+      Files.writeString(secretFile, current.getUri());
+      try (PostgresCluster cluster =
+          new PostgresCluster(
+              directory,
+              /* queueServer= */ null,
+              /* coordinatorCount= */ 1,
+              "{type: redis, options: {servers: ['${file:%s}']}}".formatted(secretFile))) {
+        cluster.executeSql("CREATE TABLE notes (id int PRIMARY KEY)");
+        Object[] command = {
+          "sql", "INSERT INTO notes VALUES (1)", "--timeout=2m", "-c", cluster.nodes.clusterFile
+        };
+        CommandResult.runCommand(command).expectExitCode(ExitCode.SUCCESS);
+        cluster.executeSql("DELETE FROM notes");
+        Files.writeString(secretFile, former.getUri());
+
+        assertThat(CommandResult.runCommand(command).errors()).contains("names other servers");
+        assertThat(cluster.executeSql("SELECT id FROM notes")).isEmpty();
+      }
+    }
+  }
+
+  private RedisServer startRedis(String name) throws IOException, InterruptedException {
+    return new RedisServer(directory.resolve(name));
+  }
+
+  private TestCluster startReplacement(TestCluster cluster, String address) throws IOException {
+    TestCluster moved =
+        new TestCluster(
+            Files.writeString(
+                Files.createDirectory(directory.resolve("moved")).resolve("cluster.yaml"),
+                Files.readString(cluster.clusterFile)
+                    .replaceFirst(
+                        "id: cache-1, [^}]*", "id: cache-1, address: '%s'".formatted(address))));
+    moved.startNode("cache-1");
+    return moved;
+  }
+
+  private static String allocateAddress() throws IOException {
+    return "127.0.0.1:" + FreePorts.allocatePort();
+  }
+}
