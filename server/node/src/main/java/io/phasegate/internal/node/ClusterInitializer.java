@@ -56,7 +56,7 @@ public final class ClusterInitializer {
         RaftHost.bootstrapNode(new SystemDisk(), cluster.dataDirectory().resolve(node.getId()));
       }
     }
-    writeMarker(cluster, List.of());
+    writeMarker(cluster, List.of(), ClusterNode.listNodes(cluster));
     return true;
   }
 
@@ -110,13 +110,15 @@ public final class ClusterInitializer {
         bootstrapped = true;
       }
     }
-    writeMarker(cluster, knownNodeIds);
+    // Another host's added node is left out, because a corrected file can still move it here.
+    writeMarker(cluster, knownNodeIds, nodes);
     return bootstrapped;
   }
 
-  private static void writeMarker(ClusterConfig cluster, List<String> earlierNodeIds) {
+  private static void writeMarker(
+      ClusterConfig cluster, List<String> earlierNodeIds, List<ClusterNode> nodes) {
     Set<String> nodeIds = new TreeSet<>(earlierNodeIds);
-    ClusterNode.listNodes(cluster).forEach(node -> nodeIds.add(node.getId()));
+    nodes.forEach(node -> nodeIds.add(node.getId()));
     new SystemDisk()
         .replaceFile(
             cluster.dataDirectory().resolve(MARKER_FILE_NAME),
