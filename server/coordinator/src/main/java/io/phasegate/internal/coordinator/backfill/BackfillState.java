@@ -88,6 +88,11 @@ public final class BackfillState {
     restartScan(formatCheckKey(capability));
   }
 
+  /** Repeats every check, because a restored store can hold records that no scan has visited. */
+  public void restartAllChecks() {
+    listCheckKeys().forEach(this::restartScan);
+  }
+
   /**
    * Returns whether a worker has begun one of the checks, and none of them has finished its latest
    * scan.

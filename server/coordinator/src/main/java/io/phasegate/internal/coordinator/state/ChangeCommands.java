@@ -16,6 +16,7 @@ import io.phasegate.internal.protocol.PauseChange;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.PromoteChange;
 import io.phasegate.internal.protocol.ResumeChange;
+import io.phasegate.internal.protocol.RevertWindow;
 import io.phasegate.internal.protocol.RollbackChange;
 import io.phasegate.internal.protocol.StartChange;
 import io.phasegate.internal.protocol.ThrottleChange;
@@ -151,7 +152,8 @@ final class ChangeCommands {
                 change,
                 command.getHold() == Hold.HOLD_UNSPECIFIED
                     ? getReachedHold(change)
-                    : command.getHold());
+                    : command.getHold(),
+                endsWindow(change, command.getHold()));
     if (targetVersion == 0) {
       checkUnambiguous(
           "promote",
@@ -211,7 +213,9 @@ final class ChangeCommands {
               List.of(
                   change.getHoldsList().contains(Hold.BEFORE_CONTRACT),
                   change.getContractDelayMillis(),
-                  change.hasRevertWindow() && steps.isSqlTable(change.getFormat())));
+                  change.hasRevertWindow()
+                      && !change.getRevertWindow().getPromoted()
+                      && steps.isSqlTable(change.getFormat())));
     }
     Predicate<Change> selector =
         change ->
@@ -230,8 +234,9 @@ final class ChangeCommands {
         "approved the contract",
         change -> {
           Change.Builder approved =
-              releaseHold(change, Hold.BEFORE_CONTRACT).clearContractDelayMillis();
-          return steps.isSqlTable(change.getFormat()) ? approved.clearRevertWindow() : approved;
+              releaseHold(change, Hold.BEFORE_CONTRACT, /* endsWindow= */ false)
+                  .clearContractDelayMillis();
+          return steps.isSqlTable(change.getFormat()) ? endWindow(approved) : approved;
         });
   }
 
@@ -399,19 +404,37 @@ final class ChangeCommands {
     };
   }
 
-  private Change.Builder releaseHold(Change change, Hold hold) {
-    Change.Builder released = change.toBuilder();
-    // A hold that `start` added to a change of `apply` is released without the window.
-    if (hold == Hold.BEFORE_EXPAND
-        && change.hasRevertWindow()
-        && (encoding.isLegacy() || !change.getHoldsList().contains(hold))) {
-      if (encoding.isLegacy() || steps.isSqlTable(change.getFormat())) {
-        released.clearRevertWindow();
-      } else if (change.getPhase() == Phase.PENDING) {
-        released.getRevertWindowBuilder().clearDurationMillis().setPromoted(true);
-      }
+  /**
+   * Returns whether a {@code promote} with {@code namedHold} ends the revert window. A hold that
+   * {@code start} has added is released without the window, however often a command names it.
+   */
+  private boolean endsWindow(Change change, Hold namedHold) {
+    boolean isNamed = namedHold != Hold.HOLD_UNSPECIFIED;
+    if ((isNamed ? namedHold : getReachedHold(change)) != Hold.BEFORE_EXPAND) {
+      return false;
     }
-    return released
+    return encoding.isLegacy()
+        || (!change.getHoldsList().contains(Hold.BEFORE_EXPAND)
+            && !(isNamed && change.getRequest().getHoldsList().contains(Hold.BEFORE_EXPAND))
+            && (change.getPhase() == Phase.PENDING || steps.isSqlTable(change.getFormat())));
+  }
+
+  private Change.Builder endWindow(Change.Builder change) {
+    RevertWindow window = change.getRevertWindow();
+    if (encoding.isLegacy() || !change.hasRevertWindow()) {
+      return change.clearRevertWindow();
+    }
+    return window.getPromoted()
+        ? change
+        : change.setRevertWindow(
+            window.toBuilder()
+                .setPromoted(true)
+                .setRequestedDurationMillis(window.getDurationMillis())
+                .clearDurationMillis());
+  }
+
+  private Change.Builder releaseHold(Change change, Hold hold, boolean endsWindow) {
+    return (endsWindow ? endWindow(change.toBuilder()) : change.toBuilder())
         .clearHolds()
         .addAllHolds(change.getHoldsList().stream().filter(other -> other != hold).toList());
   }

@@ -81,6 +81,13 @@ final class ChangeHolds {
             .addAllHolds(mergeHolds(change.getHoldsList(), superseded.getHoldsList()))
             .setContractDelayMillis(
                 Math.max(change.getContractDelayMillis(), superseded.getContractDelayMillis()));
+    if (superseded.getRequest().getHoldsList().contains(Hold.BEFORE_EXPAND)) {
+      // A repeated `promote` of this hold must not be taken for one of the revert window.
+      result
+          .getRequestBuilder()
+          .clearHolds()
+          .addAllHolds(mergeHolds(change.getRequest().getHoldsList(), List.of(Hold.BEFORE_EXPAND)));
+    }
     if (change.getMaxRecordsPerSecond() == 0) {
       result.setMaxRecordsPerSecond(superseded.getMaxRecordsPerSecond());
     }

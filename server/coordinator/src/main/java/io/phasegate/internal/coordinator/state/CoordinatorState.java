@@ -212,7 +212,12 @@ public final class CoordinatorState {
       case ALTERED_TABLE_FORMAT ->
           KeyRenewal.suspendPrefixes(steps, auditLog, command.getAlteredTableFormat(), timeMillis);
       case WINDOW_PROGRESS -> releases.recordProgress(command.getWindowProgress());
-      case NEW_GENERATION -> recoveryCommands.recoverShards(command.getNewGeneration(), timeMillis);
+      case NEW_GENERATION -> {
+        recoveryCommands.recoverShards(command.getNewGeneration(), timeMillis);
+        if (!encoding.isLegacy()) {
+          backfill.restartAllChecks();
+        }
+      }
       case OBSERVED_FENCE_EPOCH -> {
         behindStores |= command.getObservedFenceEpoch() > steps.getCommittedEpoch();
         writePositions.putAll(command.getWritePositionsMap());
@@ -253,6 +258,7 @@ public final class CoordinatorState {
         LOST_TERMS_PER_GENERATION
             * (Generations.getGeneration(steps.getCommittedEpoch()) - previousGeneration);
     if (!encoding.isLegacy()) {
+      backfill.restartAllChecks();
       // Like the changes, because a `job pause` may be among the lost commands.
       backfill
           .listJobs()
@@ -327,10 +333,16 @@ public final class CoordinatorState {
           case EVICT ->
               fleetCommands.evictMembers(command.getEvict(), logCommand.getEvictedNodeIdsList());
           case RETIRE_SERVICE -> fleetCommands.retireService(command.getRetireService());
-          case RECORD_BUILD ->
-              logCommand.getKeepsRecordedBuild()
-                  ? fleetCommands.recordBuild(command.getRecordBuild())
-                  : fleetCommands.replaceRememberedBuild(command.getRecordBuild());
+          case RECORD_BUILD -> {
+            AdminResult.Builder recorded =
+                logCommand.getKeepsRecordedBuild()
+                    ? fleetCommands.recordBuild(command.getRecordBuild())
+                    : fleetCommands.replaceRememberedBuild(command.getRecordBuild());
+            if (recorded.getChanged()) {
+              releases.recordRevert(command.getRecordBuild());
+            }
+            yield recorded;
+          }
           case REMOVE_FORMAT ->
               FormatRemoval.removeFormat(
                   this, command.getRemoveFormat(), logCommand.getFencesRemovedFormat());

@@ -63,6 +63,9 @@ final class Releases {
     }
     admission.registerBuild(build, timeMillis);
     boolean changed = members.recordBuild(build);
+    if (changed) {
+      recordRevert(build);
+    }
     Set<String> affectedFormats = new TreeSet<>();
     List<String> messages =
         new ArrayList<>(
@@ -125,6 +128,26 @@ final class Releases {
         .addAllAffectedFormats(affectedFormats);
   }
 
+  /** Cancels the promotions of the versions that the newly recorded {@code build} lacks. */
+  void recordRevert(ServiceBuild build) {
+    changes.listChangesInRevertWindow().stream()
+        .filter(change -> Builds.lacksCodec(build, change.getFormat(), change.getTargetVersion()))
+        .forEach(change -> cancelPromotion(change.getId()));
+  }
+
+  private void cancelPromotion(long changeId) {
+    Change change = changes.getChange(changeId);
+    RevertWindow window = change.getRevertWindow();
+    if (window.getPromoted()) {
+      putWindow(
+          change,
+          window.toBuilder()
+              .setDurationMillis(window.getRequestedDurationMillis())
+              .clearRequestedDurationMillis()
+              .clearPromoted());
+    }
+  }
+
   /** Gives a change the longest window that any service has asked for. */
   private boolean extendWindow(String format, int version, long durationMillis) {
     Optional<Change> change =
@@ -134,23 +157,28 @@ final class Releases {
                     !encoding.isLegacy()
                         && candidate.getFormat().equals(format)
                         && candidate.getTargetVersion() == version
-                        && !candidate.getRevertWindow().getPromoted()
-                        && candidate.getRevertWindow().getDurationMillis() < durationMillis)
+                        && candidate.getRevertWindow().getDurationMillis() < durationMillis
+                        && candidate.getRevertWindow().getRequestedDurationMillis()
+                            < durationMillis)
             .findFirst();
-    change.ifPresent(
-        found ->
-            putWindow(
-                found, found.getRevertWindow().toBuilder().setDurationMillis(durationMillis)));
-    return change.isPresent();
+    if (change.isEmpty()) {
+      return false;
+    }
+    RevertWindow.Builder window = change.get().getRevertWindow().toBuilder();
+    putWindow(
+        change.get(),
+        window.getPromoted()
+            ? window.setRequestedDurationMillis(durationMillis)
+            : window.setDurationMillis(durationMillis));
+    return !window.getPromoted();
   }
 
-  /** Returns, by change ID, the converters on which the builds agree during a running window. */
+  /** Returns, by change ID, the converters on which the builds agree during a window. */
   Map<Long, List<VersionLayout>> getAgreedConverters() {
     return changes.listChangesInRevertWindow().stream()
         .filter(
             change ->
                 !encoding.isLegacy()
-                    && change.getRevertWindow().getRunning()
                     && ConverterRules.findDisagreeingBuilds(members, change).isEmpty())
         .collect(
             Collectors.toMap(
@@ -189,13 +217,16 @@ final class Releases {
         putWindow(
             current, current.getRevertWindow().toBuilder().setConvertersDiffer(convertersDiffer));
       }
+      boolean hasNewConverters =
+          ConverterRules.hasOtherConverters(
+              members, change, earlierConverters.getOrDefault(change.getId(), List.of()));
+      if (hasNewConverters || (window.getRunning() && !running)) {
+        cancelPromotion(change.getId());
+      }
       if (!isChecked || convertersDiffer) {
         continue;
       }
-      boolean hasReplacedConverters =
-          window.getConvertersDiffer()
-              || ConverterRules.hasOtherConverters(
-                  members, change, earlierConverters.getOrDefault(change.getId(), List.of()));
+      boolean hasReplacedConverters = window.getConvertersDiffer() || hasNewConverters;
       if (hasReplacedConverters) {
         Change current = changes.getChange(change.getId());
         putWindow(

@@ -230,7 +230,8 @@ final class ChangeBlockers {
     // `contract` would also end the delay and the window, and approve the earlier changes.
     boolean hasOtherRestriction =
         change.getContractDelayMillis() > 0
-            || (state.getSteps().isSqlTable(format) && change.hasRevertWindow())
+            || (state.getSteps().isSqlTable(format)
+                && change.getRevertWindow().getDurationMillis() > 0)
             || state.getSteps().getFormatState(format).getLiveVersions(0)
                 != change.getFromVersion();
     addHold(

@@ -10,16 +10,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.internal.coordinator.log.CoordinatorRecovery;
 import io.phasegate.internal.coordinator.log.LogCommand;
+import io.phasegate.internal.coordinator.log.NewGeneration;
 import io.phasegate.internal.coordinator.log.WindowProgress;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.AdminResult;
 import io.phasegate.internal.protocol.ApplyBuild;
 import io.phasegate.internal.protocol.AuditEntry;
+import io.phasegate.internal.protocol.BackfillCommand;
 import io.phasegate.internal.protocol.Change;
 import io.phasegate.internal.protocol.HistoryRequest;
 import io.phasegate.internal.protocol.Hold;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.ServiceBuild;
+import io.phasegate.internal.spi.RecordPasses;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RecordPass;
 import java.util.List;
@@ -251,6 +254,75 @@ class ChangeRestrictionTest extends StateFixture {
     assertThat(listPhases("cart")).containsExactly(Phase.PENDING);
     assertThat(listChanges().get(0).getRevertWindow().getElapsedMillis()).isZero();
     recordElapsedWindow(DAY_MILLIS);
+    runReadySteps();
+    assertThat(listPhases("cart")).containsExactly(Phase.MIGRATING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreRepeatsFinishedCheck(boolean includesCoordinator) {
+    ServiceBuild build = createRevisedBuild("first", 0);
+    applyBuild(build, DAY_MILLIS);
+    runReadySteps();
+    BackfillCommand.Builder checkpoint =
+        BackfillCommand.newBuilder()
+            .setFormat(RecordPasses.formatKey(RecordPasses.createCheck(build.getCapabilities(0))));
+    checkpoint.getCheckpointBuilder().setScanNumber(1).setScanFinished(true).setHadWorker(true);
+    applyCommand(LogCommand.newBuilder().setBackfill(checkpoint));
+    assertThat(state.getPlanner().isCheckRunning(listChanges().get(0))).isFalse();
+
+    applyCommand(
+        includesCoordinator
+            ? LogCommand.newBuilder()
+                .setRecovery(CoordinatorRecovery.newBuilder().setFence(steps.getFence()))
+            : LogCommand.newBuilder().setNewGeneration(NewGeneration.getDefaultInstance()));
+
+    assertThat(state.getPlanner().isCheckRunning(listChanges().get(0))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"apply", "record-build", "corrected"})
+  void revertCancelsPromotion(String action) {
+    ServiceBuild oldBuild = createBuild("web", "cart", 1);
+    long oldSessionId = registerSession(oldBuild);
+    applyBuild(createRevisedBuild("first", 0), DAY_MILLIS);
+    executeCommand(createPromoteTo(2));
+    applyBuild(createRevisedBuild("first", 0), DAY_MILLIS);
+    assertThat(listChanges().get(0).getRevertWindow().getDurationMillis()).isZero();
+
+    switch (action) {
+      case "apply" -> applyBuild(oldBuild, 0);
+      case "record-build" ->
+          applyCommand(
+              LogCommand.newBuilder()
+                  .setKeepsRecordedBuild(true)
+                  .setAdmin(AdminCommand.newBuilder().setRecordBuild(oldBuild)));
+      default -> {}
+    }
+    ServiceBuild next = createRevisedBuild("next", action.equals("corrected") ? 1 : 0);
+    applyBuild(next, 2 * DAY_MILLIS);
+    registerSession(next);
+    deregisterSession(oldSessionId);
+    runReadySteps();
+
+    assertThat(listPhases("cart")).containsExactly(Phase.PENDING);
+    assertThat(listChanges().get(0).getRevertWindow().getDurationMillis())
+        .isEqualTo(2 * DAY_MILLIS);
+  }
+
+  @Test
+  void repeatedPromoteOfNamedHoldKeepsWindow() {
+    applyBuild("web", DAY_MILLIS, 1, 2);
+    executeCommand(createStart("cart", 2, Hold.BEFORE_EXPAND));
+    AdminCommand.Builder promote = createPromoteTo(2);
+    promote.getPromoteBuilder().setHold(Hold.BEFORE_EXPAND);
+
+    assertThat(executeCommand(promote).getChanged()).isTrue();
+    assertThat(executeCommand(promote).getChanged()).isFalse();
+    runReadySteps();
+    assertThat(listPhases("cart")).containsExactly(Phase.PENDING);
+
+    executeCommand(createPromoteTo(2));
     runReadySteps();
     assertThat(listPhases("cart")).containsExactly(Phase.MIGRATING);
   }
