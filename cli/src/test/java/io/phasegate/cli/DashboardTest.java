@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.phasegate.client.Phasegate;
+import io.phasegate.client.table.Table;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -139,6 +141,71 @@ class DashboardTest {
             """);
 
     assertThat((String) text).contains("cannot be undone", "30,000 staged in v2");
+  }
+
+  @Test
+  void plotsStagedRecordsAndDropsTheP99OfAnEndedOperation(@TempDir Path directory)
+      throws Exception {
+    browser = Browser.startHeadless();
+    String settings =
+        "coordinator: {nodes: %s}\ntable: {shards: 1, options: {minStagedRecordCount: 1}, nodes: %s}"
+            .formatted(
+                TestCluster.formatNodes("coordinator", 1), TestCluster.formatNodes("table", 1));
+    cluster =
+        new TestCluster(Files.writeString(directory.resolve("cluster.yaml"), settings))
+            .startAllNodes();
+    browser.get(cluster.getHttpUri("coordinator-1", "/").toString());
+    Ratings.writeOldRows(cluster, "1", "2", "3");
+    try (Phasegate client = cluster.connectClient("web", Ratings.NEW_FORMAT)) {
+      cluster.runSuccessfully("start rating --to 2");
+      waitForText(".change .current", "MIGRATED");
+      waitForText(".change", "3 in v1", "3 staged in v2");
+      waitForElement(".chart .version-2");
+
+      Table<Ratings.NumericRating> table = client.getTable(Ratings.NEW_FORMAT);
+      waitForOnlyLatency(
+          "table-write", () -> table.put("other", new Ratings.NumericRating(1)).getOrThrow());
+      waitForOnlyLatency("table-read", () -> table.get("other").getOrThrow());
+    }
+  }
+
+  @Test
+  void raisesNoAlertForTheWaitsOfAHealthyCluster(@TempDir Path directory) throws Exception {
+    browser = Browser.startHeadless();
+    cluster = TestCluster.start(directory);
+    browser.get(cluster.getHttpUri("coordinator-1", "/").toString());
+    Ratings.writeOldRows(cluster, "1");
+    cluster.runSuccessfully("start rating --to 2");
+
+    // These waits last only milliseconds, so the view gets an edited status.
+    Object alertCounts =
+        browser.executeAsyncScript(
+            """
+            const [resolve] = arguments;
+            Promise.all([import('./alerts.js'), fetch('api/status').then(reply => reply.json())])
+              .then(([{listAlerts}, status]) => {
+                Object.assign(status, {unreadyNodes: [], storeErrors: []});
+                status.blockers = [{kind: 'VERDICT', reason: 'verdict=SUSPECT'}];
+                status.changes[0].blockers = [{kind: 'SHARD', reason: 'waiting for a shard'}];
+                const healthyCount = listAlerts(status).length;
+                status.blockers[0].reason = 'verdict=UNREACHABLE';
+                status.unreadyNodes = [{nodeId: 'table-1', reason: 'stopped'}];
+                resolve([healthyCount, listAlerts(status).length]);
+              });
+            """);
+
+    assertThat(alertCounts).isEqualTo(List.of(0L, 3L));
+  }
+
+  /** Repeats {@code operation} until the latency panel lists nothing but {@code name}. */
+  private void waitForOnlyLatency(String name, Runnable operation) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(
+            () -> {
+              IntStream.range(0, 50).forEach(index -> operation.run());
+              assertThat(readText("#latency")).matches(name + "[0-9.]+ ms");
+            });
   }
 
   private void waitForText(String selector, String... expectedTexts) {

@@ -9,6 +9,8 @@ import io.phasegate.client.table.Table;
 import io.phasegate.core.format.Codec;
 import io.phasegate.core.format.Format;
 import io.phasegate.internal.cli.plan.DryRun;
+import io.phasegate.internal.node.http.AdminJson;
+import io.phasegate.internal.protocol.ServiceBuild;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.VersionLayout;
@@ -67,6 +69,44 @@ class ReleaseCommandsTest {
       assertThat(runRefused(checkOld)).contains("a contract cannot be undone");
       assertThat(runRefused("can-deploy --service web " + getJar("protobuf-v2")))
           .contains("give the new layout a new version number");
+    }
+  }
+
+  @Test
+  void canDeployWaitsForTheCheckOfACanary() throws Exception {
+    Ratings.writeOldRows(cluster, "1", "many");
+    Format<?> format = Ratings.NEW_FORMAT;
+    ServiceBuild build =
+        ServiceBuild.newBuilder()
+            .setService("web")
+            .setBuild("new")
+            .addCapabilities(format.getCapability())
+            .build();
+    String command =
+        "can-deploy "
+            + Files.writeString(directory.resolve("new.json"), AdminJson.toJson(build).toString());
+    cluster.runSuccessfully(command);
+
+    // The check cannot finish without the table.
+    cluster.stopNode("table-1");
+    try (Phasegate unused = cluster.connectClient("web", format)) {
+      TestCluster.waitUntil(
+          () ->
+              cluster
+                      .runCommand("status --json")
+                      .parseJson()
+                      .at("/passes/0/progress/workerCount")
+                      .asInt()
+                  > 0);
+      assertThat(
+              cluster
+                  .runCommand(command + " --timeout 5s")
+                  .expectExitCode(ExitCode.TIMEOUT)
+                  .output())
+          .contains("cannot be deployed now", "has not finished");
+
+      cluster.startNode("table-1");
+      assertThat(runRefused(command)).contains("fail on recordCount=1");
     }
   }
 

@@ -75,6 +75,7 @@ final class Leader implements MembershipListener, AutoCloseable {
   private final Optional<SchemaMonitor> schemaMonitor;
   private final SqlTableDriver sqlTables;
   private final StatusReporter statusReporter;
+  private final RecoveryMonitor recovery;
 
   Leader(NodeContext context, LeaderTerm term, Stores stores, OrchestratorHook hook) {
     CoordinatorConfig config = context.cluster().coordinator();
@@ -125,7 +126,7 @@ final class Leader implements MembershipListener, AutoCloseable {
     schemaMonitor = SchemaMonitor.start(term, stores);
     sqlTables = new SqlTableDriver(term, stores, backfill);
     statusReporter = new StatusReporter(term, roster, detector, barrier, links, backfill);
-    RecoveryMonitor.start(term, stores.getAll());
+    recovery = RecoveryMonitor.start(term, stores.getAll());
     state.getMembers().setListener(this);
     term.setEvaluator(this::evaluateState);
     evaluateState();
@@ -191,7 +192,7 @@ final class Leader implements MembershipListener, AutoCloseable {
         .addProgress(statusReporter.createStatus(request.getFormat()))
         .setLeaderNodeId(nodeId)
         .addAllUnreadyNodes(health.listUnreadyNodes())
-        .addAllStoreErrors(health.listStoreErrors())
+        .addAllStoreErrors(health.listStoreErrors(recovery.listErrors()))
         .putAllCleanupErrors(schemaMonitor.map(SchemaMonitor::getCleanupErrors).orElse(Map.of()))
         .addAllStaleWriters(staleWriters.listWriters())
         .addAllQueues(queues.listQueues(request.getFormat()))
@@ -208,10 +209,14 @@ final class Leader implements MembershipListener, AutoCloseable {
   }
 
   CanDeployResponse checkDeployment(ServiceBuild build) {
+    // A canary may have registered since the last tick.
+    backfill.updatePasses(backfillControl.listPasses());
     return new SqlTableCheck(state, sqlTables::describePreparation)
             .checkBuild(
                 build, DeploymentCheck.checkBuild(state, build, backfill::hasUncheckedFailures))
             .toBuilder()
+            .addAllUnfinishedChecks(
+                DeploymentCheck.listUnfinishedChecks(state, build, backfill::isCheckInProgress))
             .addAllWarnings(
                 UnconsumedMessages.listWarnings(
                     queues.listQueues(""), build, state.getMembers().streamBuilds().toList()))

@@ -16,6 +16,7 @@ import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.CountVersionsRequest;
 import io.phasegate.protocol.DescribeQueuesRequest;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.PartitionStatus;
 import io.phasegate.protocol.QueueName;
 import io.phasegate.protocol.QueuePartition;
@@ -64,6 +65,17 @@ record Removals(LeaderTerm term, Stores stores, QueueMonitor queues) {
                     ? "build=%s of service=%s has version=%d; apply and deploy a build without it, or retire the service"
                     : "build=%s of service=%s runs with version=%d; stop it first")
                 .formatted(build.getBuild(), build.getService(), version));
+      }
+    }
+    // An evicted process writes with its epoch until a step fences it, and its versions are
+    // unknown.
+    for (MemberIdentity process : members.getNonMembers().getHeardProcesses().values()) {
+      if (!members.isNodeKnown(process.getInstance())) {
+        throw new PhasegateException(
+            ErrorCode.FAILED_PRECONDITION,
+            "sessionId=%x of service=%s and build=%s runs without the coordinator, and may have version=%d; repair the network, or stop and evict it"
+                .formatted(
+                    process.getSessionId(), process.getService(), process.getBuild(), version));
       }
     }
     long admissionCount = state.getVersions().getAdmissionCount(format, version);

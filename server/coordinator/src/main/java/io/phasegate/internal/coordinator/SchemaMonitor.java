@@ -14,6 +14,7 @@ import io.phasegate.internal.protocol.HaltCause;
 import io.phasegate.internal.protocol.PauseChange;
 import io.phasegate.internal.protocol.ResumeChange;
 import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
@@ -148,7 +149,10 @@ final class SchemaMonitor {
                 if (error == null) {
                   cleanupErrors.remove(format);
                 } else {
-                  cleanupErrors.put(format, getMessage(error));
+                  // A database that waits for its generation says nothing about its columns.
+                  if (PhasegateException.from(error).getCode() != ErrorCode.STALE_EPOCH) {
+                    cleanupErrors.put(format, getMessage(error));
+                  }
                   term.schedule(CLEANUP_RETRY_DELAY, () -> cleanedStates.remove(format, state));
                 }
               },

@@ -94,9 +94,9 @@ final class SqlTableDriver {
 
   /** All SQL waits for this proof, so it is independent of the steps, which can fail or block. */
   private void verifyTable(SchemaStore tableStore, String table) {
-    tableStore
-        .advanceColumns(
+    CompletableFuture.completedFuture(
             AdvanceColumnsRequest.newBuilder().setFormat(table).setReportOnly(true).build())
+        .thenCompose(tableStore::advanceColumns)
         .thenComposeAsync(response -> recordProofs(table, response), term)
         .whenCompleteAsync(
             (unused, error) ->
@@ -195,8 +195,8 @@ final class SqlTableDriver {
   private void callStore(SchemaStore tableStore, String table, Target target) {
     idleTargets.remove(table);
     long startNanos = term.getNowNanos();
-    tableStore
-        .advanceColumns(createRequest(table, target))
+    CompletableFuture.completedFuture(createRequest(table, target))
+        .thenCompose(tableStore::advanceColumns)
         .thenComposeAsync(response -> recordResponse(table, target, response), term)
         .whenCompleteAsync(
             (unused, error) -> {

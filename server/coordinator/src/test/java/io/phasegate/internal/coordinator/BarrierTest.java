@@ -242,6 +242,16 @@ class BarrierTest extends FleetFixture {
   }
 
   @Test
+  void reportsFailingRecoveryCheckAndKeepsPolling() {
+    table.failsRecoveryCheck = true;
+    waitForStatus(status -> status.getStoreErrorsCount() == table.getShardCount());
+    assertThat(getStatus().getStoreErrors(0).getMessage()).contains("no access to the heartbeats");
+
+    table.failsRecoveryCheck = false;
+    waitForStatus(status -> status.getStoreErrorsCount() == 0);
+  }
+
+  @Test
   void actionForContractHoldKeepsTheDelay() {
     startApplication("web", NEW_BUILD);
     AdminCommand.Builder start = createStart(FORMAT, 2, Hold.BEFORE_CONTRACT);

@@ -11,6 +11,7 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.ShardControlState;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.SplitRangeResponse;
@@ -41,6 +42,9 @@ final class ControlOnlyStore extends StubStore {
 
   int quorumSize;
   long copyEpoch;
+
+  /** Makes {@link #getRecoveryState} throw, instead of returning a future. */
+  boolean failsRecoveryCheck;
 
   private final List<ShardControlState> shards;
 
@@ -102,6 +106,14 @@ final class ControlOnlyStore extends StubStore {
     return updateShard(
             request.getShard(), control -> FenceRules.admitProcess(control, request.getProcess()))
         .thenApply(ShardControlState::getFence);
+  }
+
+  @Override
+  public CompletableFuture<RecoveryState> getRecoveryState(int shard) {
+    if (failsRecoveryCheck) {
+      throw new PhasegateException(ErrorCode.PERMISSION_DENIED, "no access to the heartbeats");
+    }
+    return super.getRecoveryState(shard);
   }
 
   @Override

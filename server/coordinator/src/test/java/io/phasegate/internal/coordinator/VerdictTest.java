@@ -4,11 +4,14 @@ import static io.phasegate.internal.coordinator.TestRequests.createHostEviction;
 import static io.phasegate.internal.coordinator.TestRequests.createRollback;
 import static io.phasegate.internal.coordinator.TestRequests.createStart;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.phasegate.core.config.Address;
+import io.phasegate.internal.membership.AdminMethods;
 import io.phasegate.internal.membership.SessionMethods;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.Blocker;
+import io.phasegate.internal.protocol.DiscardCheck;
 import io.phasegate.internal.protocol.EvictMembers;
 import io.phasegate.internal.protocol.HistoryRequest;
 import io.phasegate.internal.protocol.Hold;
@@ -20,7 +23,10 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.simulator.SimulatedProcess;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -358,6 +364,48 @@ class VerdictTest extends FleetFixture {
     assertThat(getStatus().getCompletedEpoch()).as("completedEpoch").isEqualTo(epoch);
     simulation.getNetwork().healPartitions();
     waitForPhase(Phase.EXPANDED);
+  }
+
+  @Test
+  void evictedProcessThatResumesWithoutCoordinatorBlocksDiscard() {
+    DiscardCheck check = DiscardCheck.newBuilder().setFormat(FORMAT).setVersion(3).build();
+    SimulatedApplication canary =
+        startApplication("canary", TestRequests.createBuild("web", FORMAT, 1, 2, 3));
+    canary.connectToStore();
+    canary.process.pause();
+    waitForStatus(status -> status.getSessionCount() == applications.size());
+    simulation.getNetwork().partitionHosts(List.of("canary"), COORDINATOR_HOSTS);
+    canary.process.resume();
+    simulation.runFor(SESSION_TIMEOUT);
+
+    assertThatThrownBy(() -> simulation.awaitResult(admin.call(AdminMethods.CHECK_DISCARD, check)))
+        .hasMessageContaining("runs without the coordinator");
+
+    canary.process.kill();
+    simulation.runFor(SESSION_TIMEOUT);
+    executeCommand(createHostEviction("canary"));
+    assertThat(simulation.awaitResult(admin.call(AdminMethods.CHECK_DISCARD, check)).getVersion())
+        .isEqualTo(3);
+  }
+
+  @Test
+  void newLeaderListsOnlyTheNodesThatFailToReconnect() {
+    storeMember.setReadiness(Optional::empty);
+    simulation.runFor(SESSION_TIMEOUT);
+    String formerLeader = getStatus().getLeaderNodeId();
+    nodeProcesses.get(formerLeader).kill();
+    Set<String> listedNodeIds = new HashSet<>();
+
+    waitForStatus(
+        status -> {
+          if (status.getLeaderNodeId().equals(formerLeader)) {
+            return false;
+          }
+          status.getUnreadyNodesList().forEach(node -> listedNodeIds.add(node.getNodeId()));
+          return listedNodeIds.contains(formerLeader);
+        });
+
+    assertThat(listedNodeIds).containsExactly(formerLeader);
   }
 
   @Test

@@ -126,6 +126,11 @@ public final class BackfillService implements AutoCloseable {
     return passes.hasUncheckedFailures(RecordPasses.createCheck(capability));
   }
 
+  /** Returns whether the check of {@code capability} has a result to wait for. */
+  public boolean isCheckInProgress(FormatCapability capability) {
+    return passes.isCheckInProgress(RecordPasses.createCheck(capability));
+  }
+
   /** Returns the passes of {@code format}, or of all formats if it is empty. */
   public List<PassStatus> listPasses(String format) {
     return passes.listStatuses(format);

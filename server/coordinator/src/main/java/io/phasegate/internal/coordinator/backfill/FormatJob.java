@@ -50,6 +50,8 @@ final class FormatJob {
   /** Of a check: the scan that this job performs. */
   final long scanNumber;
 
+  final long startNanos;
+
   final Quarantine quarantine;
   final FormatStaging staging;
   private final BackfillContext context;
@@ -60,6 +62,12 @@ final class FormatJob {
   private BackfillPolicy policy = BackfillPolicy.DEFAULT;
   private long completedEpoch;
   private long convertedCount;
+
+  /**
+   * Counts what workers report to this job. A shard's count also includes earlier leaders' work.
+   */
+  private long reportedCount;
+
   private boolean closed;
   private boolean hadWorker;
 
@@ -74,6 +82,7 @@ final class FormatJob {
       @Nullable FormatJob predecessor,
       Consumer<ShardJob> rangeListener) {
     this.context = context;
+    this.startNanos = context.getNowNanos();
     this.format = format;
     this.target = target;
     this.rangeListener = rangeListener;
@@ -112,7 +121,7 @@ final class FormatJob {
                 }
               }
             });
-    rateSamples.add(new RateSample(context.getNowNanos(), getProcessedCount()));
+    rateSamples.add(new RateSample(startNanos, 0));
   }
 
   /**
@@ -295,8 +304,12 @@ final class FormatJob {
         + shards.values().stream().mapToLong(shard -> shard.staging.getStagedCount()).sum();
   }
 
+  void recordReportedRecords(long recordCount) {
+    reportedCount += recordCount;
+  }
+
   void sampleRate() {
-    rateSamples.add(new RateSample(context.getNowNanos(), getProcessedCount()));
+    rateSamples.add(new RateSample(context.getNowNanos(), reportedCount));
     while (rateSamples.size() > 1
         && context.hasElapsed(rateSamples.element().timeNanos(), RATE_WINDOW)) {
       rateSamples.remove();
@@ -307,7 +320,7 @@ final class FormatJob {
     RateSample oldest = rateSamples.element();
     long rate =
         Math.round(
-            Math.max(0, getProcessedCount() - oldest.convertedCount())
+            (reportedCount - oldest.reportedCount())
                 * 1e9
                 / Math.max(1, context.getNowNanos() - oldest.timeNanos()));
     long remainingCount = shards.values().stream().mapToLong(ShardJob::getRemainingCount).sum();
@@ -342,5 +355,5 @@ final class FormatJob {
             BackfillCommand.newBuilder().setFormat(key).setCheckpoint(checkpoint).build());
   }
 
-  private record RateSample(long timeNanos, long convertedCount) {}
+  private record RateSample(long timeNanos, long reportedCount) {}
 }

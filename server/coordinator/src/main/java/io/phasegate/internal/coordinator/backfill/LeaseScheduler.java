@@ -186,6 +186,7 @@ final class LeaseScheduler {
     }
     lease.convertedCount += recordCount;
     shard.recordConversions(recordCount);
+    shard.job.recordReportedRecords(recordCount);
     budget.recordStoreLag(shard.id, report.getLagMillis());
     if (recordCount > 0 || report.getStatus() == LeaseReport.Status.FINISHED) {
       formatFailures.remove(shard.job.key);

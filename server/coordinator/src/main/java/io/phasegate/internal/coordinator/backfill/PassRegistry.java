@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 /** The checks and named jobs that one leader runs beside the conversions. */
 final class PassRegistry {
   private static final Duration MIN_RECHECK_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration FIRST_LEASE_TIMEOUT = Duration.ofSeconds(2);
 
   private final BackfillContext context;
   private final LeaseScheduler scheduler;
@@ -108,6 +109,19 @@ final class PassRegistry {
   boolean hasUncheckedFailures(RecordPass check) {
     FormatJob job = jobs.get(RecordPasses.formatKey(check));
     return job != null && hasUncheckedFailure(job) && scheduler.lacksWorker(job);
+  }
+
+  /**
+   * Returns whether {@code check} is unfinished, and a worker has begun it or may be about to. A
+   * paused check has no end to wait for.
+   */
+  boolean isCheckInProgress(RecordPass check) {
+    FormatJob job = jobs.get(RecordPasses.formatKey(check));
+    return job != null
+        && job.isRunnable()
+        && !job.isFinished()
+        && (context.state().getStoredBackfill(job.key).getHadWorker()
+            || !context.hasElapsed(job.startNanos, FIRST_LEASE_TIMEOUT));
   }
 
   /** Marks the checks of {@code format} for another scan, after a client's failed conversion. */

@@ -79,6 +79,17 @@ public final class FailureDetector {
     return suspicion == null ? Verdict.LIVE : suspicion.verdict;
   }
 
+  /**
+   * Returns whether a member is still within its time to find this leader, with no probe result.
+   */
+  public boolean isReconnecting(long sessionId) {
+    Suspicion suspicion = suspicions.get(sessionId);
+    return suspicion != null
+        && suspicion.verdict == Verdict.SUSPECT
+        && suspicion.connection.sequence == 0
+        && suspicion.probeCount == 0;
+  }
+
   /** Returns the sessions whose requests the store nodes should report. */
   public WatchList getWatchList() {
     return watchList;

@@ -6,6 +6,7 @@ import io.phasegate.internal.coordinator.log.LogCommand;
 import io.phasegate.internal.coordinator.log.NewGeneration;
 import io.phasegate.internal.coordinator.state.FleetStepProgress;
 import io.phasegate.internal.coordinator.term.LeaderTerm;
+import io.phasegate.internal.protocol.StoreError;
 import io.phasegate.internal.spi.Generations;
 import io.phasegate.protocol.ConfirmStartRequest;
 import io.phasegate.protocol.FleetState;
@@ -57,6 +58,7 @@ public final class RecoveryMonitor {
   /** The generation of the highest fence that each table and queue shard has reported. */
   private final Map<Shard, Long> fenceGenerations = new LinkedHashMap<>();
 
+  private final RecoveryErrors errors = new RecoveryErrors();
   private final WritePositions positions;
   private boolean generationRequested;
 
@@ -67,7 +69,7 @@ public final class RecoveryMonitor {
   }
 
   /** Polls until {@code term} ends. */
-  public static void start(LeaderTerm term, Map<StoreKind, FencedStore> stores) {
+  public static RecoveryMonitor start(LeaderTerm term, Map<StoreKind, FencedStore> stores) {
     RecoveryMonitor monitor = new RecoveryMonitor(term);
     monitor.positions.logPeriodically();
     stores.forEach(
@@ -80,16 +82,33 @@ public final class RecoveryMonitor {
                 () -> monitor.pollShard(shard));
           }
         });
+    return monitor;
+  }
+
+  /** Returns the latest error of each shard whose check or recovery keeps failing. */
+  public List<StoreError> listErrors() {
+    return errors.listErrors();
   }
 
   private void pollShard(Shard shard) {
     long completedEpoch = steps.getCompletedState().getEpoch();
-    shard
-        .store()
-        .getRecoveryState(shard.index())
-        .thenComposeAsync(state -> handleState(shard, state, completedEpoch), term)
+    CompletableFuture.allOf()
+        .thenCompose(unused -> shard.store().getRecoveryState(shard.index()))
+        .thenComposeAsync(
+            state ->
+                handleState(shard, state, completedEpoch).thenApply(unused -> state.getSuspended()),
+            term)
         .whenCompleteAsync(
-            (unused, error) -> term.schedule(POLL_INTERVAL, () -> pollShard(shard)), term);
+            (wasSuspended, error) -> {
+              term.schedule(POLL_INTERVAL, () -> pollShard(shard));
+              if (error != null) {
+                errors.recordError(shard.kind(), shard.index(), error);
+              } else if (!wasSuspended) {
+                // A recovery takes several polls, of which only one resumes the shard.
+                errors.clearError(shard.kind(), shard.index());
+              }
+            },
+            term);
   }
 
   /** {@code completedEpoch} was on every shard before {@code state} was read. */

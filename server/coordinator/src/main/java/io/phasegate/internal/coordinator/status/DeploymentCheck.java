@@ -9,9 +9,11 @@ import io.phasegate.internal.protocol.CanDeployResponse;
 import io.phasegate.internal.protocol.Change;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.ServiceBuild;
+import io.phasegate.internal.spi.RecordPasses;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FormatCapability;
 import io.phasegate.protocol.FormatState;
+import io.phasegate.protocol.RecordPass;
 import io.phasegate.protocol.VersionLayout;
 import java.util.Collections;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Answers whether a build can be deployed, or rolled back to, now. {@link SqlTableCheck} adds its
@@ -99,6 +102,31 @@ public final class DeploymentCheck {
         .setDeployable(response.getBlockersCount() == 0)
         .setTemporary(temporary && response.getBlockersCount() > 0)
         .build();
+  }
+
+  /**
+   * Returns the checks of the build's converters that are in progress. Without a running process
+   * that has those converters there is none, because the first canary must be deployable.
+   */
+  public static List<Blocker> listUnfinishedChecks(
+      CoordinatorState state, ServiceBuild build, Predicate<FormatCapability> isInProgress) {
+    Set<RecordPass> runningChecks =
+        state.getMembers().getRunningBuilds().stream()
+            .flatMap(running -> running.getCapabilitiesList().stream())
+            .map(RecordPasses::createCheck)
+            .collect(Collectors.toSet());
+    return build.getCapabilitiesList().stream()
+        .filter(capability -> runningChecks.contains(RecordPasses.createCheck(capability)))
+        .filter(isInProgress)
+        .map(
+            capability ->
+                Blockers.createBlocker(
+                        Blocker.Kind.OLD_RECORDS,
+                        "the check of the stored records of format=%s has not finished"
+                            .formatted(capability.getFormat()),
+                        "wait for it; if `phasegate status` shows no worker, run `phasegate worker` with the build's jar")
+                    .build())
+        .toList();
   }
 
   /**

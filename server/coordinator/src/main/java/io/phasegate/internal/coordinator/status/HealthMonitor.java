@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,8 +61,14 @@ public final class HealthMonitor {
     }
   }
 
-  public List<StoreError> listStoreErrors() {
-    return Stream.concat(storeErrors.stream(), term.listMaintenanceErrors().stream()).toList();
+  /** Includes those of {@code recoveryErrors} whose server passes its health check. */
+  public List<StoreError> listStoreErrors(List<StoreError> recoveryErrors) {
+    return Stream.of(
+            storeErrors.stream(),
+            recoveryErrors.stream().filter(error -> !storeErrors.contains(error)),
+            term.listMaintenanceErrors().stream())
+        .flatMap(Function.identity())
+        .toList();
   }
 
   public List<UnreadyNode> listUnreadyNodes() {
@@ -72,7 +79,10 @@ public final class HealthMonitor {
             .collect(
                 Collectors.toMap(
                     member -> member.identity().getInstance(),
-                    member -> detector.getVerdict(member.getSessionId()),
+                    member ->
+                        detector.isReconnecting(member.getSessionId())
+                            ? MemberStatus.Verdict.LIVE
+                            : detector.getVerdict(member.getSessionId()),
                     (first, second) -> first == MemberStatus.Verdict.LIVE ? first : second));
     return roster.getNodes().stream()
         .map(node -> describeNode(node.id(), verdictsByNodeId.get(node.id())))

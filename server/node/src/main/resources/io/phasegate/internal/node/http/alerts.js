@@ -45,7 +45,8 @@ export function listAlerts(status) {
         `run \`phasegate quarantine list ${pass.kind === "JOB" ? `${pass.format}/${pass.name}` : pass.format}\``,
       ),
     ),
-    ...status.blockers,
+    // After a leader change, every healthy member is a suspect until it has reconnected.
+    ...status.blockers.filter(({ reason }) => !reason.endsWith("verdict=SUSPECT")),
     ...status.changes.flatMap(({ change, blockers }) =>
       blockers
         .filter((blocker) => ALERTING_BLOCKER_KINDS.includes(blocker.kind) && (blocker.kind !== "SHARD" || hasStoreFailure))

@@ -13,6 +13,7 @@ import io.phasegate.core.format.JsonCodec;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.internal.consensus.RaftOptions;
 import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.BackfillProgress;
 import io.phasegate.internal.protocol.Change;
 import io.phasegate.internal.protocol.ContractChange;
 import io.phasegate.internal.protocol.Hold;
@@ -520,6 +521,22 @@ class StagingTest {
     Map<Integer, ItemV2> rows = new HashMap<>();
     IntStream.range(0, ROW_COUNT).forEach(id -> rows.put(id, new ItemV2(id, derivedValue)));
     return rows;
+  }
+
+  @Test
+  void newLeaderCountsNoEarlierWorkInTheRate() {
+    migrateRows();
+
+    cluster.getNode(cluster.getStatus().getLeaderNodeId()).restart();
+
+    long highestStagedCount = 0;
+    for (int index = 0; index < 50; index++) {
+      simulation.runFor(Duration.ofMillis(100));
+      BackfillProgress progress = cluster.getChangeStatus(FORMAT).getBackfill();
+      assertThat(progress.getRecordsPerSecond()).isZero();
+      highestStagedCount = Math.max(highestStagedCount, progress.getStagedRecordCount());
+    }
+    assertThat(highestStagedCount).isEqualTo(ROW_COUNT);
   }
 
   /** Runs the change until it is MIGRATED with every row staged, and returns its worker. */
