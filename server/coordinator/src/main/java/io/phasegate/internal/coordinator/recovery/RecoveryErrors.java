@@ -26,7 +26,7 @@ final class RecoveryErrors {
     Failure failure =
         failures.merge(
             new Shard(kind, index),
-            new Failure(1, PhasegateException.from(error).getMessage()),
+            new Failure(1, PhasegateException.from(error).getFailure().getMessage()),
             (earlier, latest) -> new Failure(earlier.count() + 1, latest.message()));
     // Powers of two keep the log of a long outage short.
     if (failure.count() >= MIN_REPORTED_COUNT && Long.bitCount(failure.count()) == 1) {
