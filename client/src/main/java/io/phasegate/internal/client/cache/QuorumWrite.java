@@ -406,17 +406,24 @@ final class QuorumWrite {
     if (!selected) {
       CompletableFuture<EntryReply> otherWrite = group.contendingWrites.selectIfAbsent(reservation);
       if (otherWrite != null) {
-        return otherWrite.thenCompose(
-            entry ->
-                ReadRules.isEntry(entry) && createRetryRules().isSuccessor(entry)
-                    ? finishWrite(entry)
-                    : retryReservation(highestOrder));
+        return otherWrite.thenCompose(entry -> continueAfterWrite(entry, highestOrder));
       }
       selected = true;
     }
     return priority.needsBackoff()
         ? backoff.createDelay().thenCompose(unused -> runRounds())
         : runRounds();
+  }
+
+  /** Continues once the selected write has ended with {@code entry}, or has failed without one. */
+  private CompletableFuture<Long> continueAfterWrite(EntryReply entry, WriteOrder highestOrder) {
+    if (!ReadRules.isEntry(entry)) {
+      // The cause, such as a step, applies to every waiting write. They must not find it in turn.
+      return runRounds();
+    }
+    return createRetryRules().isSuccessor(entry)
+        ? finishWrite(entry)
+        : retryReservation(highestOrder);
   }
 
   /** Replicas apply a write independently, so a refusal by some does not exclude an effect. */
