@@ -30,6 +30,7 @@ with any `BEFORE UPDATE` row trigger, PostgreSQL chooses the row lock from the `
 - The triggers have no `UPDATE` event while no column has an input, as for a new column with a constant. That fixes `full-row-update-deadlock`.
 - An `INSERT` through a view of another version's columns first fills the writer's columns from them (K19).
 - A value of another version's column is taken for its volatile default if the statement cannot have supplied it (K19).
+- A `PreparedStatement` that was open before a widening is no longer prepared on the server (K19). `SqlTableChangeTest.widensColumnOfStatementThatStaysOpen` tests it.
 
 The deadlock stays for every other change. The server takes that lock before it evaluates a trigger's `WHEN` or its column list. An `AFTER` trigger cannot set a column before checks, unique indexes and `RETURNING` see it:
 with a copy of `CHECK (starts < ends)`, an `UPDATE` of both columns would fail. A refusal would exclude every referenced table with a second unique key.

@@ -33,3 +33,8 @@ Some unique copies need a predicate in `ON CONFLICT`, or a second index. Copies 
 
 The first fix cast a `numeric` successor of an integer to `bigint`, which rounded for good (`copied-check-rounds-fraction`, found by a second tester, a model). The copy now uses the fraction.
 An expression that divides or prints the value has no copy.
+
+## Defaults
+
+A lead of that tester: release 0.2.0 left `DEFAULT NULL::type` on a renamed column, and a later version derived a default such as `coalesce(NULL, '?')` from it. Such a default now counts as none.
+Test: `ColumnConversionTest.derivesNoDefaultFromNullDefault`.

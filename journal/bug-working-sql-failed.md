@@ -11,3 +11,6 @@
 - **Test.** `StatementTaggerTest.keepsCallAsFirstWord`, `SqlTransactionTest.altersTableAfterWritingItInOneTransaction`.
 - **Failed attempt.** A claim after the DDL replaced the label (`claim-after-ddl-skips-invalidation`). The wrapper now reads the
   label again after a claim; `invalidatesRowsThatFollowSchemaChangeAndClaim` tests it.
+- **Later leads.** The same error followed `SET CONSTRAINTS ALL DEFERRED`, and came from a procedure. Each DDL statement now makes the triggers immediate again, and a
+  `CALL` counts as DDL if its procedure's text has some, at the cost of one catalog query. Counting every `CALL` was rejected: it would add three round trips and a write.
+  DDL in a function that a `SELECT` calls still fails after a write. Test: `altersTableInProcedureOrAfterDeferringAllConstraints`.

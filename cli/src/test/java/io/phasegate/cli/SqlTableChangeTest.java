@@ -225,6 +225,26 @@ class SqlTableChangeTest {
     }
   }
 
+  @Test
+  void widensColumnOfStatementThatStaysOpen() throws Exception {
+    startCluster(1);
+    Path manifest =
+        cluster.writeManifest(
+            ORIGINAL.addVersion(2, columns -> columns.widenColumn("price", "numeric(14,2)")));
+    try (Phasegate client = cluster.connectSqlBuild(ORIGINAL);
+        Connection connection = client.getDataSource().getConnection();
+        PreparedStatement query = connection.prepareStatement("SELECT price FROM products")) {
+      connection.setAutoCommit(false);
+      for (int count = 0; count < 10; count++) {
+        query.executeQuery().close();
+        connection.commit();
+      }
+      cluster.nodes.runSuccessfully("apply " + manifest);
+
+      assertThat(query.executeQuery().getMetaData().getPrecision(1)).isEqualTo(14);
+    }
+  }
+
   /** Repeats one query more often than the driver needs to prepare it on the server. */
   private static int readPricePrecision(Connection connection) throws SQLException {
     int precision = 0;

@@ -967,6 +967,24 @@ class SqlTransactionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CALL migrate_items()",
+        "DO 'BEGIN END';SET CONSTRAINTS ALL DEFERRED;UPDATE items SET title = 'new';ALTER TABLE items ALTER title SET STATISTICS -1"
+      })
+  void altersTableInProcedureOrAfterDeferringAllConstraints(String statements) throws Exception {
+    cluster.executeSql(
+        "CREATE OR REPLACE PROCEDURE migrate_items() LANGUAGE plpgsql AS $$ BEGIN UPDATE items SET title = 'new'; ALTER TABLE items ALTER title SET STATISTICS -1; END $$");
+    waitUntilCached("1");
+    joinTransaction();
+    for (String sql : statements.split(";", -1)) {
+      executeSql(connection, sql);
+    }
+    connection.commit();
+    assertThat(getCachedTitle("1")).contains("new");
+  }
+
   private void joinTransaction() throws SQLException {
     connection.setAutoCommit(false);
     client.joinTransaction(connection);

@@ -129,6 +129,9 @@ public interface SqlSession {
   /** Stops the server from keeping the result type of {@code statement}. */
   void disableServerPreparation(Statement statement) throws SQLException;
 
+  /** Makes the driver parse each statement again that the server has prepared. */
+  default void discardServerPreparations() throws SQLException {}
+
   /** Returns whether the fence aborted a statement in autocommit mode with {@code error}. */
   boolean isFenceRefusal(SQLException error);
 

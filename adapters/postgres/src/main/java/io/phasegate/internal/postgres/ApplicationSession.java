@@ -26,6 +26,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -130,10 +131,12 @@ final class ApplicationSession implements SqlSession {
           .append(header.getClusterId())
           .append(' ');
     }
-    return StatementTagger.tagStatements(
-        CopyColumnList.addColumnList(sql, driverConnection, versions),
-        comment.append("*/").toString(),
-        driverConnection.getStandardConformingStrings());
+    TaggedSql tagged =
+        StatementTagger.tagStatements(
+            CopyColumnList.addColumnList(sql, driverConnection, versions),
+            comment.append("*/").toString(),
+            driverConnection.getStandardConformingStrings());
+    return ProcedureCalls.addSchemaProperty(tagged, driverConnection);
   }
 
   private String formatVersions() {
@@ -182,6 +185,16 @@ final class ApplicationSession implements SqlSession {
   @Override
   public void disableServerPreparation(Statement statement) throws SQLException {
     statement.unwrap(PGStatement.class).setPrepareThreshold(0);
+  }
+
+  /**
+   * The driver does so after a SET with a new text that mentions search_path. DEALLOCATE ALL would
+   * also remove the statements of the application's PREPARE.
+   */
+  @Override
+  public void discardServerPreparations() throws SQLException {
+    driverConnection.execSQLUpdate(
+        "SET phasegate.unused TO DEFAULT /* search_path " + UUID.randomUUID() + " */");
   }
 
   @Override

@@ -14,6 +14,11 @@ record ColumnDefinition(
     boolean volatileDefault,
     String comment) {
 
+  /** Release 0.2.0 left a default such as NULL::numeric on the columns that it added. */
+  boolean hasDefault() {
+    return !defaultValue.matches("(NULL::[^:]*)?");
+  }
+
   /** Returns what an INSERT without the column stores in it. */
   String castDefault() {
     return "CAST(%s AS %s)".formatted(defaultValue.isEmpty() ? "NULL" : defaultValue, type);

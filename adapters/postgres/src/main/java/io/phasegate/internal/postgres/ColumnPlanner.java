@@ -258,8 +258,7 @@ final class ColumnPlanner {
     List<String> inputs = up.listColumns();
     if (definition.defaultValue().isEmpty()
         && droppedNames.containsAll(inputs)
-        && inputs.stream()
-            .anyMatch(input -> !getColumn(oldColumns, input).defaultValue().isEmpty())) {
+        && inputs.stream().anyMatch(input -> getColumn(oldColumns, input).hasDefault())) {
       definition =
           readAddedColumn(
               column,

@@ -36,6 +36,7 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
         default_value text;
         has_written_value boolean;
         is_moved boolean := false;
+        is_other_view boolean;
         view_columns text[];
         deleted_values text[];
         ignored text;

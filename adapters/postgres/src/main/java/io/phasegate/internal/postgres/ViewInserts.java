@@ -1,6 +1,8 @@
 package io.phasegate.internal.postgres;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -12,50 +14,67 @@ final class ViewInserts {
 
   /** Values flow towards the writer's version. {@code groups} are ascending. */
   static String formatConversions(List<ColumnGroup> groups) {
-    StringBuilder code = new StringBuilder();
-    for (ColumnGroup group : groups) {
-      code.append(formatConversion(">= " + group.version(), group.dropped(), group.added()));
+    StringBuilder upCode = new StringBuilder("is_other_view := false;\n");
+    StringBuilder downCode = new StringBuilder();
+    for (int version : groups.stream().map(ColumnGroup::version).distinct().toList()) {
+      List<ColumnGroup> parts =
+          groups.stream().filter(group -> group.version() == version).toList();
+      upCode.append(formatChange(">= " + version, parts, ColumnGroup::dropped, ColumnGroup::added));
+      downCode.insert(
+          0, formatChange("< " + version, parts, ColumnGroup::added, ColumnGroup::dropped));
     }
-    for (int index = groups.size() - 1; index >= 0; index--) {
-      ColumnGroup group = groups.get(index);
-      code.append(formatConversion("< " + group.version(), group.added(), group.dropped()));
-    }
-    return code.toString();
+    return upCode + "is_other_view := false;\n" + downCode;
   }
 
-  /** The outer condition spares a usual INSERT the search for its target. */
-  private static String formatConversion(
-      String writerVersions, List<ColumnPlan.Column> hidden, List<ColumnPlan.Column> visible) {
-    List<ColumnPlan.Column> hiddenInputs =
-        hidden.stream().filter(column -> column.isInputOf(visible)).toList();
-    if (hiddenInputs.isEmpty()) {
-      return "";
-    }
-    List<ColumnPlan.Column> visibleInputs =
-        visible.stream().filter(column -> column.isInputOf(hidden)).toList();
-    return """
-        IF writer_version %s AND (%s OR NOT %s) THEN
-          view_columns := coalesce(view_columns, phasegate.list_view_columns(TG_RELID));
-          IF view_columns && %s AND NOT view_columns && %s THEN
-            %s
-            view_columns := view_columns || %s;
+  /** A view that has a column of another version also gets the columns without such an input. */
+  private static String formatChange(
+      String writerVersions,
+      List<ColumnGroup> groups,
+      Function<ColumnGroup, List<ColumnPlan.Column>> getHidden,
+      Function<ColumnGroup, List<ColumnPlan.Column>> getVisible) {
+    StringBuilder code = new StringBuilder("IF writer_version " + writerVersions + " THEN\n");
+    List<ColumnPlan.Column> remaining = new ArrayList<>();
+    for (ColumnGroup group : groups) {
+      List<ColumnPlan.Column> hidden = getHidden.apply(group);
+      List<ColumnPlan.Column> visible = getVisible.apply(group);
+      List<ColumnPlan.Column> hiddenInputs =
+          hidden.stream().filter(column -> column.isInputOf(visible)).toList();
+      List<ColumnPlan.Column> visibleInputs =
+          visible.stream().filter(column -> column.isInputOf(hidden)).toList();
+      if (hiddenInputs.isEmpty()) {
+        remaining.addAll(visible);
+        continue;
+      }
+      // The outer condition spares a usual INSERT the search for its target.
+      code.append(
+          """
+          IF %s OR NOT %s THEN
+            view_columns := coalesce(view_columns, phasegate.list_view_columns(TG_RELID));
+            IF view_columns && %s AND NOT view_columns && %s THEN
+              is_other_view := true;
+              %s
+            END IF;
           END IF;
-        END IF;
-        """
-        .formatted(
-            writerVersions,
-            formatHaveDefaults(visibleInputs),
-            formatHaveDefaults(hiddenInputs),
-            ColumnPlan.formatNameArray(hiddenInputs),
-            ColumnPlan.formatNameArray(visibleInputs),
-            visible.stream()
-                .map(
-                    column ->
-                        "IF %s <> ALL(view_columns) THEN %s END IF;"
-                            .formatted(
-                                SqlNames.quoteLiteral(column.name()), column.formatAssignment()))
-                .collect(Collectors.joining("\n")),
-            ColumnPlan.formatNameArray(visible));
+          """
+              .formatted(
+                  formatHaveDefaults(visibleInputs),
+                  formatHaveDefaults(hiddenInputs),
+                  ColumnPlan.formatNameArray(hiddenInputs),
+                  ColumnPlan.formatNameArray(visibleInputs),
+                  formatAssignments(visible)));
+    }
+    return code + "IF is_other_view THEN " + formatAssignments(remaining) + " END IF; END IF;\n";
+  }
+
+  /** The next change counts the assigned columns among those of the view. */
+  private static String formatAssignments(List<ColumnPlan.Column> columns) {
+    return columns.stream()
+            .map(
+                column ->
+                    "IF %s <> ALL(view_columns) THEN %s END IF;\n"
+                        .formatted(SqlNames.quoteLiteral(column.name()), column.formatAssignment()))
+            .collect(Collectors.joining())
+        + "view_columns := view_columns || %s;".formatted(ColumnPlan.formatNameArray(columns));
   }
 
   private static String formatHaveDefaults(List<ColumnPlan.Column> columns) {

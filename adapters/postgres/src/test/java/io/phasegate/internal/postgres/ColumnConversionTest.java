@@ -234,6 +234,17 @@ class ColumnConversionTest extends SqlTableFixture {
   }
 
   @Test
+  void derivesNoDefaultFromNullDefault() throws Exception {
+    executeSql("CREATE TABLE items (title varchar(9) DEFAULT NULL)");
+    applyChange(
+        columns ->
+            columns
+                .addColumn("label", "text NOT NULL", "coalesce(title, '?')")
+                .dropColumnAcceptingLoss("title", "label"));
+    assertThat(describeTable()).contains("label text NOT NULL");
+  }
+
+  @Test
   void leavesNoDefaultOnRenamedColumn() throws Exception {
     executeSql("CREATE TABLE items (title varchar(9), price numeric(8,2))");
     applyChange(columns -> columns.renameColumn("title", "name").renameColumn("price", "cost"));

@@ -186,6 +186,25 @@ class HiddenColumnTest extends SqlTableFixture {
   }
 
   @Test
+  void computesEveryColumnThatViewOfOtherVersionLacks() throws Exception {
+    executeSql(
+        "CREATE TABLE items (id int, title text, twice int); CREATE VIEW titles AS TABLE items");
+    applyChange(
+        columns ->
+            columns
+                .addColumn("code", "int", "id")
+                .renameColumn("title", "name")
+                .dropColumn("twice", "id * 2"));
+    applyChange(columns -> columns.addColumn("currency", "text NOT NULL", "'USD'"));
+    executeSql("CREATE VIEW names AS SELECT id, name FROM items");
+
+    executeAs(3, "INSERT INTO titles VALUES (1, 'a')");
+    executeAs(1, "INSERT INTO names VALUES (2, 'b')");
+    assertThat(executeSql("SELECT items FROM items ORDER BY id"))
+        .containsExactly("(1,a,2,1,a,USD)", "(2,b,4,2,b,USD)");
+  }
+
+  @Test
   void insertsBesideVolatileDefaultOfOtherVersion() throws Exception {
     executeSql("CREATE TABLE items (id int, title text)");
     applyChange(columns -> columns.renameColumn("title", "name"));

@@ -161,7 +161,8 @@ public final class FencedConnection extends JdbcProxy<Connection> {
             statement,
             this,
             properties,
-            commentHeader)
+            commentHeader,
+            admitted.state().getWideningEpoch())
         .proxy;
   }
 

@@ -33,6 +33,7 @@ final class FencedStatement extends JdbcProxy<Statement> {
   private final Set<Property> batchProperties = EnumSet.noneOf(Property.class);
   private final boolean isPreparedWithEpoch;
   private Set<Property> properties;
+  private long wideningEpoch;
 
   /** Null if the comment has no epoch with which the statement may run in autocommit mode. */
   private @Nullable RequestHeader commentHeader;
@@ -42,12 +43,14 @@ final class FencedStatement extends JdbcProxy<Statement> {
       Statement delegate,
       FencedConnection connection,
       Set<Property> properties,
-      @Nullable RequestHeader commentHeader) {
+      @Nullable RequestHeader commentHeader,
+      long wideningEpoch) {
     super(type, delegate);
     this.connection = connection;
     this.session = connection.session;
     this.properties = properties;
     this.commentHeader = commentHeader;
+    this.wideningEpoch = wideningEpoch;
     this.isPreparedWithEpoch = commentHeader != null && delegate instanceof PreparedStatement;
   }
 
@@ -155,6 +158,13 @@ final class FencedStatement extends JdbcProxy<Statement> {
 
   private @Nullable Object executeDelegate(Method method, Object[] arguments) throws SQLException {
     FleetState state = connection.columnCheck.waitForColumns();
+    if (state.getWideningEpoch() != wideningEpoch
+        && session.getTransactionState() != SqlSession.TransactionState.FAILED) {
+      // The server refuses a prepared statement whose result type has changed.
+      session.disableServerPreparation(delegate);
+      session.discardServerPreparations();
+      wideningEpoch = state.getWideningEpoch();
+    }
     SqlTransaction transaction = connection.getTransaction();
     transaction.recordStatement(properties);
     if (properties.contains(Property.MAY_CHANGE_SCHEMA)
