@@ -108,12 +108,12 @@ final class EntryCopier {
   }
 
   private CompletableFuture<?> copyEntries(ReplicaState state, EntryScans.Page page) {
-    return Futures.collectResults(
+    return PeerEntries.runTransfers(
         page.entries().stream()
             .filter(entry -> !entry.tableBacked())
-            .map(entry -> entry.locator().toStringUtf8().split(":", 2))
-            .map(formatAndKey -> copyEntry(state, formatAndKey[0], formatAndKey[1]))
-            .toList());
+            .map(entry -> entry.locator().toStringUtf8())
+            .toList(),
+        (format, key) -> copyEntry(state, format, key));
   }
 
   /** Completes with whether it sent an entry to the target. */

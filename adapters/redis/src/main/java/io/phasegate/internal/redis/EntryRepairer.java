@@ -112,16 +112,13 @@ final class EntryRepairer {
                 checkedWriteCount = UNKNOWN_COUNT;
                 return CompletableFuture.completedFuture(0L);
               }
-              List<CompletableFuture<Void>> repairs = new ArrayList<>();
+              List<String> locators = new ArrayList<>();
               while (reply.hasRemaining()) {
-                String[] formatAndKey =
-                    reply
-                        .readText()
-                        .substring(FunctionCall.ENTRY_KEY_PREFIX.length())
-                        .split(":", 2);
-                repairs.add(repairEntry(state, formatAndKey[0], formatAndKey[1]));
+                locators.add(reply.readText().substring(FunctionCall.ENTRY_KEY_PREFIX.length()));
               }
-              return Futures.collectResults(repairs).thenApply(unused -> nextCursor);
+              return PeerEntries.runTransfers(
+                      locators, (format, key) -> repairEntry(state, format, key))
+                  .thenApply(unused -> nextCursor);
             });
   }
 

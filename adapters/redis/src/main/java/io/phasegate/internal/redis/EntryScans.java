@@ -2,7 +2,6 @@ package io.phasegate.internal.redis;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.core.store.FenceRules;
-import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.ScanRequest;
@@ -124,57 +123,59 @@ final class EntryScans {
             cursor,
             fence -> FenceRules.checkEpoch(fence, request.getHeader()))
         .thenCompose(
-            page ->
-                readSelectedRecords(replica, request, page, firstLocator)
-                    .thenCompose(
-                        records -> {
-                          int responseBytes = earlierBytes;
-                          for (ScannedRecord scanned : records) {
-                            if (responseBytes >= Math.max(1, request.getMaxBytes())) {
-                              return CompletableFuture.completedFuture(
-                                  response
-                                      .setNextStart(
-                                          encodeCursor(cursor).concat(scanned.getLocator()))
-                                      .build());
-                            }
+            page -> {
+              List<ByteString> locators = listSelectedLocators(request, page, firstLocator);
+              int maxBytes = Math.max(1, request.getMaxBytes());
+              FunctionCall call =
+                  new FunctionCall("inspect_entries")
+                      .addNumber(Math.max(1, maxBytes - earlierBytes));
+              locators.forEach(locator -> call.addKey(request.getFormat(), locator.toStringUtf8()));
+              return replica
+                  .runOperation(call, fence -> {})
+                  .thenCompose(
+                      replies -> {
+                        int responseBytes = earlierBytes;
+                        for (ByteString locator : locators) {
+                          if (responseBytes >= maxBytes || !replies.hasRemaining()) {
+                            return CompletableFuture.completedFuture(
+                                response
+                                    .setNextStart(encodeCursor(cursor).concat(locator))
+                                    .build());
+                          }
+                          ScannedRecord scanned =
+                              parseRecord(locator, replies.readArray()).orElse(null);
+                          if (scanned != null
+                              && request
+                                  .getReadableVersionsList()
+                                  .contains(scanned.getEnvelope().getVersion())) {
                             response.addRecords(scanned);
                             responseBytes += scanned.getSerializedSize();
                           }
-                          response.setNextStart(
-                              page.nextCursor() == 0
-                                  ? ByteString.EMPTY
-                                  : encodeCursor(page.nextCursor()));
-                          return page.nextCursor() == 0
-                                  || pageCount == MAX_PAGE_COUNT
-                                  || response.getRecordsCount() >= MAX_RECORD_COUNT
-                              ? CompletableFuture.completedFuture(response.build())
-                              : scanPages(replica, request, response, responseBytes, pageCount + 1);
-                        }));
+                        }
+                        response.setNextStart(
+                            page.nextCursor() == 0
+                                ? ByteString.EMPTY
+                                : encodeCursor(page.nextCursor()));
+                        return page.nextCursor() == 0
+                                || pageCount == MAX_PAGE_COUNT
+                                || response.getRecordsCount() >= MAX_RECORD_COUNT
+                            ? CompletableFuture.completedFuture(response.build())
+                            : scanPages(replica, request, response, responseBytes, pageCount + 1);
+                      });
+            });
   }
 
-  private static CompletableFuture<List<ScannedRecord>> readSelectedRecords(
-      FencedReplica replica, ScanRequest request, Page page, ByteString firstLocator) {
+  private static List<ByteString> listSelectedLocators(
+      ScanRequest request, Page page, ByteString firstLocator) {
     Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
-    List<CompletableFuture<Optional<ScannedRecord>>> reads =
-        page.entries().stream()
-            .filter(entry -> isSelected(request, entry))
-            .map(ListedEntry::locator)
-            .filter(locator -> order.compare(locator, firstLocator) >= 0)
-            .distinct()
-            .sorted(order)
-            .map(locator -> readRecord(replica, request.getFormat(), locator))
-            .toList();
-    return Futures.collectResults(reads)
-        .thenApply(
-            records ->
-                records.stream()
-                    .flatMap(Optional::stream)
-                    .filter(
-                        scanned ->
-                            request
-                                .getReadableVersionsList()
-                                .contains(scanned.getEnvelope().getVersion()))
-                    .toList());
+    return page.entries().stream()
+        .filter(entry -> isSelected(request, entry))
+        .filter(entry -> request.getReadableVersionsList().contains(entry.version()))
+        .map(ListedEntry::locator)
+        .filter(locator -> order.compare(locator, firstLocator) >= 0)
+        .distinct()
+        .sorted(order)
+        .toList();
   }
 
   private static ByteString encodeCursor(long cursor) {
@@ -193,16 +194,18 @@ final class EntryScans {
     return replica
         .runOperation(
             new FunctionCall("inspect_entry").addKey(format, locator.toStringUtf8()), fence -> {})
-        .thenApply(
-            reply ->
-                !reply.hasRemaining()
-                    ? Optional.empty()
-                    : Optional.of(
-                        ScannedRecord.newBuilder()
-                            .setLocator(locator)
-                            .setRevision(reply.readIdentifier())
-                            .setEnvelope(reply.readMessage(Envelope.parser()))
-                            .build()));
+        .thenApply(reply -> parseRecord(locator, reply));
+  }
+
+  private static Optional<ScannedRecord> parseRecord(ByteString locator, FunctionReply reply) {
+    return !reply.hasRemaining()
+        ? Optional.empty()
+        : Optional.of(
+            ScannedRecord.newBuilder()
+                .setLocator(locator)
+                .setRevision(reply.readIdentifier())
+                .setEnvelope(reply.readMessage(Envelope.parser()))
+                .build());
   }
 
   private static CompletableFuture<Page> listEntries(

@@ -1,17 +1,43 @@
 package io.phasegate.internal.redis;
 
 import io.phasegate.internal.config.ClusterIdentities;
+import io.phasegate.internal.runtime.Futures;
 import io.phasegate.internal.spi.EntryBatches;
 import io.phasegate.protocol.CopiedEntry;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RequestHeader;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 
 /** Reads an entry that a peer has returned, and sends it to another server. */
 final class PeerEntries {
+  /** Each transfer holds up to one entry of 1 MiB from each peer in the coordinator's heap. */
+  private static final int MAX_CONCURRENT_TRANSFER_COUNT = 32;
+
   private PeerEntries() {}
+
+  /**
+   * Runs {@code transfer} with the format and the key of each {@code FORMAT:KEY} of {@code
+   * locators}.
+   */
+  static CompletableFuture<?> runTransfers(
+      List<String> locators, BiFunction<String, String, CompletableFuture<?>> transfer) {
+    List<CompletableFuture<Void>> transfers = new ArrayList<>();
+    for (String locator : locators) {
+      String[] formatAndKey = locator.split(":", 2);
+      int predecessorIndex = transfers.size() - MAX_CONCURRENT_TRANSFER_COUNT;
+      CompletableFuture<Void> predecessor =
+          predecessorIndex < 0 ? CompletableFuture.allOf() : transfers.get(predecessorIndex);
+      transfers.add(
+          predecessor.thenCompose(
+              unused -> transfer.apply(formatAndKey[0], formatAndKey[1]).thenRun(() -> {})));
+    }
+    return Futures.collectResults(transfers);
+  }
 
   /** Runs {@code call} on a peer that has the cluster and the generation of {@code state}. */
   static CompletableFuture<FunctionReply> callPeer(

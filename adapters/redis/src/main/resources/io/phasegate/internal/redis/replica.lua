@@ -378,6 +378,19 @@ local function inspect_entry(control, key)
   return entry and entry.version ~= TOMBSTONE_VERSION and {entry.revision, get_envelope(key)} or {}
 end
 
+-- Runs inspect_entry for the first keys, until their envelopes have at least max_bytes.
+local function inspect_entries(control, max_bytes, ...)
+  local replies, remaining_bytes = {}, tonumber(max_bytes)
+  for index, key in ipairs({...}) do
+    replies[index] = inspect_entry(control, key)
+    remaining_bytes = remaining_bytes - #(replies[index][2] or '')
+    if remaining_bytes <= 0 then
+      break
+    end
+  end
+  return replies
+end
+
 local function convert_entry(control, key, expected_revision, expected_version, ...)
   local entry = get_entry(control, key)
   if not entry or entry.revision ~= expected_revision or entry.version ~= tonumber(expected_version) then
@@ -560,6 +573,7 @@ local OPERATIONS = {
   count_entries = count_entries, repeat_write = write_entry, sweep_entries = sweep_entries,
   list_keys = list_keys, find_absent_keys = find_absent_keys, pin_absent_key = pin_absent_key,
   revoke_and_fetch_entry = revoke_and_fetch_entry, store_missed_entry = store_missed_entry,
+  inspect_entries = inspect_entries,
 }
 
 -- The arguments are the name, argument count and arguments of each operation.

@@ -31,6 +31,7 @@ import io.phasegate.protocol.FillToken;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.MemberIdentity;
 import io.phasegate.protocol.RaiseFenceRequest;
+import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.protocol.WriteOrder;
 import io.phasegate.rpc.SystemEnvironment;
@@ -726,6 +727,30 @@ class RedisCacheTest extends CacheConformance {
     waitUntilHealthContains(state, "healthy");
 
     assertThat(awaitResult(sendRead(2, 1)).getRevision()).isEqualTo(2);
+  }
+
+  @Test
+  void readsOnlyEntriesThatScanReturns() throws Exception {
+    raiseFence(1, 1, 1);
+    int entryBytes = 100_000;
+    for (int index = 0; index < 20; index++) {
+      awaitResult(writeRecord(1, "key" + index, createEnvelope(1, "1".repeat(entryBytes))));
+    }
+    server.sendCommand("CONFIG RESETSTAT");
+    ScanRequest.Builder request =
+        ScanRequest.newBuilder()
+            .setFormat("cart")
+            .setTargetVersion(2)
+            .addReadableVersions(1)
+            .setMaxBytes(1);
+    request.getHeaderBuilder().setEpoch(1);
+
+    assertThat(awaitResult(store.scanRecords(request.build())).getRecordsCount()).isOne();
+
+    String sentBytes =
+        server.sendCommand(
+            "EVAL \"return tonumber(redis.call('INFO', 'stats'):match('total_net_output_bytes:(%d+)'))\" 0");
+    assertThat(Long.parseLong(sentBytes.substring(1))).isLessThan(2L * entryBytes);
   }
 
   private void raiseAllFences(FleetState state) {
