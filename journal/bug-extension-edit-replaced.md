@@ -1,8 +1,11 @@
-# The edit of a proto2 extension was replaced by its old value
+# A proto2 extension read as its default, and its edit was lost
 
-A lead of an independent tester (a model), area "clients", reproduced in process.
+Found by an independent tester (a model), area "clients": `protobuf-extension-edit-lost`.
 
 A read returns an extension as an unknown field. After `setExtension`, the message had both, and Protobuf writes unknown fields last, so every parser got the old value.
-`ProtobufCodec` now omits the unknown copy of a singular extension that is set. Refusing extensions would break programs that parse the read message with their registry.
+A write of a message with an extension is now refused, since it does not decode to the same value. A converter may still set one, because a change of 0.2.0 can have pinned it;
+`ProtobufCodec` then omits the unknown copy.
 
-**Cost.** A type with an extension range is rebuilt in each encoding. **Test.** `ProtobufExtensionTest`.
+**Rejected by reasoning.** Parsing with a registry needs every extension in advance, and the layout, the comparison and the merge know only declared fields.
+
+**Cost.** A type with an extension range is rebuilt in each encoding. A program that sets extensions must parse the message again before it writes it. **Test.** `ProtobufExtensionTest`.

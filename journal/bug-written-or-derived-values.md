@@ -21,10 +21,14 @@ the documented correction keep the faulty values of rows that 0.2.0 converted.
 **Failed attempt.** Restoring a default at every path gave it to elements that old code had appended (`appended-element-keeps-faulty-default`), and over a value
 that `up` had looked up after an edit (`hotfix-restores-stale-lookup`). After an edit, it now replaces only the current converter's own default.
 
-**Still open**, with tests that are expected to fail in `CorrectedConverterTest`: a written value that equals a derived one follows later edits of
-its source, and a default that is written after the switch is not listed. The same holds for a derived value that is not a constant.
+**Later finds.** After the switch, and through a migration, the mark carries the hashes of the written defaults, which a rollback lists again. The mark's checksum did not match
+the bytes that `jsonb` or mapped columns return (`derivation-mark-ignored-in-jsonb`), so it also has a digest of the decoded value.
+
+**No fix is possible** for a written value that equals a computed one, whose test in `CorrectedConverterTest` is expected to fail. A currency that `up` looks up from the country, and a
+search key that it computes from the name, give the same calls and results. After an edit of the source, the first should stay and the second must follow. Only the application knows which it is.
 
 **Cost.** A put before the switch now has a residual also if all its new fields are defaults, about 25 bytes a field. A converted record of a
-change with new fields keeps a mark of 10 bytes until its next write.
+change with new fields keeps a mark of 15 bytes until its next write, and is decoded once more. So does a put with a default between the switch and the contract,
+with 4 more bytes for each. An update then also converts the stored record down.
 
 **Test.** `CorrectedConverterTest`. `ShapeMergeTest.mergesBeanWithoutEquals` asserted the absent residual, and now asserts its exact content.

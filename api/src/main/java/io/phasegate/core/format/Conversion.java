@@ -12,14 +12,19 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One direction between two adjacent versions. */
+/**
+ * One direction between two adjacent versions.
+ *
+ * @param converterChecksum a checksum of the converters' identity, or 0 before that is computed
+ */
 record Conversion(
     Version source,
     Version target,
     Converter<Object, Object> forward,
     Converter<Object, Object> backward,
     ConversionSamples samples,
-    ConversionSamples reverseSamples) {
+    ConversionSamples reverseSamples,
+    int converterChecksum) {
   /** The {@code fields} in which {@code roundTripped} differs from {@code sourceValue}. */
   record Loss(
       Object sourceValue, Object targetValue, Object roundTripped, List<ResidualField> fields) {}
@@ -35,16 +40,23 @@ record Conversion(
         forward,
         backward,
         new ConversionSamples(source, target, forward.function, backward.function),
-        new ConversionSamples(target, source, backward.function, forward.function));
+        new ConversionSamples(target, source, backward.function, forward.function),
+        /* converterChecksum= */ 0);
   }
 
   Conversion reverse() {
-    return new Conversion(target, source, backward, forward, reverseSamples, samples);
+    return new Conversion(
+        target, source, backward, forward, reverseSamples, samples, converterChecksum);
   }
 
   Conversion withConverters(
       Converter<Object, Object> newForward, Converter<Object, Object> newBackward) {
-    return new Conversion(source, target, newForward, newBackward, samples, reverseSamples);
+    return new Conversion(
+        source, target, newForward, newBackward, samples, reverseSamples, converterChecksum);
+  }
+
+  Conversion withConverterChecksum(int checksum) {
+    return new Conversion(source, target, forward, backward, samples, reverseSamples, checksum);
   }
 
   /**
@@ -117,7 +129,8 @@ record Conversion(
     }
     Version keyedTarget = ResidualKeys.applyKeys(target, residual, converted);
     Conversion keyed =
-        new Conversion(source, keyedTarget, forward, backward, samples, reverseSamples);
+        new Conversion(
+            source, keyedTarget, forward, backward, samples, reverseSamples, converterChecksum);
     ResidualData complete = WrittenDefaults.addFields(keyed, sourceValue, converted, residual);
     if (complete.getFieldsCount() == 0) {
       return converted;
@@ -199,7 +212,8 @@ record Conversion(
             source.shape(),
             sourceValue,
             roundTripped,
-            forward.lossless || backward.merge != null ? Set.of() : samples.getAlignedLists());
+            forward.lossless || backward.merge != null ? Set.of() : samples.getAlignedLists(),
+            path -> isConverted(roundTripped, path));
     if (forward.lossless && !fields.isEmpty()) {
       throw new IOException(
           "the converter from version=%d to version=%d is declared lossless but loses field=%s"
@@ -225,7 +239,12 @@ record Conversion(
     ResidualKeys.describeKeys(source, fields).ifPresent(builder::setListKeys);
     if (backward.merge == null) {
       ResidualKeys.checkKeysSurvive(this, loss);
-      builder.addAllEnumSources(EnumSources.findSources(this, loss));
+      builder
+          .addAllEnumSources(EnumSources.findSources(this, loss))
+          .setConverterChecksum(
+              Trial.runOrElse(() -> MaskedFields.isVisibleWithoutEdit(this, loss), true)
+                  ? ~converterChecksum
+                  : converterChecksum);
     }
     ResidualData data = builder.build();
     List<NullableSource> sources = NullableSources.findSources(this, loss, data);
@@ -233,6 +252,13 @@ record Conversion(
         .addAllNullableSources(sources)
         .addAllNullableSources(OverwrittenSources.findSources(this, loss, data))
         .build();
+  }
+
+  /** Returns whether the samples show that the target version has a part of the object. */
+  boolean isConverted(Object sourceValue, List<String> objectPath) {
+    String pattern =
+        ValuePatterns.findPattern(new ValueNode(source.shape(), sourceValue), objectPath);
+    return pattern != null && samples.hasPreservedPart(pattern);
   }
 
   /**

@@ -40,6 +40,7 @@ final class ConversionSamples {
    *
    * @param values encodings that the source version can have
    * @param returnedPatterns parts that some round trip returns
+   * @param preservedPatterns parts whose value varies, and returns unchanged from each round trip
    * @param constantDigests for parts that a round trip replaces by one value, that value's digest
    * @param hiddenPatterns those constant parts that no sample of the target version affects either
    * @param defaults the hidden parts that have no hidden parent, with their encodings
@@ -50,6 +51,7 @@ final class ConversionSamples {
   private record Summary(
       Map<String, List<ByteString>> values,
       Set<String> returnedPatterns,
+      Set<String> preservedPatterns,
       Map<String, Long> constantDigests,
       Set<String> hiddenPatterns,
       Map<String, Optional<ByteString>> defaults,
@@ -90,6 +92,11 @@ final class ConversionSamples {
 
   boolean hasRoundTrip(String pattern) {
     return getSummary().returnedPatterns().contains(pattern);
+  }
+
+  boolean hasPreservedPart(String pattern) {
+    return getSummary().preservedPatterns().stream()
+        .anyMatch(part -> ValuePatterns.isWithin(part, pattern));
   }
 
   boolean isLossy() {
@@ -168,6 +175,10 @@ final class ConversionSamples {
     return new Summary(
         values,
         results.stream().flatMap(parts -> parts.keySet().stream()).collect(Collectors.toSet()),
+        values.keySet().stream()
+            .filter(
+                pattern -> countValues(results, pattern) > 1 && isPreserved(roundTrips, pattern))
+            .collect(Collectors.toSet()),
         constantDigests,
         hiddenPatterns,
         listDefaults(hiddenPatterns, results),
@@ -238,6 +249,14 @@ final class ConversionSamples {
 
   private static long computeDigest(@Nullable ValueNode node) {
     return node == null ? 0 : ValueDigests.computeDigest(node.getShape(), node.getValue());
+  }
+
+  private static boolean isPreserved(List<RoundTrip> trips, String pattern) {
+    return trips.stream()
+        .allMatch(
+            trip ->
+                computeDigest(trip.original().get(pattern))
+                    == computeDigest(trip.result().get(pattern)));
   }
 
   private static boolean keepsSize(RoundTrip trip, String pattern) {

@@ -33,7 +33,10 @@ record ConverterPair(
     }
     Converter<Object, Object> checkedUp = declared.forward().withFunction(up);
     Converter<Object, Object> checkedDown = declared.backward().withFunction(down);
-    Conversion checked = declared.withConverters(checkedUp, checkedDown);
+    Conversion checked =
+        declared
+            .withConverters(checkedUp, checkedDown)
+            .withConverterChecksum(FieldDiff.computeChecksum(identity.build().toByteString()));
     return new ConverterPair(checked, checked.reverse(), identity.build());
   }
 

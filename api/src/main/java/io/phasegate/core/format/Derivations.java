@@ -3,32 +3,51 @@ package io.phasegate.core.format;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.protocol.Derivation;
 import io.phasegate.protocol.Envelope;
+import java.io.IOException;
+import java.util.Set;
 
 /**
- * Marks a record that only converters have written since it had a lower version. A rollback then
- * keeps none of their results, also if it runs with corrected converters.
+ * Marks which fields of a record an application wrote, where no residual shows that. A rollback
+ * then keeps those, and no result of a converter, also if it runs with corrected converters.
  */
 final class Derivations {
   private Derivations() {}
 
-  /** Returns the highest version whose fields an application may have written. */
-  static int getSourceVersion(Envelope record) {
+  /** Returns the mark of {@code record}, or one that states nothing if its payload was replaced. */
+  static Derivation getDerivation(Envelope record, Version version) {
     Derivation derivation = record.getDerivation();
     return record.hasDerivation()
-            && derivation.getPayloadChecksum() == FieldDiff.computeChecksum(record.getPayload())
-        ? derivation.getSourceVersion()
-        : record.getVersion();
+            && (derivation.getPayloadChecksum() == FieldDiff.computeChecksum(record.getPayload())
+                || Trial.runOrElse(
+                    () -> derivation.getValueDigest() == computeDigest(version, record), false))
+        ? derivation
+        : Derivation.newBuilder().setSourceVersion(record.getVersion()).build();
   }
 
-  /** Leaves a record unmarked that would then exceed its size limit. */
-  static Envelope addDerivation(Envelope record, int sourceVersion) {
+  /**
+   * Leaves a record unmarked if the mark would state nothing, or exceed the record's size limit.
+   *
+   * @param sourceVersion the highest version whose fields an application may have written
+   */
+  static Envelope addDerivation(
+      Envelope record, Version version, int sourceVersion, Set<Integer> writtenDefaultHashes) {
+    if (sourceVersion >= record.getVersion() && writtenDefaultHashes.isEmpty()) {
+      return record;
+    }
     Envelope marked =
         record.toBuilder()
             .setDerivation(
                 Derivation.newBuilder()
                     .setSourceVersion(sourceVersion)
-                    .setPayloadChecksum(FieldDiff.computeChecksum(record.getPayload())))
+                    .setPayloadChecksum(FieldDiff.computeChecksum(record.getPayload()))
+                    .setValueDigest(Trial.runOrElse(() -> computeDigest(version, record), 0))
+                    .addAllWrittenDefaultHashes(writtenDefaultHashes))
             .build();
     return marked.getSerializedSize() <= Limits.MAX_ENVELOPE_BYTES ? marked : record;
+  }
+
+  private static int computeDigest(Version version, Envelope record) throws IOException {
+    return Long.hashCode(
+        ValueDigests.computeDigest(version.shape(), version.decodePayload(record.getPayload())));
   }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,11 @@ final class FieldDiff {
 
   private final Set<Shape> alignedLists;
   private final boolean comparesByIndex;
+  private final Predicate<List<String>> isConverted;
 
-  private FieldDiff(Set<Shape> alignedLists, boolean comparesByIndex) {
+  private FieldDiff(
+      Set<Shape> alignedLists, boolean comparesByIndex, Predicate<List<String>> isConverted) {
+    this.isConverted = isConverted;
     this.alignedLists = alignedLists;
     this.comparesByIndex = comparesByIndex;
   }
@@ -38,19 +42,26 @@ final class FieldDiff {
    */
   static List<ResidualField> findDifferences(Shape shape, Object original, Object roundTripped)
       throws IOException {
-    return findDifferences(shape, original, roundTripped, Set.of());
+    return findDifferences(shape, original, roundTripped, Set.of(), path -> false);
   }
 
   /**
    * In {@code alignedLists}, an element whose key the round trip replaces is compared with the one
    * at its index. Its path then has the key of {@code roundTripped}, and its own key is a field.
+   *
+   * @param isConverted whether the other version has the object at a path, which is then no copy
    */
   static List<ResidualField> findDifferences(
-      Shape shape, Object original, Object roundTripped, Set<Shape> alignedLists)
+      Shape shape,
+      Object original,
+      Object roundTripped,
+      Set<Shape> alignedLists,
+      Predicate<List<String>> isConverted)
       throws IOException {
     return isKnownEqual(shape, original, roundTripped)
         ? List.of()
-        : new FieldDiff(alignedLists, false).listDifferences(shape, original, roundTripped);
+        : new FieldDiff(alignedLists, false, isConverted)
+            .listDifferences(shape, original, roundTripped);
   }
 
   /** Also descends into lists without a key, if their sizes are equal. */
@@ -58,7 +69,7 @@ final class FieldDiff {
       throws IOException {
     return isKnownEqual(shape, first, second)
         ? List.of()
-        : new FieldDiff(Set.of(), true).listDifferences(shape, first, second);
+        : new FieldDiff(Set.of(), true, path -> false).listDifferences(shape, first, second);
   }
 
   private List<ResidualField> listDifferences(Shape shape, Object original, Object roundTripped)
@@ -223,7 +234,9 @@ final class FieldDiff {
         // The parts of an encoding with a nonce are valid only together.
         boolean hasNonce =
             origin != null && !Objects.equals(originalField, field.getter().apply(original));
-        if (hasNonce || isCopyOfSibling(struct, field, original, roundTripped)) {
+        if (hasNonce
+            || (isCopyOfSibling(struct, field, original, roundTripped)
+                && !isConverted.test(path))) {
           compareEncodings(field.shape(), originalField, roundTrippedField);
         } else {
           compareValues(field.shape(), originalField, roundTrippedField);

@@ -5,7 +5,9 @@ import io.phasegate.core.Internal;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.internal.protocol.Limits;
 import io.phasegate.internal.protocol.NotationDifference;
+import io.phasegate.internal.protocol.ResidualData;
 import io.phasegate.internal.spi.BuildCompatibility;
+import io.phasegate.protocol.Derivation;
 import io.phasegate.protocol.Envelope;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
@@ -14,8 +16,11 @@ import io.phasegate.protocol.FormatState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +42,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Format<T> {
   private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+
+  /** What a record omits, in this order, if it would exceed its size limit. */
+  private static final List<UnaryOperator<ResidualData.Builder>> REDUCTIONS =
+      List.of(
+          ResidualData.Builder::clearNullableSources,
+          data -> data.clearNullableSources().clearWrittenDefaults().clearConverterChecksum());
 
   private final String name;
   private final List<Version> versions;
@@ -198,26 +209,70 @@ public final class Format<T> {
   private Envelope encodeWithResiduals(
       T value, FormatState state, Residuals residuals, @Nullable Envelope updated) {
     int writeIndex = getIndex(state.getWriteVersion(), ErrorCode.NOT_ADMITTED);
+    Residuals earlier = updated == null ? null : extractWrittenFields(updated, state);
     Version.Encoded written;
     try {
       Objects.requireNonNull(value, "value is null");
       written = versions.get(getNewestIndex()).encodeWritten(value);
       residuals.removeErasedFields(versions.get(getNewestIndex()), written.value());
       for (int index = getNewestIndex() - 1; index >= writeIndex; index--) {
-        Conversion down = converters.get(index).downConversion();
-        Object newer = written.value();
-        written = convertOnce(down, newer, residuals);
-        residuals.recordWrittenDefaults(down, newer, written.value(), updated);
+        written = convertWritten(index, written.value(), residuals, earlier);
       }
     } catch (IOException | RuntimeException | StackOverflowError e) {
       throw createFailure(getNewestVersion(), state.getWriteVersion(), e);
     }
+    Set<Integer> writtenDefaultHashes = Set.of();
     if (getOldestLiveVersion(state) < state.getWriteVersion()) {
       // A value that is too large in itself must not be reported as blocking a rollback.
       createEnvelope(state.getWriteVersion(), written.payload(), Residuals.createEmpty(0));
-      simulateRollback(written.value(), writeIndex, state, residuals);
+      writtenDefaultHashes =
+          simulateRollback(written.value(), writeIndex, state, residuals, earlier);
     }
-    return createEnvelope(state.getWriteVersion(), written.payload(), residuals);
+    return Derivations.addDerivation(
+        createEnvelope(state.getWriteVersion(), written.payload(), residuals),
+        versions.get(writeIndex),
+        state.getWriteVersion(),
+        writtenDefaultHashes);
+  }
+
+  /** Returns the residuals that name the new fields which an application has written. */
+  private Residuals extractWrittenFields(Envelope record, FormatState state) {
+    int oldestVersion = getOldestLiveVersion(state);
+    Envelope oldest = record;
+    if (record.getVersion() > oldestVersion
+        && upConversions.stream()
+            .anyMatch(
+                up ->
+                    up.source().number() >= oldestVersion
+                        && WrittenDefaults.hasDefaults(up.reverse()))) {
+      try {
+        oldest =
+            convertToWriteVersion(record, state.toBuilder().setWriteVersion(oldestVersion).build());
+      } catch (PhasegateException unconvertible) {
+        // An update may repair such a record. Its defaults then count as derived.
+      }
+    }
+    return new Residuals(oldest, 0);
+  }
+
+  /**
+   * Converts an application's value to the version at {@code targetIndex}.
+   *
+   * @param earlier for an update, the result of {@link #extractWrittenFields}
+   */
+  private Version.Encoded convertWritten(
+      int targetIndex, Object value, Residuals residuals, @Nullable Residuals earlier)
+      throws IOException {
+    Conversion down = converters.get(targetIndex).downConversion();
+    Version.Encoded converted =
+        down.target().encodeConverted(residuals.convertWritten(down, value));
+    residuals.recordLoss(down, value, converted.value());
+    residuals.recordWrittenDefaults(
+        down,
+        value,
+        converted.value(),
+        earlier == null ? null : earlier.getData(down.source().number()));
+    return converted;
   }
 
   /**
@@ -253,18 +308,24 @@ public final class Format<T> {
 
   /**
    * Converts {@code written} to each older live version, and refuses it if that fails. Removes the
-   * fields that it overrides from the residuals of those versions.
+   * fields that it overrides from the residuals of those versions, and returns the path hashes of
+   * its written defaults.
    */
-  private void simulateRollback(
-      Object written, int writeIndex, FormatState state, Residuals residuals) {
+  private Set<Integer> simulateRollback(
+      Object written,
+      int writeIndex,
+      FormatState state,
+      Residuals residuals,
+      @Nullable Residuals earlier) {
+    Set<Integer> writtenDefaultHashes = Set.of();
     Residuals rolledBack = residuals.copyResiduals();
     Object newer = written;
     int oldestIndex = getIndex(getOldestLiveVersion(state), ErrorCode.NOT_ADMITTED);
     for (int index = writeIndex - 1; index >= oldestIndex; index--) {
       int version = versionNumbers.get(index);
       try {
-        Version.Encoded older =
-            convertOnce(converters.get(index).downConversion(), newer, rolledBack);
+        Version.Encoded older = convertWritten(index, newer, rolledBack, earlier);
+        writtenDefaultHashes = rolledBack.listWrittenDefaultHashes(state.getWriteVersion());
         if (residuals.hasVersionBelow(versionNumbers.get(index + 1))) {
           residuals.recordLoss(upConversions.get(index), older.value(), newer);
         }
@@ -285,6 +346,7 @@ public final class Format<T> {
         throw new PhasegateException(failure.toBuilder().setMessage(message).build(), e);
       }
     }
+    return writtenDefaultHashes;
   }
 
   /**
@@ -317,9 +379,13 @@ public final class Format<T> {
     int writeIndex = getIndex(state.getWriteVersion(), ErrorCode.NOT_ADMITTED);
     Residuals residuals = new Residuals(envelope, getOldestLiveVersion(state));
     ByteString payload = envelope.getPayload();
+    Derivation derivation = Derivations.getDerivation(envelope, versions.get(storedIndex));
     // A contract has made the values that were derived for its version final.
-    int sourceVersion =
-        Math.max(Derivations.getSourceVersion(envelope), getOldestLiveVersion(state));
+    int oldestVersion = getOldestLiveVersion(state);
+    int sourceVersion = Math.max(derivation.getSourceVersion(), oldestVersion);
+    Set<Integer> writtenDefaultHashes =
+        new TreeSet<>(
+            sourceVersion > oldestVersion ? derivation.getWrittenDefaultHashesList() : List.of());
     boolean isDerived =
         storedIndex <= writeIndex
             && !residuals.hasVersionWithin(envelope.getVersion(), state.getWriteVersion());
@@ -329,7 +395,9 @@ public final class Format<T> {
         List<NotationDifference> storedNotations =
             versions.get(storedIndex).checkPreserved(payload, stored);
         List<NotationDifference> earlierNotations = residuals.getNotations(state.getWriteVersion());
-        Version.Encoded converted = convertValue(stored, storedIndex, writeIndex, residuals);
+        writtenDefaultHashes.addAll(residuals.listWrittenDefaultHashes(state.getWriteVersion()));
+        Version.Encoded converted =
+            convertValue(stored, storedIndex, writeIndex, residuals, writtenDefaultHashes);
         payload = versions.get(writeIndex).restoreNotations(converted, earlierNotations);
         if (storedIndex < writeIndex) {
           residuals.recordNotations(upConversions.get(storedIndex), storedNotations);
@@ -341,10 +409,13 @@ public final class Format<T> {
         throw createFailure(envelope.getVersion(), state.getWriteVersion(), e);
       }
     }
-    Envelope result = createEnvelope(state.getWriteVersion(), payload, residuals);
-    return isDerived && canDeriveFields(sourceVersion, state)
-        ? Derivations.addDerivation(result, sourceVersion)
-        : result;
+    return Derivations.addDerivation(
+        createEnvelope(state.getWriteVersion(), payload, residuals),
+        versions.get(writeIndex),
+        isDerived && canDeriveFields(sourceVersion, state)
+            ? sourceVersion
+            : state.getWriteVersion(),
+        oldestVersion < state.getWriteVersion() ? writtenDefaultHashes : Set.of());
   }
 
   /** Returns whether a rollback could take a field of the write version for a written one. */
@@ -442,16 +513,25 @@ public final class Format<T> {
 
   /** Requires that {@code sourceIndex} differs from {@code targetIndex}. */
   private Version.Encoded convertValue(
-      Object value, int sourceIndex, int targetIndex, Residuals residuals) throws IOException {
+      Object value,
+      int sourceIndex,
+      int targetIndex,
+      Residuals residuals,
+      Set<Integer> writtenDefaultHashes)
+      throws IOException {
     int nextIndex = sourceIndex + Integer.signum(targetIndex - sourceIndex);
     Conversion conversion =
         nextIndex > sourceIndex
             ? upConversions.get(sourceIndex)
             : converters.get(nextIndex).downConversion();
     Version.Encoded converted = convertOnce(conversion, value, residuals);
+    if (!conversion.isUpward() && !writtenDefaultHashes.isEmpty()) {
+      residuals.recordWrittenDefaults(
+          conversion, value, converted.value(), WrittenDefaults.toResidual(writtenDefaultHashes));
+    }
     return nextIndex == targetIndex
         ? converted
-        : convertValue(converted.value(), nextIndex, targetIndex, residuals);
+        : convertValue(converted.value(), nextIndex, targetIndex, residuals, writtenDefaultHashes);
   }
 
   /** Judges the loss on what readers decode, since a codec may round or omit a field. */
@@ -474,8 +554,11 @@ public final class Format<T> {
     Envelope.Builder builder = Envelope.newBuilder().setVersion(version).setPayload(payload);
     residuals.toList().forEach(builder::addResiduals);
     Envelope envelope = builder.build();
-    if (envelope.getSerializedSize() > Limits.MAX_ENVELOPE_BYTES) {
-      envelope = builder.clearResiduals().addAllResiduals(residuals.listWithoutSources()).build();
+    for (UnaryOperator<ResidualData.Builder> reduction : REDUCTIONS) {
+      if (envelope.getSerializedSize() > Limits.MAX_ENVELOPE_BYTES) {
+        envelope =
+            builder.clearResiduals().addAllResiduals(residuals.listReduced(reduction)).build();
+      }
     }
     Limits.checkEnvelope(envelope);
     return envelope;

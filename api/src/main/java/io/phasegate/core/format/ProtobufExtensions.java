@@ -4,6 +4,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 
@@ -22,9 +23,23 @@ final class ProtobufExtensions {
                             && isExtendable(field.getMessageType(), visitedTypes)));
   }
 
+  /** Throws if {@code message} has an extension, for which a read would return the default. */
+  static void checkNoneIsSet(Message message) throws IOException {
+    for (FieldDescriptor field : message.getAllFields().keySet()) {
+      if (field.isExtension()) {
+        throw new IOException(
+            "extension=%s would be read as an unknown field; write the message as it is parsed without an ExtensionRegistry"
+                .formatted(field.getFullName()));
+      }
+      for (Object child : UnknownFields.listChildren(message, field)) {
+        checkNoneIsSet((Message) child);
+      }
+    }
+  }
+
   /**
-   * Removes the unknown copy of each singular extension that is set. It would be serialized last,
-   * and so replace the value that was set.
+   * Removes the unknown copy of each singular extension that a converter has set. It would be
+   * serialized last, and so replace the value that was set.
    */
   static Message removeReplacedCopies(Message message) {
     Message.Builder builder = message.toBuilder();

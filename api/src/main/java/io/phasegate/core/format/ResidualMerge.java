@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,6 +62,10 @@ final class ResidualMerge {
   private Map<List<String>, ResidualField> restored = Map.of();
 
   private Set<String> uneditedPatterns = Set.of();
+
+  /** That of the residual, or 0 if it is unknown. */
+  private int converterChecksum;
+
   private int remainingTrialCount = Integer.MAX_VALUE;
 
   /** The size of {@link #restored} at the first of {@link #conflicts}. */
@@ -94,6 +99,7 @@ final class ResidualMerge {
       Conversion conversion, Object sourceValue, Object converted, ResidualData residual)
       throws IOException {
     ResidualMerge merge = new ResidualMerge(conversion, sourceValue, converted);
+    merge.converterChecksum = residual.getConverterChecksum();
     List<ResidualField> fields = residual.getFieldsList();
     if (residual.getEnumSourcesCount() > 0) {
       EnumSources enums = new EnumSources(conversion, sourceValue, converted);
@@ -133,6 +139,50 @@ final class ResidualMerge {
     converted = merged;
     restored = Map.of();
     restoreElements(fields);
+    restorePartsOfObjects(fields);
+  }
+
+  /** Release 0.2.0 stored an object whole also if it was the original of a sibling's default. */
+  private void restorePartsOfObjects(List<ResidualField> fields) throws IOException {
+    ValueNode root = new ValueNode(targetShape, merged);
+    List<ResidualField> parts = new ArrayList<>();
+    for (ResidualField field : fields) {
+      List<String> path = field.getPathList();
+      ValueNode node = field.hasValue() && !field.getValue().isEmpty() ? root.findNode(path) : null;
+      if (node == null
+          || !(node.getShape() instanceof StructShape struct)
+          || !isSharedWithSibling(root, path)
+          || !conversion.reverse().isConverted(merged, path)) {
+        continue;
+      }
+      for (ResidualField part :
+          FieldDiff.findDifferences(
+              struct, struct.codec().decode(field.getValue()), node.getValue())) {
+        List<String> partPath = Stream.concat(path.stream(), part.getPathList().stream()).toList();
+        if (conversion
+            .reverseSamples()
+            .getHiddenPatterns()
+            .contains(ValuePatterns.findPattern(root, partPath))) {
+          parts.add(part.toBuilder().clearPath().addAllPath(partPath).build());
+        }
+      }
+    }
+    if (!parts.isEmpty()) {
+      restoreInvisibleFields(parts);
+    }
+  }
+
+  private static boolean isSharedWithSibling(ValueNode root, List<String> path) {
+    ValueNode parent = path.isEmpty() ? null : root.findNode(path.subList(0, path.size() - 1));
+    Object value = Objects.requireNonNull(root.findNode(path)).getValue();
+    return parent != null
+        && parent.getShape() instanceof StructShape struct
+        && struct.getFields().stream()
+                .filter(
+                    field ->
+                        StructuralEquality.isEqual(value, field.getter().apply(parent.getValue())))
+                .count()
+            > 1;
   }
 
   /** Returns the fields for which the converter still gives the value of the round trip. */
@@ -358,7 +408,8 @@ final class ResidualMerge {
       }
       changedPaths = findChangedSourcePaths(sourceForm);
       if (changedPaths.isEmpty()
-          || acceptsChanges(fields, evidence, candidate, sourceForm, changedPaths)) {
+          || acceptsChanges(
+              fields, patch.values(), evidence, candidate, sourceForm, changedPaths)) {
         restored = patch;
         merged = candidate;
         mergedSourceForm = sourceForm;
@@ -375,6 +426,7 @@ final class ResidualMerge {
   /** Removes derived fields from {@code changedPaths}, since they link unrelated conflicts. */
   private boolean acceptsChanges(
       List<ResidualField> fields,
+      Collection<ResidualField> patch,
       Evidence evidence,
       Object candidate,
       Object sourceForm,
@@ -403,7 +455,19 @@ final class ResidualMerge {
             .filter(isStored)
             .map(path -> ValuePatterns.findPattern(source, path))
             .allMatch(pattern -> pattern != null && uneditedPatterns.contains(pattern))
-        || !isInvisibleToConverter(sourceForm);
+        || (!isInvisibleToConverter(sourceForm)
+            && !isUnmaskedByEdit(
+                new MaskedFields(conversion, sourceValue, sourceForm, fields, List.copyOf(patch)),
+                changedPaths));
+  }
+
+  /** A corrected converter explains the changes as well as an edit does. */
+  private boolean isUnmaskedByEdit(MaskedFields masked, Set<List<String>> changedPaths) {
+    if (converterChecksum == 0) {
+      return masked.fitsEarlierValue(changedPaths);
+    }
+    return converterChecksum == conversion.converterChecksum()
+        && (masked.fitsEarlierValue(changedPaths) || masked.fitsAbsentAncestor(changedPaths));
   }
 
   private boolean isInvisibleToConverter(Object sourceForm) throws IOException {

@@ -12,6 +12,9 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The residuals of one envelope while it is rewritten, in ascending version order. */
@@ -71,6 +74,18 @@ final class Residuals {
     return merged;
   }
 
+  /**
+   * Like {@link #convertAndMerge}, without the fields that would change {@code written} in a read.
+   */
+  Object convertWritten(Conversion down, Object written) throws IOException {
+    ResidualData data = parseData(findResidual(down.target().number()));
+    Object merged = convertAndMerge(down, written);
+    WriteCheck check = new WriteCheck(down, written, data);
+    return check.isOverridden(merged)
+        ? down.convertAndMerge(written, check.removeOverriddenFields())
+        : merged;
+  }
+
   List<NotationDifference> getNotations(int version) throws IOException {
     return parseData(findResidual(version)).getNotationsList();
   }
@@ -114,14 +129,12 @@ final class Residuals {
   /**
    * Adds the defaults that an application has written to the residual of the source version.
    *
-   * @param updated the record that an update has read, or null if the write states every field
+   * @param previous names the fields that count as written, or is null if all do
    */
   void recordWrittenDefaults(
-      Conversion down, Object sourceValue, Object targetValue, @Nullable Envelope updated)
+      Conversion down, Object sourceValue, Object targetValue, @Nullable ResidualData previous)
       throws IOException {
     int version = down.source().number();
-    ResidualData previous =
-        updated == null ? null : parseData(new Residuals(updated, 0).findResidual(version));
     ResidualData data = parseData(findResidual(version));
     List<WrittenDefault> defaults =
         WrittenDefaults.listDefaults(down, sourceValue, targetValue, data, previous);
@@ -133,6 +146,24 @@ final class Residuals {
               .addAllWrittenDefaults(defaults)
               .build());
     }
+  }
+
+  ResidualData getData(int version) throws IOException {
+    return parseData(findResidual(version));
+  }
+
+  /** Returns the path hashes of the written defaults of the versions up to {@code maxVersion}. */
+  Set<Integer> listWrittenDefaultHashes(int maxVersion) throws IOException {
+    Set<Integer> hashes = new TreeSet<>();
+    for (Residual residual : residuals) {
+      if (residual.getVersion() <= maxVersion
+          && residual.getVersion() > residual.getConvertedVersion()) {
+        parseData(residual)
+            .getWrittenDefaultsList()
+            .forEach(written -> hashes.addAll(written.getPathHashesList()));
+      }
+    }
+    return hashes;
   }
 
   boolean hasVersionWithin(int lowerBound, int maxVersion) {
@@ -242,17 +273,19 @@ final class Residuals {
     }
   }
 
-  /** Omits what lets old code erase objects and refinements, which can double a record's size. */
-  List<Residual> listWithoutSources() {
+  /** Returns the residuals without a part that a record can lack, to keep it within its limit. */
+  List<Residual> listReduced(UnaryOperator<ResidualData.Builder> reduction) {
     List<Residual> reduced = new ArrayList<>();
     for (Residual residual : residuals) {
       try {
-        ResidualData data = parseData(residual).toBuilder().clearNullableSources().build();
-        reduced.add(
-            residual.toBuilder()
-                .setData(data.toByteString())
-                .setHasDependencies(hasDependencies(data))
-                .build());
+        ResidualData data = reduction.apply(parseData(residual).toBuilder()).build();
+        if (!isEmpty(data)) {
+          reduced.add(
+              residual.toBuilder()
+                  .setData(data.toByteString())
+                  .setHasDependencies(hasDependencies(data))
+                  .build());
+        }
       } catch (IOException unreadable) {
         reduced.add(residual);
       }

@@ -71,6 +71,9 @@ record Version(int number, Codec<Object> codec, Shape shape, JsonComparison comp
       }
       if (value instanceof Message message) {
         ProtobufLosses.checkStrings(message);
+        if (!acceptsDefaults) {
+          ProtobufExtensions.checkNoneIsSet(message);
+        }
       }
       checkPreserved(payload, decoded);
       if (codec instanceof JsonCodec<?> json) {

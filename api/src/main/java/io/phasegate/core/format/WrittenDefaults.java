@@ -33,7 +33,7 @@ final class WrittenDefaults {
       Object payload,
       ResidualData residual,
       @Nullable ResidualData previous) {
-    if (down.forward().lossless || down.samples().getDefaults().isEmpty()) {
+    if (!hasDefaults(down)) {
       return List.of();
     }
     ValueNode root = new ValueNode(down.source().shape(), value);
@@ -72,6 +72,17 @@ final class WrittenDefaults {
       }
     }
     return defaults;
+  }
+
+  static boolean hasDefaults(Conversion down) {
+    return !down.forward().lossless && !down.samples().getDefaults().isEmpty();
+  }
+
+  /** Returns an earlier residual for {@link #listDefaults} that names these paths as written. */
+  static ResidualData toResidual(Set<Integer> pathHashes) {
+    return ResidualData.newBuilder()
+        .addWrittenDefaults(WrittenDefault.newBuilder().addAllPathHashes(pathHashes))
+        .build();
   }
 
   /** Returns {@code residual} with a field for each default that {@code up} may not reproduce. */

@@ -2,6 +2,7 @@ package io.phasegate.core.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.phasegate.protocol.Envelope;
 import java.util.List;
 import java.util.function.Function;
@@ -117,11 +118,47 @@ class CorrectedConverterTest {
   }
 
   @Test
-  @ExpectedToFail("a record in the new version does not name the defaults that were written")
   void keepsDefaultThatWasWrittenAfterTheSwitch() {
     Envelope written = FAULTY.encode(DOLLAR_SHOP, States.SWITCHED, null);
 
     assertThat(CORRECTED.decode(FAULTY.convert(written, States.EXPANDED))).isEqualTo(DOLLAR_SHOP);
+  }
+
+  @Test
+  void keepsWrittenDefaultThroughAMigrationAndAnUpdate() {
+    Envelope migrated =
+        FAULTY.convert(FAULTY.encode(DOLLAR_SHOP, States.ONLY_V1, null), States.SWITCHED);
+    Envelope euroShop = FAULTY.encode(new Shop("NO", "EUR"), States.SWITCHED, null);
+
+    for (Envelope stored :
+        List.of(
+            migrated,
+            FAULTY.encode(DOLLAR_SHOP, States.SWITCHED, migrated),
+            FAULTY.encode(DOLLAR_SHOP, States.EXPANDED, migrated),
+            FAULTY.encode(DOLLAR_SHOP, States.SWITCHED, euroShop))) {
+      assertThat(CORRECTED.decode(FAULTY.convert(stored, States.EXPANDED))).isEqualTo(DOLLAR_SHOP);
+    }
+    assertThat(FAULTY.convert(migrated, States.CONTRACTED).hasDerivation()).isFalse();
+  }
+
+  @Test
+  void correctsDefaultThatAnUpdateAfterTheSwitchLeftUnchanged() {
+    for (Envelope previous : List.of(OLD_RECORD, FAULTY.convert(OLD_RECORD, States.SWITCHED))) {
+      Envelope updated = FAULTY.encode(FAULTY.decode(previous), States.SWITCHED, previous);
+
+      assertThat(CORRECTED.decode(FAULTY.convert(updated, States.EXPANDED)).currency())
+          .isEqualTo("NOK");
+    }
+  }
+
+  @Test
+  void keepsDerivationOfPayloadInAnotherNotation() {
+    Envelope reformatted =
+        FAULTY.convert(OLD_RECORD, States.SWITCHED).toBuilder()
+            .setPayload(ByteString.copyFromUtf8("{\"currency\": \"USD\", \"country\": \"NO\"}"))
+            .build();
+
+    assertThat(CORRECTED.convert(reformatted, States.EXPANDED)).isEqualTo(OLD_RECORD);
   }
 
   @Test

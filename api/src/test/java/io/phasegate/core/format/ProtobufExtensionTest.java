@@ -1,6 +1,7 @@
 package io.phasegate.core.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ExtensionRegistry;
 import io.phasegate.core.format.ExtensionMessages.Parcel;
@@ -14,25 +15,41 @@ class ProtobufExtensionTest {
       Format.define("parcel", 1, ProtobufCodec.of(Parcel.getDefaultInstance()));
 
   @Test
-  void storesTheEditOfAnExtensionThatWasReadAsAnUnknownField() throws IOException {
-    Parcel part =
+  void refusesExtensionThatWouldReadAsItsDefault() {
+    Parcel part = Parcel.newBuilder().setExtension(ExtensionMessages.grams, 1).build();
+
+    assertThatThrownBy(
+            () -> FORMAT.encode(Parcel.newBuilder().addParts(part).build(), States.ONLY_V1, null))
+        .hasMessageContainingAll("CONVERSION_FAILED", "extension=phasegate.test.grams");
+  }
+
+  @Test
+  void storesConvertersEditOfAnExtensionThatWasReadAsAnUnknownField() throws IOException {
+    Format<Parcel> newBuild =
+        FORMAT.addVersion(
+            2,
+            ProtobufCodec.of(Parcel.getDefaultInstance()),
+            old ->
+                old.toBuilder()
+                    .setExtension(ExtensionMessages.grams, 2)
+                    .addExtension(ExtensionMessages.labels, "cold")
+                    .build(),
+            value -> value);
+    Parcel written =
         Parcel.newBuilder()
             .setExtension(ExtensionMessages.grams, 1)
             .setExtension(ExtensionMessages.labels, List.of("fragile"))
             .build();
-    Envelope stored = FORMAT.encode(part.toBuilder().addParts(part).build(), States.ONLY_V1, null);
-    Parcel.Builder edited = FORMAT.decode(stored).toBuilder();
-    edited.setExtension(ExtensionMessages.grams, 2).addExtension(ExtensionMessages.labels, "cold");
-    edited.setParts(0, edited.getParts(0).toBuilder().setExtension(ExtensionMessages.grams, 3));
+    Envelope stored = FORMAT.encode(Parcel.parseFrom(written.toByteString()), States.ONLY_V1, null);
 
-    stored = FORMAT.encode(edited.build(), States.ONLY_V1, stored);
+    Parcel converted = newBuild.decode(stored);
 
     ExtensionRegistry registry = ExtensionRegistry.newInstance();
     ExtensionMessages.registerAllExtensions(registry);
-    Parcel read = Parcel.parseFrom(FORMAT.decode(stored).toByteString(), registry);
+    Parcel read =
+        Parcel.parseFrom(ProtobufCodec.of(Parcel.getDefaultInstance()).encode(converted), registry);
     assertThat(read.getExtension(ExtensionMessages.grams)).isEqualTo(2);
     assertThat(read.getExtension(ExtensionMessages.labels))
         .containsExactlyInAnyOrder("fragile", "cold");
-    assertThat(read.getParts(0).getExtension(ExtensionMessages.grams)).isEqualTo(3);
   }
 }

@@ -48,6 +48,7 @@ record Upgrade<O, N>(Format<O> oldBuild, Format<N> newBuild) {
                 .clearListKeys()
                 .clearEnumSources()
                 .clearWrittenDefaults()
+                .clearConverterChecksum()
                 .build()
                 .toByteString());
       } catch (IOException e) {

@@ -1,0 +1,173 @@
+package io.phasegate.core.format;
+
+import static io.phasegate.core.format.Upgrade.mapElements;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.FormatState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A hidden field that an edit makes visible does not undo that edit. */
+class MaskedFieldTest {
+  enum Role {
+    USER,
+    EDITOR,
+    ADMIN
+  }
+
+  record OldAccount(String name, Role role) {}
+
+  record Account(String name, boolean admin, boolean editor) {}
+
+  record Phone(String number, boolean isPrimary) {}
+
+  @Test
+  void keepsEveryEditOfARoleOverEveryCombinationOfFlags() {
+    Upgrade<OldAccount, Account> upgrade = createUpgrade(Role.EDITOR);
+    for (int flags = 0; flags < 4; flags++) {
+      Account written = new Account("Ann", flags / 2 == 1, flags % 2 == 1);
+      for (Role role : Role.values()) {
+        Envelope stored = upgrade.writeThenEdit(written, new OldAccount("Anne", role));
+        Account expected =
+            new Account(
+                "Anne",
+                role == Role.ADMIN,
+                role == Role.EDITOR || (role == Role.ADMIN && flags == 3));
+
+        assertThat(upgrade.newBuild().decode(stored)).isEqualTo(expected);
+        assertThat(upgrade.newBuild().decode(Upgrade.toReleasedForm(stored))).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void restoresFlagThatAFaultyConverterOmitted() {
+    Envelope stored =
+        createUpgrade(Role.USER)
+            .writeThenEdit(new Account("Ann", false, true), new OldAccount("Anne", Role.USER));
+
+    assertThat(createUpgrade(Role.EDITOR).newBuild().decode(stored))
+        .isEqualTo(new Account("Anne", false, true));
+  }
+
+  @Test
+  void writeOverridesOldFieldThatWouldChangeIt() {
+    record OldLine(String sku) {}
+    record OldCart(String currency, String fax, List<OldLine> lines) {}
+    record Line(String sku, String currency) {}
+    record Cart(List<Line> lines) {}
+    Upgrade<OldCart, Cart> upgrade =
+        Upgrade.of(
+            JsonCodec.of(OldCart.class).withListKey("lines", "sku"),
+            JsonCodec.of(Cart.class).withListKey("lines", "sku"),
+            old -> new Cart(mapElements(old.lines(), line -> new Line(line.sku(), old.currency()))),
+            cart ->
+                new OldCart(
+                    cart.lines().isEmpty() ? "USD" : cart.lines().get(0).currency(),
+                    "",
+                    mapElements(cart.lines(), line -> new OldLine(line.sku()))));
+    Envelope previous =
+        upgrade.oldBuild().encode(new OldCart("EUR", "555", List.of()), States.ONLY_V1, null);
+    Cart written = new Cart(List.of(new Line("lamp", "USD"), new Line("desk", "EUR")));
+
+    for (FormatState state : List.of(States.ONLY_V1, States.SWITCHED)) {
+      Envelope oneLine =
+          upgrade.newBuild().encode(new Cart(written.lines().subList(0, 1)), state, previous);
+      assertThat(
+              upgrade
+                  .oldBuild()
+                  .decode(upgrade.newBuild().convert(oneLine, States.EXPANDED))
+                  .currency())
+          .isEqualTo("USD");
+
+      Envelope stored =
+          upgrade
+              .newBuild()
+              .convert(upgrade.newBuild().encode(written, state, previous), States.EXPANDED);
+
+      assertThat(upgrade.newBuild().decode(stored)).isEqualTo(written);
+      assertThat(upgrade.oldBuild().decode(stored))
+          .isEqualTo(new OldCart("USD", "555", List.of(new OldLine("lamp"), new OldLine("desk"))));
+    }
+    OldCart edited = new OldCart("USD", "", List.of(new OldLine("desk")));
+    Envelope migrated =
+        upgrade.newBuild().convert(upgrade.writeThenEdit(written, edited), States.SWITCHED);
+    assertThat(upgrade.oldBuild().decode(upgrade.newBuild().convert(migrated, States.EXPANDED)))
+        .isEqualTo(edited);
+  }
+
+  @Test
+  void keepsRemovalOfTheReferenceToThePrimaryElement() {
+    assertThat(removePrimary(List.of("555", "777"))).noneMatch(Phone::isPrimary);
+  }
+
+  @Test
+  @ExpectedToFail("no change of one part explains the residual")
+  void keepsRemovalOfThePrimaryElementAndItsReference() {
+    assertThat(removePrimary(List.of("777"))).noneMatch(Phone::isPrimary);
+  }
+
+  @Test
+  void readsWrittenDiscountThatTheOldVersionRoundsAway() {
+    record OldPrice(long dollars, Long saleDollars) {}
+    record Price(long cents, long discount) {}
+    Upgrade<OldPrice, Price> upgrade =
+        Upgrade.of(
+            OldPrice.class,
+            Price.class,
+            old ->
+                new Price(
+                    old.dollars() * 100,
+                    old.saleDollars() == null ? 0 : (old.dollars() - old.saleDollars()) * 100),
+            price ->
+                new OldPrice(
+                    price.cents() / 100,
+                    price.discount() == 0 ? null : (price.cents() - price.discount()) / 100));
+    Envelope previous = upgrade.writeThenEdit(new Price(19, 19), new OldPrice(599, null));
+    Price written = new Price(1999, 19);
+
+    assertThat(
+            upgrade.newBuild().decode(upgrade.newBuild().encode(written, States.ONLY_V1, previous)))
+        .isEqualTo(written);
+  }
+
+  /**
+   * Old code clears the reference to the first of two primary numbers, and keeps {@code numbers}.
+   */
+  private static List<Phone> removePrimary(List<String> numbers) {
+    record OldPhones(String primary, List<String> numbers) {}
+    record Phones(List<Phone> phones) {}
+    Upgrade<OldPhones, Phones> upgrade =
+        Upgrade.of(
+            JsonCodec.of(OldPhones.class),
+            JsonCodec.of(Phones.class).withListKey("phones", "number"),
+            old ->
+                new Phones(
+                    mapElements(
+                        old.numbers(), number -> new Phone(number, number.equals(old.primary())))),
+            value ->
+                new OldPhones(
+                    value.phones().stream()
+                        .filter(Phone::isPrimary)
+                        .map(Phone::number)
+                        .findFirst()
+                        .orElse(null),
+                    mapElements(value.phones(), Phone::number)));
+    Phones written = new Phones(List.of(new Phone("555", true), new Phone("777", true)));
+
+    return upgrade.readAfterEdit(written, new OldPhones(null, numbers)).phones();
+  }
+
+  private static Upgrade<OldAccount, Account> createUpgrade(Role editorRole) {
+    return Upgrade.of(
+        OldAccount.class,
+        Account.class,
+        old -> new Account(old.name(), old.role() == Role.ADMIN, old.role() == Role.EDITOR),
+        account ->
+            new OldAccount(
+                account.name(),
+                account.admin() ? Role.ADMIN : account.editor() ? editorRole : Role.USER));
+  }
+}

@@ -1,0 +1,23 @@
+# A hidden field that an edit made visible undid that edit, or changed a write
+
+Found by an independent tester (a model), area "clients": `masked-field-undoes-edit`, `restored-field-changes-write`.
+
+**Symptom.** Old code demoted an administrator to USER, and new code read the hidden flag of an editor. A put of lines in two currencies read back in one.
+
+**Cause.** The second merge rule, meant for a corrected converter, took a source for unedited if the residual's own fields had their round-trip values. A masked field keeps that value through an edit.
+
+**Fix.**
+
+- `MaskedFields` looks for an earlier record that explains the residual with the present converters: another value at a changed path, or an absent object or element around it. If there is one, the edit wins.
+- The residual has a checksum of its converters' identity, and other converters skip that search. A residual of 0.2.0 has none, and gets only the search for another value.
+- `WriteCheck` reads a write back if fields of the older version were restored in it, and drops those that change the value.
+
+**Failed attempt.** The search also explained residuals that contradict their payload with no edit, because that payload has restored fields of its own. A rollback then changed
+the old build's currency, in 12 of 2,500 random histories. Such a residual now inverts the checksum.
+
+**Rejected by reasoning.** Disabling the second rule for equal converters would lose a field whose source nobody edited, when another field stops masking it.
+
+**Still open.** The search changes one part of the record, so it misses an edit that only two changes explain, such as the removal of the primary element together with the reference to it.
+`MaskedFieldTest.keepsRemovalOfThePrimaryElementAndItsReference` is expected to fail.
+
+**Cost.** A residual grows by 6 bytes, and computing it takes one or two more conversions. A write that merges an older residual takes four more. **Test.** `MaskedFieldTest`.
