@@ -43,6 +43,19 @@ class CacheCommandsTest {
   }
 
   @Test
+  void refusesAnotherSpellingOfTheReplacementsAddress() throws Exception {
+    String address = allocateAddress();
+    try (TestCluster cluster = TestCluster.start(directory);
+        TestCluster unused = startReplacement(cluster, address)) {
+      CommandResult result =
+          cluster.runCommand("cache replace cache-1 " + address.replace("127.0.0.1", "localhost"));
+
+      assertThat(result.expectExitCode(ExitCode.REFUSED).errors())
+          .contains("has address=" + address);
+    }
+  }
+
+  @Test
   void replacesReplicaWhileDatabaseIsDown() throws Exception {
     String address = allocateAddress();
     try (PostgresCluster cluster = new PostgresCluster(directory);

@@ -85,8 +85,25 @@ public final class CacheDriver extends StoreDriver implements CacheStore {
               }
               return answer;
             })
+        .thenCompose(unused -> checkOwnAddress(address))
         .thenCompose(unused -> checkMajorityAnswers())
         .thenCompose(unused -> checkNoPeerCopies(nodeId));
+  }
+
+  /** A node finds itself in the replica map by the text of its address. */
+  private CompletableFuture<Void> checkOwnAddress(Address address) {
+    return channelPool
+        .getChannel(address)
+        .call(CacheMethods.GET_ADDRESS, Empty.getDefaultInstance(), BACKGROUND_TIMEOUT)
+        .thenAccept(
+            answer -> {
+              if (!answer.getValue().equals(address.toString())) {
+                throw new PhasegateException(
+                    ErrorCode.FAILED_PRECONDITION,
+                    "the node at address=%s has address=%s in its cluster file; pass that address"
+                        .formatted(address, answer.getValue()));
+              }
+            });
   }
 
   /** Replacing a replica that has its entries, while a peer still copies them, would lose them. */

@@ -97,6 +97,16 @@ public final class CacheMethods {
           Priority.CONTROL,
           Set.of(Role.COORDINATOR));
 
+  /** Returns the node's address in its own cluster file. */
+  public static final RpcMethod<Empty, StringValue> GET_ADDRESS =
+      new RpcMethod<>(
+          577,
+          "cache.getAddress",
+          Empty.parser(),
+          StringValue.parser(),
+          Priority.CONTROL,
+          Set.of(Role.COORDINATOR));
+
   /** Returns whether the replica has copied the cache-only entries of its peers. */
   public static final RpcMethod<Empty, BoolValue> IS_COPY_COMPLETE =
       new RpcMethod<>(

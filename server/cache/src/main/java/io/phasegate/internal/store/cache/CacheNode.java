@@ -159,6 +159,8 @@ public final class CacheNode implements NodeService {
 
   private void registerRecoveryMethods(CopySource copySource) {
     registerMethod(CacheMethods.GET_NODE_ID, request -> StringValue.of(context.node().id()));
+    registerMethod(
+        CacheMethods.GET_ADDRESS, request -> StringValue.of(context.node().address().toString()));
     registerMethod(CacheMethods.LIST_KEYS, copySource::listKeys);
     registerMethod(CacheMethods.FETCH_ENTRIES, copySource::fetchEntries);
     registerMethod(
