@@ -81,9 +81,15 @@ final class ChangeCommands {
               .formatted(targetVersion, format, fromVersion));
     }
     checkChainLength(format, 1);
+    List<Change> restrictedChanges =
+        listAdvancingChanges(format).stream()
+            .filter(change -> !encoding.isLegacy() && isAppliedAndPending(change))
+            .map(change -> ChangeHolds.addRequest(change, command, steps.getFormatState(format)))
+            .toList();
     if (steps.isSqlTable(format)) {
       sqlTables.startDeclaredChange(format, fromVersion, targetVersion);
     }
+    restrictedChanges.forEach(changes::putChange);
     List<Hold> holds = request.getHoldsList();
     Change change =
         changes.addChange(
@@ -113,10 +119,7 @@ final class ChangeCommands {
             .filter(
                 change ->
                     change.equals(target)
-                        || (target.hasRevertWindow()
-                            && change.getId() < target.getId()
-                            && change.hasRevertWindow()
-                            && change.getPhase() == Phase.PENDING))
+                        || (change.getId() < target.getId() && isAppliedAndPending(change)))
             .map(change -> ChangeHolds.addRequest(change, command, format))
             .filter(change -> !change.equals(changes.getChange(change.getId())))
             .toList();
@@ -134,6 +137,10 @@ final class ChangeCommands {
                                     change.getContractDelayMillis()))
                     .collect(Collectors.joining("; ")))
             .setChange(changes.getChange(target.getId()));
+  }
+
+  private static boolean isAppliedAndPending(Change change) {
+    return change.hasRevertWindow() && change.getPhase() == Phase.PENDING;
   }
 
   void checkChainLength(String format, int addedChangeCount) {

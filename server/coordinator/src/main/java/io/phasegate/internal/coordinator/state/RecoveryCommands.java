@@ -13,6 +13,7 @@ import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.ReplacedServer;
 import io.phasegate.protocol.VersionLayout;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +78,9 @@ record RecoveryCommands(
               (format, state) -> {
                 restoreLayouts(format, state);
                 if (!hasSameVersions(state, ownState.getFormatsMap().get(format))) {
+                  List<Change> laterChanges = listUnexpandedChanges(format, state, ownState);
                   replaceChanges(format, state, timeMillis);
+                  restartChanges(laterChanges, state, timeMillis);
                 }
               });
       if (recovery.getSkipsLostEpochs()) {
@@ -190,6 +193,35 @@ record RecoveryCommands(
     return own != null
         && stored.getWriteVersion() == own.getWriteVersion()
         && stored.getLiveVersionsList().equals(own.getLiveVersionsList());
+  }
+
+  /** Returns the changes whose versions are above the live ones of both states. */
+  private List<Change> listUnexpandedChanges(
+      String format, FormatState stored, FleetState ownState) {
+    if (encoding.isLegacy() || stored.getSqlTable() || !ownState.containsFormats(format)) {
+      return List.of();
+    }
+    int newestVersion =
+        Math.max(
+            Collections.max(stored.getLiveVersionsList()),
+            Collections.max(ownState.getFormatsOrThrow(format).getLiveVersionsList()));
+    return changes.listUnfinishedChanges(format).stream()
+        .filter(
+            change ->
+                change.getPhase() == Phase.PENDING && change.getTargetVersion() > newestVersion)
+        .toList();
+  }
+
+  /**
+   * Adds {@code superseded} again, with their windows and holds, after the changes of the fence.
+   */
+  private void restartChanges(List<Change> superseded, FormatState state, long timeMillis) {
+    int fromVersion = Collections.max(state.getLiveVersionsList());
+    for (Change change : superseded) {
+      changes.addChange(
+          change.toBuilder().setFromVersion(fromVersion).clearTransitions(), timeMillis);
+      fromVersion = change.getTargetVersion();
+    }
   }
 
   /** Ends the outdated changes of {@code format}, and adds one for each later live version. */

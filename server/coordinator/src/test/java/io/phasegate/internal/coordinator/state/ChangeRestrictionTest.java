@@ -327,6 +327,48 @@ class ChangeRestrictionTest extends StateFixture {
     assertThat(listPhases("cart")).containsExactly(Phase.MIGRATING);
   }
 
+  @Test
+  void startOfLaterVersionHoldsAppliedChange() {
+    applyBuild("web", 0, 1);
+    long oldSessionId = registerSession(createBuild("web", "cart", 1));
+    applyBuild("web", 0, 1, 2);
+
+    executeCommand(createStart("cart", 3, Hold.BEFORE_EXPAND));
+    registerSession(createBuild("web", "cart", 1, 2));
+    deregisterSession(oldSessionId);
+    runReadySteps();
+
+    assertThat(listLiveVersions("cart")).containsExactly(1);
+  }
+
+  @Test
+  void recoveredCoordinatorKeepsPendingChangeAboveLostContract() {
+    registerVersions(1, 2);
+    executeCommand(createStart("cart", 2, Hold.BEFORE_CONTRACT));
+    runReadySteps();
+    applyBuild("web", DAY_MILLIS, 1, 2, 3);
+    runReadySteps();
+    FleetState contractedFence =
+        steps.getFence().toBuilder()
+            .setEpoch(100)
+            .putFormats(
+                "cart",
+                steps.getFormatState("cart").toBuilder()
+                    .clearLiveVersions()
+                    .addLiveVersions(2)
+                    .build())
+            .build();
+
+    applyCommand(
+        LogCommand.newBuilder()
+            .setRecovery(CoordinatorRecovery.newBuilder().setFence(contractedFence)));
+
+    assertThat(applyBuild("web", DAY_MILLIS, 1, 2, 3).getMessage()).doesNotContain("rolled back");
+    assertThat(listPhases("cart")).containsExactly(Phase.STABLE, Phase.SUPERSEDED, Phase.PENDING);
+    assertThat(listChanges().get(2).getRevertWindow().getDurationMillis()).isEqualTo(DAY_MILLIS);
+    assertThat(listChanges().get(2).getPauseReason()).isNotEmpty();
+  }
+
   private static ServiceBuild createRevisedBuild(String name, int revision) {
     ServiceBuild.Builder build = createBuild("web", "cart", 1, 2).toBuilder().setBuild(name);
     build
