@@ -19,8 +19,8 @@ had the demanded key (`required-list-key-loses-stored-fields`). A key that the c
 (`mapped-list-key-refused`); the samples now prove nothing if the elements of both versions seem to have a hidden part. And 0 did not count as a kept
 number (`renamed-element-loses-cents`).
 
-A renamed list that dropped as many element fields as it added passed for one with a lookup. It now does only if the converter also throws when that field is null,
-which shows that it reads the field. A lookup that tolerates null needs a key or `declareLossless`, like one in a list that keeps its name.
+A renamed list that dropped as many element fields as it added passed for one with a lookup. It now does only if either converter also throws when its field is null,
+which shows that it reads the field. Demanding that of both refused a lookup from an `int` (`renamed-list-with-primitive-lookup`). A lookup that never throws on null needs a key or `declareLossless`, like one in a list that keeps its name.
 
 **No fix is possible** in the reader for a key that is changed while residuals of 0.2.0 exist. `releasedRecordDoesNotDetermineItsKey` builds two equal records:
 in one the note belongs to the element and the key has changed, in the other it belongs to a deleted element that this one mentions.

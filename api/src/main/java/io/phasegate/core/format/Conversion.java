@@ -138,7 +138,7 @@ record Conversion(
     ResidualData remaining = keyed.removeFieldsEditedAsUnknown(sourceValue, converted, complete);
     return forward.merge == null
         ? ResidualMerge.mergeResidual(keyed, sourceValue, converted, remaining)
-        : keyed.restoreAllFields(convertCopy(sourceValue, converted), remaining.getFieldsList());
+        : keyed.restoreAllFields(sourceValue, converted, remaining.getFieldsList());
   }
 
   /**
@@ -179,7 +179,7 @@ record Conversion(
     }
     return backward.merge == null
         ? new ResidualMerge(reverse(), written, converted).restoreInvisibleFields(fields)
-        : reverse().restoreAllFields(reverse().convertCopy(written, converted), fields);
+        : reverse().restoreAllFields(written, converted, fields);
   }
 
   /**
@@ -224,8 +224,7 @@ record Conversion(
           sourceValue,
           fields.isEmpty()
               ? roundTripped
-              : reverse()
-                  .restoreAllFields(reverse().convertCopy(targetValue, roundTripped), fields));
+              : reverse().restoreAllFields(targetValue, roundTripped, fields));
     }
     if (fields.isEmpty()) {
       return ResidualData.getDefaultInstance();
@@ -278,31 +277,38 @@ record Conversion(
   }
 
   /**
-   * Returns {@code converted} without the parts that it shares with {@code sourceValue}, since a
-   * merge function may modify its arguments. A value that its codec would change is not copied.
+   * Returns an equal of {@code converted} that shares no part with it or with {@code sourceValue}.
+   * A source value that its codec would change is not copied.
    */
   private Object convertCopy(Object sourceValue, Object converted) {
-    if (forward.merge == null || ValueDigests.isImmutable(sourceValue)) {
-      return converted;
-    }
-    return Trial.runOrElse(
-        () -> {
-          Object copy = source.decodePayload(source.codec().encode(sourceValue));
-          return ValueDigests.computeDigest(source.shape(), copy)
-                  == ValueDigests.computeDigest(source.shape(), sourceValue)
-              ? callConverter(copy, null)
-              : converted;
-        },
-        converted);
+    return ValueDigests.isImmutable(converted)
+        ? converted
+        : Trial.runOrElse(() -> convertStoredValue(copySourceValue(sourceValue)), converted);
   }
 
-  private Object restoreAllFields(Object converted, List<ResidualField> fields) throws IOException {
+  private Object copySourceValue(Object sourceValue) throws IOException {
+    if (ValueDigests.isImmutable(sourceValue)) {
+      return sourceValue;
+    }
+    Object copy = source.decodePayload(source.codec().encode(sourceValue));
+    return ValueDigests.computeDigest(source.shape(), copy)
+            == ValueDigests.computeDigest(source.shape(), sourceValue)
+        ? copy
+        : sourceValue;
+  }
+
+  private Object restoreAllFields(Object sourceValue, Object converted, List<ResidualField> fields)
+      throws IOException {
     if (forward.merge == null) {
       return FieldPatch.applyFields(target.shape(), converted, fields);
     }
-    Object previous = fields.isEmpty() ? converted : applyValidFields(converted, fields);
+    // The function may modify both arguments.
+    Object previous = convertCopy(sourceValue, converted);
     return Objects.requireNonNull(
-        forward.merge.merge(converted, previous), "a merge function returned null");
+        forward.merge.merge(
+            convertCopy(sourceValue, converted),
+            fields.isEmpty() ? previous : applyValidFields(previous, fields)),
+        "a merge function returned null");
   }
 
   /** Omits the fields that a constructor rejects beside the edited ones. */

@@ -163,14 +163,12 @@ public final class Format<T> {
     }
   }
 
-  /** Like {@link #decode}, and fails as {@link #convert} does if decoding loses stored data. */
+  /** Like {@link #decode}, and fails if the stored JSON has a property that its type ignores. */
   @Internal
   public T decodeWithoutLoss(Envelope envelope) {
     int storedIndex = getIndex(envelope.getVersion(), ErrorCode.UNREADABLE_VERSION);
     try {
-      versions
-          .get(storedIndex)
-          .checkPreserved(envelope.getPayload(), decodePayload(storedIndex, envelope));
+      versions.get(storedIndex).checkNoPropertyIgnored(envelope.getPayload());
     } catch (IOException | RuntimeException | StackOverflowError e) {
       throw createFailure(envelope.getVersion(), getNewestVersion(), e);
     }

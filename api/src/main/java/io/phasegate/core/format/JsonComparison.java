@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * order of a set, or what {@link JsonNotations} accepts.
  */
 final class JsonComparison {
+  private static final Set<String> OMITTABLE_VALUES = Set.of("\"\"", "[]", "{}", "0", "false");
+
   private final JsonTrees trees;
   private final Map<String, Set<String>> propertiesByAlias;
 
@@ -62,6 +64,21 @@ final class JsonComparison {
       }
     }
     return notations;
+  }
+
+  /**
+   * Throws if {@code encoded} lacks a property of {@code stored} that is neither empty nor zero.
+   */
+  void checkNoPropertyDiscarded(ByteString stored, ByteString encoded) throws IOException {
+    for (Difference difference :
+        compareNodes(List.of(), trees.decode(stored), trees.decode(encoded))) {
+      if (difference.isLoss()
+          && difference.encoded() == null
+          && !OMITTABLE_VALUES.contains(
+              trees.encode(Objects.requireNonNull(difference.stored())).toStringUtf8())) {
+        throw new LossException("decoding discards field=" + String.join(".", difference.path()));
+      }
+    }
   }
 
   /** Returns {@code payload} with the stored notation of each value that has not changed since. */

@@ -98,6 +98,10 @@ final class JsonOmissions {
         || (value instanceof JsonTrees.NumberText text && text.text().matches("-?0(\\.0*)?"));
   }
 
+  static boolean isEmptyTextOrCollection(@Nullable ValueNode node) {
+    return node != null && !(node.getShape() instanceof StructShape) && isEmpty(node);
+  }
+
   /** An unwrapped object that is null reads as one with no field set. */
   private static boolean isEmpty(@Nullable ValueNode node) {
     if (node == null) {

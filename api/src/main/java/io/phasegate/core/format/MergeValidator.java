@@ -5,6 +5,7 @@ import io.phasegate.internal.protocol.ResidualField;
 import io.phasegate.protocol.ErrorCode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -126,7 +127,20 @@ final class MergeValidator {
             .toList();
     return !patterns.isEmpty()
         && (patterns.size() > countReverseHiddenParts(conversion)
-            || !patterns.stream().allMatch(pattern -> isLookedUp(conversion, pattern)));
+            || patterns.size()
+                > Math.max(
+                    countLookups(conversion, patterns),
+                    countLookups(
+                        conversion.reverse(), conversion.reverseSamples().getHiddenPatterns())));
+  }
+
+  /** One direction of a lookup suffices, since the other may start from a primitive. */
+  private static long countLookups(Conversion conversion, Collection<String> patterns) {
+    return patterns.stream()
+        .filter(
+            pattern ->
+                pattern.contains(StructuredCodec.ELEMENT_SUFFIX) && isLookedUp(conversion, pattern))
+        .count();
   }
 
   /**

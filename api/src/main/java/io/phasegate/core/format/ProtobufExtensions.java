@@ -38,14 +38,16 @@ final class ProtobufExtensions {
   }
 
   /**
-   * Removes the unknown copy of each singular extension that a converter has set. It would be
-   * serialized last, and so replace the value that was set.
+   * Removes the unknown copy of each singular scalar extension that a converter has set. It would
+   * be serialized last, and so replace the value that was set.
    */
   static Message removeReplacedCopies(Message message) {
     Message.Builder builder = message.toBuilder();
     UnknownFieldSet.Builder unknownFields = message.getUnknownFields().toBuilder();
     for (FieldDescriptor field : message.getAllFields().keySet()) {
-      if (field.isExtension() && !field.isRepeated()) {
+      if (field.isExtension()
+          && !field.isRepeated()
+          && field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
         unknownFields.clearField(field.getNumber());
       }
       List<?> children = UnknownFields.listChildren(message, field);

@@ -122,11 +122,14 @@ record Version(int number, Codec<Object> codec, Shape shape, JsonComparison comp
       return value;
     }
     // The decoded value also has null for each empty value that the JSON omits.
-    ValueNode root = new ValueNode(shape, decoded);
+    ValueNode written = new ValueNode(shape, value);
+    ValueNode read = new ValueNode(shape, decoded);
     List<ResidualField> emptyFields =
         FieldDiff.findDifferencesByIndex(shape, value, decoded).stream()
             .filter(
-                field -> !FieldDiff.isOrder(field) && root.findNode(field.getPathList()) == null)
+                field ->
+                    JsonOmissions.isEmptyTextOrCollection(written.findNode(field.getPathList())))
+            .filter(field -> read.findNode(field.getPathList()) == null)
             .toList();
     return emptyFields.isEmpty()
         ? decoded
@@ -164,6 +167,18 @@ record Version(int number, Codec<Object> codec, Shape shape, JsonComparison comp
             notJson);
       }
       return List.of();
+    }
+  }
+
+  /**
+   * Unlike {@link #checkPreserved}, it accepts a changed value, such as the ID of a rotated key.
+   */
+  void checkNoPropertyIgnored(ByteString stored) throws IOException {
+    if (codec instanceof JsonCodec<?>) {
+      ByteString encoded = codec.encode(decodePayload(stored));
+      if (!encoded.equals(stored)) {
+        comparison.checkNoPropertyDiscarded(stored, encoded);
+      }
     }
   }
 

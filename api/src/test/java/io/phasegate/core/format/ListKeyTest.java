@@ -324,6 +324,34 @@ class ListKeyTest {
         .containsExactly(new Rate("SE"));
   }
 
+  @Test
+  void acceptsRenamedListWithoutKeyWhoseLookupStartsFromAPrimitive() {
+    record OldRate(int dialingCode) {}
+    record Rate(String code) {}
+    record OldTariff(List<OldRate> rates) {}
+    record Tariff(List<Rate> regions) {}
+    Upgrade<OldTariff, Tariff> upgrade =
+        Upgrade.of(
+            OldTariff.class,
+            Tariff.class,
+            old ->
+                new Tariff(
+                    mapElements(
+                        old.rates(),
+                        rate -> new Rate(Map.of(47, "NO").getOrDefault(rate.dialingCode(), "XX")))),
+            value ->
+                new OldTariff(
+                    mapElements(
+                        value.regions(),
+                        rate -> new OldRate(Map.of("NO", 47).getOrDefault(rate.code(), 0)))));
+
+    assertThat(
+            upgrade
+                .readAfterEdit(new Tariff(List.of()), new OldTariff(List.of(new OldRate(47))))
+                .regions())
+        .containsExactly(new Rate("NO"));
+  }
+
   /** So no reader can tell a changed key from a deleted element that another one mentions. */
   @Test
   void releasedRecordDoesNotDetermineItsKey() {

@@ -50,4 +50,25 @@ class MergeFunctionTest {
         .hasMessageContaining("the merge does not restore");
     assertThat(written.tags()).containsExactly("needs-note");
   }
+
+  @Test
+  void argumentsShareNoList() {
+    Format<Post> newBuild =
+        OLD.addVersion(
+            2,
+            JsonCodec.of(Post.class),
+            Converter.<OldPost, Post>of(old -> new Post(old.tags(), ""))
+                .withMerge(
+                    (converted, previous) -> {
+                      previous.tags().clear();
+                      previous.tags().addAll(converted.tags());
+                      return previous;
+                    }),
+            Converter.<Post, OldPost>of(post -> new OldPost(post.tags())));
+
+    assertThat(
+            new Upgrade<>(OLD, newBuild)
+                .readAfterEdit(new Post(new ArrayList<>(), "read"), new OldPost(List.of("news"))))
+        .isEqualTo(new Post(List.of("news"), "read"));
+  }
 }

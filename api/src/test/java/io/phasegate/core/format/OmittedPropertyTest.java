@@ -151,4 +151,37 @@ class OmittedPropertyTest {
     assertThat(read.locale).isEqualTo("en");
     assertThat(read.tags).isEmpty();
   }
+
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  static final class Address {
+    public String label;
+    public String country = "US";
+  }
+
+  @Test
+  void readsElementWhoseEmptyKeyIsOmittedOnce() {
+    record Labels(List<String> labels) {}
+    record Addresses(List<Address> addresses) {}
+    Upgrade<Labels, Addresses> upgrade =
+        Upgrade.of(
+            JsonCodec.of(Labels.class),
+            JsonCodec.of(Addresses.class).withListKey("addresses", "label"),
+            old ->
+                new Addresses(
+                    Upgrade.mapElements(
+                        old.labels(),
+                        label -> {
+                          Address address = new Address();
+                          address.label = label;
+                          address.country = null;
+                          return address;
+                        })),
+            value -> new Labels(Upgrade.mapElements(value.addresses(), address -> address.label)));
+    Envelope stored =
+        upgrade.oldBuild().encode(new Labels(List.of("home", "")), States.ONLY_V1, null);
+
+    assertThat(upgrade.newBuild().decode(stored).addresses())
+        .extracting(address -> address.country)
+        .containsExactly("US", "US");
+  }
 }

@@ -141,7 +141,9 @@ public final class ConverterRules {
         .streamStoppedRecordedBuilds()
         .filter(recorded -> !recorded.getService().equals(build.getService()))
         .filter(recorded -> !isAbandoned(state, listChain(recorded, format, oldestVersion)))
-        .filter(recorded -> areDiverging(chain, listChain(recorded, format, oldestVersion)))
+        .filter(
+            recorded ->
+                areDivergingFromFirstVersion(chain, listChain(recorded, format, oldestVersion)))
         .findFirst()
         .map(
             recorded ->
@@ -153,6 +155,13 @@ public final class ConverterRules {
                         recorded.getService(),
                         listChain(recorded, format, oldestVersion),
                         recorded.getService()));
+  }
+
+  /** A build that is recorded for a later deployment may lack the oldest live versions. */
+  private static boolean areDivergingFromFirstVersion(List<Integer> chain, List<Integer> recorded) {
+    return !recorded.isEmpty()
+        && areDiverging(
+            chain.stream().filter(version -> version >= recorded.get(0)).toList(), recorded);
   }
 
   private static boolean areDiverging(List<Integer> first, List<Integer> second) {

@@ -169,6 +169,16 @@ class ConverterAdmissionTest extends AccountFixture {
   }
 
   @Test
+  void recordedBuildWithoutTheOldestVersionRefusesNoLongerChain() {
+    startApplication("running", DUAL_BUILD);
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setRecordBuild(describeBuild(NEW_BUILD).toBuilder().setService("nightly")));
+
+    assertThat(startApplication("next", STEPWISE_BUILD).get("key")).isEmpty();
+  }
+
+  @Test
   void shardAdmitsOnlyChainInUseDuringOutage() {
     startApplication("canary", DUAL_BUILD).stop();
     startApplication("fleet", DIRECT_BUILD);
