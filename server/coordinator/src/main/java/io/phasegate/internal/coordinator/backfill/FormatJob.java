@@ -50,7 +50,8 @@ final class FormatJob {
   /** Of a check: the scan that this job performs. */
   final long scanNumber;
 
-  final long startNanos;
+  /** The time of the latest grant or renewal of a lease, or else of the start. */
+  long lastLeaseNanos;
 
   final Quarantine quarantine;
   final FormatStaging staging;
@@ -82,7 +83,7 @@ final class FormatJob {
       @Nullable FormatJob predecessor,
       Consumer<ShardJob> rangeListener) {
     this.context = context;
-    this.startNanos = context.getNowNanos();
+    this.lastLeaseNanos = context.getNowNanos();
     this.format = format;
     this.target = target;
     this.rangeListener = rangeListener;
@@ -121,7 +122,7 @@ final class FormatJob {
                 }
               }
             });
-    rateSamples.add(new RateSample(startNanos, 0));
+    rateSamples.add(new RateSample(context.getNowNanos(), 0));
   }
 
   /**

@@ -261,6 +261,7 @@ final class LeaseScheduler {
 
   private LeaseTerms renewLease(Lease lease) {
     ShardJob shard = lease.shard;
+    shard.job.lastLeaseNanos = context.getNowNanos();
     budget.recordLease(shard.id.store(), shard.job.getPolicy().maxRecordsPerSecond() > 0);
     LeaseTerms.Builder terms =
         LeaseSizing.createTerms(

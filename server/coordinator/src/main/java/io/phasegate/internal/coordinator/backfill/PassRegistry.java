@@ -23,6 +23,9 @@ final class PassRegistry {
   private static final Duration MIN_RECHECK_INTERVAL = Duration.ofSeconds(10);
   private static final Duration FIRST_LEASE_TIMEOUT = Duration.ofSeconds(2);
 
+  /** Longer than a long stop of the budget. */
+  private static final Duration NEXT_LEASE_TIMEOUT = Duration.ofSeconds(10);
+
   private final BackfillContext context;
   private final LeaseScheduler scheduler;
   private final Map<String, RecordPass> passes = new TreeMap<>();
@@ -112,16 +115,19 @@ final class PassRegistry {
   }
 
   /**
-   * Returns whether {@code check} is unfinished, and a worker has begun it or may be about to. A
-   * paused check has no end to wait for.
+   * Returns whether {@code check} is unfinished, and a worker runs it or may be about to. A paused
+   * check has no end to wait for.
    */
   boolean isCheckInProgress(RecordPass check) {
     FormatJob job = jobs.get(RecordPasses.formatKey(check));
     return job != null
         && job.isRunnable()
         && !job.isFinished()
-        && (context.state().getStoredBackfill(job.key).getHadWorker()
-            || !context.hasElapsed(job.startNanos, FIRST_LEASE_TIMEOUT));
+        && !context.hasElapsed(
+            job.lastLeaseNanos,
+            context.state().getStoredBackfill(job.key).getHadWorker()
+                ? NEXT_LEASE_TIMEOUT
+                : FIRST_LEASE_TIMEOUT);
   }
 
   /** Marks the checks of {@code format} for another scan, after a client's failed conversion. */

@@ -62,9 +62,24 @@ final class Releases {
       }
     }
     admission.registerBuild(build, timeMillis);
+    List<ServiceBuild> replacedBuilds =
+        members.getRememberedBuilds().stream()
+            .filter(other -> other.getService().equals(build.getService()) && !other.equals(build))
+            .toList();
     boolean changed = members.recordBuild(build);
     if (changed) {
       recordRevert(build);
+      // A promotion approves the builds of its time, which a deployment alone can have reverted.
+      changes.listChangesInRevertWindow().stream()
+          .filter(
+              change ->
+                  replacedBuilds.stream()
+                      .anyMatch(
+                          other ->
+                              Builds.findLayout(
+                                      other, change.getFormat(), change.getTargetVersion())
+                                  .isPresent()))
+          .forEach(change -> cancelPromotion(change.getId()));
     }
     Set<String> affectedFormats = new TreeSet<>();
     List<String> messages =

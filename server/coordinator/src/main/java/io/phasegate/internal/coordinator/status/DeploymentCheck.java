@@ -117,6 +117,7 @@ public final class DeploymentCheck {
             .collect(Collectors.toSet());
     return build.getCapabilitiesList().stream()
         .filter(capability -> runningChecks.contains(RecordPasses.createCheck(capability)))
+        .filter(capability -> !isRolledOut(state, capability))
         .filter(isInProgress)
         .map(
             capability ->
@@ -124,9 +125,19 @@ public final class DeploymentCheck {
                         Blocker.Kind.OLD_RECORDS,
                         "the check of the stored records of format=%s has not finished"
                             .formatted(capability.getFormat()),
-                        "wait for it; if `phasegate status` shows no worker, run `phasegate worker` with the build's jar")
+                        "wait for it; `phasegate status` shows its progress")
                     .build())
         .toList();
+  }
+
+  /** Once every build has the newest version, a hotfix or a revert exposes no further record. */
+  private static boolean isRolledOut(CoordinatorState state, FormatCapability capability) {
+    int newestVersion = capability.getVersions(capability.getVersionsCount() - 1).getVersion();
+    return state.getChanges().listUnfinishedChanges(capability.getFormat()).stream()
+        .anyMatch(
+            change ->
+                change.getTargetVersion() == newestVersion
+                    && change.getRevertWindow().getRunning());
   }
 
   /**

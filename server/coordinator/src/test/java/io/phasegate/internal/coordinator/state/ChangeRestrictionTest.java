@@ -281,7 +281,7 @@ class ChangeRestrictionTest extends StateFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"apply", "record-build", "corrected"})
+  @ValueSource(strings = {"apply", "record-build", "corrected", "deployment"})
   void revertCancelsPromotion(String action) {
     ServiceBuild oldBuild = createBuild("web", "cart", 1);
     long oldSessionId = registerSession(oldBuild);

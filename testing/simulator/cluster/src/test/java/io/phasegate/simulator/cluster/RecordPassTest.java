@@ -124,6 +124,35 @@ class RecordPassTest extends AccountFixture {
     cluster.runUntilPhase(FORMAT, Phase.STABLE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deploymentWaitsForNoCheckWithoutWorkerOrAfterTheRollout(boolean endsRollout) {
+    writeRows();
+    applyStrictBuild();
+    startCanaryWithoutBackfill();
+    List.of("table-1", "table-2", "table-3")
+        .forEach(nodeId -> simulation.getNetwork().dropTraffic("worker", nodeId));
+    Application<AccountV2> worker = startApplication("worker", STRICT_BUILD);
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(countUnfinishedChecks()).isOne();
+
+    if (endsRollout) {
+      old.stop();
+    } else {
+      worker.process.kill();
+    }
+    simulation.runFor(Duration.ofSeconds(endsRollout ? 1 : 15));
+
+    assertThat(cluster.getStatus().getPasses(0).getFinished()).isFalse();
+    assertThat(countUnfinishedChecks()).isZero();
+  }
+
+  private int countUnfinishedChecks() {
+    return simulation
+        .awaitResult(cluster.getAdmin().checkDeployment(describeBuild(STRICT_BUILD)))
+        .getUnfinishedChecksCount();
+  }
+
   @Test
   void correctedEarlierConverterIsCheckedAfresh() {
     JsonCodec<AccountV2> codec = JsonCodec.of(AccountV2.class);
