@@ -100,7 +100,11 @@ public final class CacheNode implements NodeService {
             });
     node.registerStoreMethods(
         new BackfillOperations(memory, node.fence, node.startNumbers),
-        new EntryScanner(memory, node.fence, shard % config.replicaCount()));
+        new EntryScanner(
+            memory,
+            node.fence,
+            shard % config.replicaCount(),
+            new ContractedEntries(memory, node.fence, node.copier::fetchEntries)::replaceEntries));
     node.registerRecoveryMethods(new CopySource(memory, node.fence, node.startNumbers, peers));
     node.registerMethod(
         CacheMethods.IS_COPY_COMPLETE, request -> BoolValue.of(memory.isCopyComplete()));

@@ -23,6 +23,7 @@ import io.phasegate.protocol.CopiedKey;
 import io.phasegate.protocol.CopiedKeyPage;
 import io.phasegate.protocol.EntryCopyRequest;
 import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FormatState;
 import io.phasegate.protocol.RemovalEvidence;
 import io.phasegate.protocol.WriteOrder;
 import java.time.Duration;
@@ -279,10 +280,18 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
    */
   private boolean tryCopyEntry(
       EntryKey key, List<CopiedEntries> responses, int index, long requestNanos) {
+    int writeVersion =
+        fence
+            .getFence()
+            .getFormatsOrDefault(key.format(), FormatState.getDefaultInstance())
+            .getWriteVersion();
+    // A replica that missed a contract holds the same write in a version that no build reads.
+    Comparator<CopiedEntry> preference =
+        ENTRY_ORDER.thenComparing(entry -> entry.getEnvelope().getVersion() == writeVersion);
     CopiedEntries holder =
         responses.stream()
             .filter(response -> response.getEntries(index).getRevision() != 0)
-            .max(Comparator.comparing(response -> response.getEntries(index), ENTRY_ORDER))
+            .max(Comparator.comparing(response -> response.getEntries(index), preference))
             .orElse(null);
     if (holder == null) {
       return true;
@@ -340,6 +349,14 @@ final class EntryCopier implements SkipPreparer.PeerCalls {
   private boolean isUnwritten(Segment segment, EntryKey key) {
     return segment.findEntry(key, memory.getElapsedNanos()) == null
         && !segment.removedOrders.isKnownAsRemoved(key.hash());
+  }
+
+  /** Returns the call to each peer. Thread-safe. */
+  List<CompletableFuture<CopiedEntries>> fetchEntries(List<EntryKey> keys) {
+    EntryCopyRequest.Builder builder = createRequest();
+    keys.forEach(key -> builder.addKeysBuilder().setFormat(key.format()).setKey(key.key()));
+    EntryCopyRequest request = builder.build();
+    return peers.stream().map(peer -> callPeer(peer, CacheMethods.FETCH_ENTRIES, request)).toList();
   }
 
   @Override

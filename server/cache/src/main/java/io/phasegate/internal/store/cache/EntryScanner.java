@@ -12,7 +12,9 @@ import io.phasegate.protocol.ScanResponse;
 import io.phasegate.protocol.ScannedRecord;
 import io.phasegate.protocol.SplitRangeRequest;
 import io.phasegate.protocol.SplitRangeResponse;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Finds the entries that need conversion, in copies of one chunk at a time. A range bound is a
@@ -23,11 +25,22 @@ final class EntryScanner {
   /** Bounds the time of a scan that finds few entries. */
   private static final int MAX_SCANNED_CHUNK_COUNT = 128;
 
+  private static final int MAX_CONTRACTED_KEY_COUNT = 1024;
+
   private final ReplicaMemory memory;
   private final ReplicaFence fence;
   private final int replicaIndex;
+  private final Consumer<List<EntryKey>> contractedKeyListener;
 
-  EntryScanner(ReplicaMemory memory, ReplicaFence fence, int replicaIndex) {
+  /**
+   * {@code contractedKeyListener} replaces or removes cache-only entries of contracted versions.
+   */
+  EntryScanner(
+      ReplicaMemory memory,
+      ReplicaFence fence,
+      int replicaIndex,
+      Consumer<List<EntryKey>> contractedKeyListener) {
+    this.contractedKeyListener = contractedKeyListener;
     this.memory = memory;
     this.fence = fence;
     this.replicaIndex = replicaIndex;
@@ -54,6 +67,15 @@ final class EntryScanner {
   }
 
   ScanResponse scanRecords(ScanRequest request) {
+    List<EntryKey> contractedKeys = new ArrayList<>();
+    ScanResponse response = scanRecords(request, contractedKeys);
+    if (!contractedKeys.isEmpty()) {
+      contractedKeyListener.accept(contractedKeys);
+    }
+    return response;
+  }
+
+  private ScanResponse scanRecords(ScanRequest request, List<EntryKey> contractedKeys) {
     FenceRules.checkEpoch(fence.getFence(), request.getHeader());
     Limits.checkSize(
         "maxBytes", Integer.toUnsignedLong(request.getMaxBytes()), Limits.MAX_BATCH_BYTES);
@@ -90,12 +112,13 @@ final class EntryScanner {
             || !isSelected(request, entry)) {
           continue;
         }
-        if (remainingBytes <= 0) {
+        if (remainingBytes <= 0 || contractedKeys.size() == MAX_CONTRACTED_KEY_COUNT) {
           return response.setNextStart(entryPosition.toBytes()).build();
         }
         if (entry.getField(Field.EXPIRY_NANOS) <= nowNanos
             || !liveVersions.contains(entry.getVersion())) {
-          removeIfUnusable(segment, EntryKey.of(request.getFormat(), entry.copyKey()), nowNanos);
+          removeIfUnusable(
+              segment, EntryKey.of(request.getFormat(), entry.copyKey()), nowNanos, contractedKeys);
         } else if (request.getReadableVersionsList().contains(entry.getVersion())) {
           ScannedRecord scanned = entry.toScannedRecord();
           response.addRecords(scanned);
@@ -125,14 +148,19 @@ final class EntryScanner {
   }
 
   /**
-   * Removes the entry if it has expired or its version is contracted. In the second case it is
-   * table-backed, or this replica was excluded from the contract.
+   * Removes the entry if it has expired, or is table-backed and of a contracted version. A
+   * cache-only one remains only if this replica was excluded from the contract.
    */
-  private void removeIfUnusable(Segment segment, EntryKey key, long nowNanos) {
+  private void removeIfUnusable(
+      Segment segment, EntryKey key, long nowNanos, List<EntryKey> contractedKeys) {
     synchronized (segment) {
       StoredEntry entry = segment.findEntry(key, nowNanos);
       if (entry != null && !getLiveVersions(key.format()).contains(entry.getVersion())) {
-        segment.evictEntry(entry);
+        if (entry.hasFlag(Flag.TABLE_BACKED)) {
+          segment.evictEntry(entry);
+        } else if (!entry.isTombstone()) {
+          contractedKeys.add(key);
+        }
       }
     }
   }

@@ -20,7 +20,6 @@ record MemoryLayout(int segmentCount, long segmentBytes, long maxSegmentEntryCou
   private static final long NETWORK_BUFFER_BYTES = 32 << 20;
   private static final int BYTES_PER_ORDER_SLOT = 4096;
   private static final int INDEX_BYTES_PER_ENTRY = 64;
-  private static final int MIN_REMOVAL_CAPACITY = 1 << 18;
 
   /** A queued removal takes twice the heap of an index entry, so they get a sixth of the heap. */
   private static final int INDEX_ENTRIES_PER_QUEUED_REMOVAL = 8;
@@ -59,9 +58,7 @@ record MemoryLayout(int segmentCount, long segmentBytes, long maxSegmentEntryCou
 
   /** Returns the number of removals that may wait for a peer. */
   long getRemovalCapacity() {
-    return Math.max(
-        MIN_REMOVAL_CAPACITY,
-        maxSegmentEntryCount * segmentCount / INDEX_ENTRIES_PER_QUEUED_REMOVAL);
+    return maxSegmentEntryCount * segmentCount / INDEX_ENTRIES_PER_QUEUED_REMOVAL;
   }
 
   /** Selects the segment by the highest bits of the hash. */

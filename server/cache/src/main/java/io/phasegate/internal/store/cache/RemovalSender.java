@@ -17,6 +17,9 @@ final class RemovalSender {
   private static final Duration SEND_INTERVAL = Duration.ofMillis(100);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
+  /** A slower peer counts as silent, so that it does not throttle the writes of its group. */
+  private static final long MAX_ANSWER_NANOS = 500_000_000;
+
   /** An idle stream repeats its position this rarely, for a peer that has restarted. */
   private static final int MAX_IDLE_TICKS = 5;
 
@@ -57,7 +60,7 @@ final class RemovalSender {
   private void sendNextBatch() {
     int queuedCount = queues.countRemovals(peerIndex);
     // Expiry is lazy, so one write can queue a burst, which a peer that answers soon drains.
-    if (queuedCount <= (peerAnswers ? queues.getCapacity() / 2 : MAX_QUEUED_COUNT)) {
+    if (peerAnswers || queuedCount <= Math.min(MAX_QUEUED_COUNT, queues.getCapacity() / 4)) {
       sendQueuedRemovals();
       return;
     }
@@ -82,12 +85,14 @@ final class RemovalSender {
       return;
     }
     idleTickCount = 0;
+    long startNanos = memory.getElapsedNanos();
     channelSource
         .get()
         .call(CacheMethods.APPLY_REMOVALS, batch, CALL_TIMEOUT)
         .whenCompleteAsync(
             (peerStartNumber, error) -> {
-              peerAnswers = error == null;
+              peerAnswers =
+                  error == null && memory.getElapsedNanos() - startNanos < MAX_ANSWER_NANOS;
               boolean isUrgent =
                   error == null && recordAcknowledgement(batch, peerStartNumber.getValue());
               eventLoop.schedule(isUrgent ? Duration.ZERO : SEND_INTERVAL, this::sendNextBatch);

@@ -17,6 +17,16 @@ class MemoryLayoutTest {
   }
 
   @Test
+  void limitsQueuedRemovalsToFractionOfSmallHeap() {
+    long heapBytes = 76 << 20;
+    int removalBytes = 120;
+
+    assertThat(
+            MemoryLayout.create(768 << 20, heapBytes, GIBIBYTE).getRemovalCapacity() * removalBytes)
+        .isLessThan(heapBytes / 6);
+  }
+
+  @Test
   void givesSmallCacheSegmentsThatHoldLargestEntries() {
     MemoryLayout layout = MemoryLayout.create(100 << 20, GIBIBYTE, GIBIBYTE);
 

@@ -11,6 +11,7 @@ import io.phasegate.core.config.NodeConfig;
 import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.internal.protocol.AdminCommand;
+import io.phasegate.internal.protocol.EvictMembers;
 import io.phasegate.internal.protocol.ReplaceCacheReplica;
 import io.phasegate.internal.store.cache.CacheNode;
 import io.phasegate.protocol.CountVersionsRequest;
@@ -37,8 +38,10 @@ class CacheCopyTest extends AccountFixture {
   private static final AccountV1 VALUE = new AccountV1(1, "");
   private static final int SKIPPED_REMOVAL_COUNT = 70_000;
 
-  private final Cache<AccountV1> reader = startCache("reader", OLD_BUILD);
-  private final Cache<AccountV1> writer = startCache("writer", OLD_BUILD);
+  private final List<Application<AccountV1>> oldApplications =
+      List.of(startApplication("reader", OLD_BUILD), startApplication("writer", OLD_BUILD));
+  private final Cache<AccountV1> reader = oldApplications.get(0).client.getCache(OLD_BUILD);
+  private final Cache<AccountV1> writer = oldApplications.get(1).client.getCache(OLD_BUILD);
 
   @ParameterizedTest
   @ValueSource(strings = {"paused", "isolated", "restartedDuringPause", "olderEntryExpires"})
@@ -133,6 +136,25 @@ class CacheCopyTest extends AccountFixture {
     replaceReplica("cache-3", "new-3");
     simulation.runFor(Duration.ofSeconds(5));
     assertEntries(Optional.of(VALUE));
+  }
+
+  @Test
+  void copiesConvertedEntryInsteadOfThatOfReplicaWhichMissedContract() {
+    Cache<AccountV2> cache = startCache("dual", DUAL_BUILD);
+    setEntries();
+    oldApplications.forEach(Application::stop);
+    simulation.getNetwork().dropTraffic("dual", "cache-1");
+    cluster.getNode("cache-1").getProcess().pause();
+    simulation.runFor(Duration.ofSeconds(30));
+    cluster.executeCommand(
+        AdminCommand.newBuilder().setEvict(EvictMembers.newBuilder().setInstance("cache-1")));
+    runUpgrade();
+    endFaults();
+
+    List.of("cache-2", "cache-3").forEach(this::restartNode);
+
+    assertThat(KEYS.stream().map(key -> simulation.awaitResult(cache.getAsync(key)).getOrThrow()))
+        .containsOnly(Optional.of(new AccountV2(1, "")));
   }
 
   @Test
