@@ -28,3 +28,12 @@ One version recorded a copy of the entry as the writer's last send, which hid th
 **Cost.** One more command for each exclusive write. The wall clock decides which write goes first, and nothing else. Real machines were not measured.
 
 **Test.** `CacheSlowNetworkTest`: 24 seeds with 1, 4 and 16 processes, and 15 s for each read and write.
+
+## Unequal distances
+
+An independent tester (a model) then showed that near writers starve a distant one (`near-build-starves-distant-build`): they count their own rounds, and so preempt it before its write arrives.
+A refused write whose shortest round takes 10 ms or more now gets six more levels. Among equally distant processes nothing changes.
+
+Rejected by reasoning: a minimum time before each preemption delays every write behind an unused reservation, and levels by age let a slightly younger write preempt the older one again.
+
+**Cost.** If such a writer crashes with a reservation, near writers of that slot wait some seconds. **Test.** `CacheSlowNetworkTest.nearWritersDoNotStarveDistantOne`.

@@ -5,4 +5,4 @@
 - **Cause.** `CommittedRows` searched all writes for each invalidated key, on an I/O thread.
 - **Fix.** It indexes the writes by cache key once.
 - **Cost.** One small map for each commit of a cached row.
-- **Test.** Only the case shows the delay, since tests assert no speed. `CacheBindingTest` covers the updated copies.
+- **Test.** `CommittedRowsTest` bounds the allocation, since tests assert no speed. `CacheBindingTest` covers the updated copies.

@@ -50,6 +50,9 @@ final class QuorumWrite {
 
   private int attemptCount = 1;
 
+  /** The duration of the shortest round of reservations, or 0 before the first. */
+  private long minRoundNanos;
+
   /** The chosen entry that has completed this write, if any. */
   private EntryReply finalEntry = EntryReply.getDefaultInstance();
 
@@ -134,16 +137,21 @@ final class QuorumWrite {
       reservation.setRevokedSequence(sentOrder.getSequence());
       raiseRequestedOrder(sentOrder);
     }
+    long startNanos = environment.getMonotonicNanos();
     return group.startCall(
         new QuorumCall<>(
             createReservation(),
             this::isReservationDecided,
-            this::handleReservations,
+            replies -> {
+              long roundNanos = environment.getMonotonicNanos() - startNanos;
+              minRoundNanos = minRoundNanos == 0 ? roundNanos : Math.min(minRoundNanos, roundNanos);
+              return handleReservations(replies);
+            },
             this::handleFailure));
   }
 
   private EntryCommand createReservation() {
-    reservation.setPriority(progress.priority);
+    reservation.setPriority(WritePriority.adjustForDistance(progress.priority, minRoundNanos));
     return exclusiveVersion == 0
         ? reservation.build()
         : reservation

@@ -14,6 +14,12 @@ final class WritePriority {
   /** Bounds the wait of a write whose clock is ahead. */
   private static final int ROUNDS_PER_LEVEL = 24;
 
+  /** Within this round trip, a nearer writer finishes enough rounds to preempt. */
+  private static final long MIN_DISTANT_ROUND_NANOS = 10_000_000;
+
+  /** With its backoff, a near writer takes about a second to gain these levels. */
+  private static final int DISTANT_LEVEL_COUNT = 6;
+
   private final long startMillis;
   private long lastRevision;
   private int unchangedRoundCount;
@@ -42,6 +48,17 @@ final class WritePriority {
     return computePriority(
         unchangedRoundCount / UNCHANGED_ROUNDS_BEFORE_PREEMPTION + roundCount / ROUNDS_PER_LEVEL,
         startMillis);
+  }
+
+  /**
+   * Raises the priority of a refused write whose rounds take at least {@code minRoundNanos}. Others
+   * count their own rounds, and would take it for stopped before its write arrives.
+   */
+  static int adjustForDistance(int priority, long minRoundNanos) {
+    int level = priority >> TIME_BITS;
+    return level <= 0 || minRoundNanos < MIN_DISTANT_ROUND_NANOS
+        ? priority
+        : priority + (Math.min(DISTANT_LEVEL_COUNT, MAX_LEVEL - level) << TIME_BITS);
   }
 
   /** Returns a priority above those of each lower {@code level}, and of a first attempt. */

@@ -24,6 +24,7 @@ public final class SimulatedNetwork {
   private final List<Consumer<DeliveredCall>> callObservers = new ArrayList<>();
   private final Set<String> proxiedHosts = new HashSet<>();
   private final Set<Address> proxiedAddresses = new HashSet<>();
+  private final Map<String, Duration> delaysByHost = new HashMap<>();
   private int nextEphemeralPort = 32768;
   private double lossRate;
   private double duplicateRate;
@@ -32,6 +33,11 @@ public final class SimulatedNetwork {
 
   SimulatedNetwork(Simulation simulation) {
     this.simulation = simulation;
+  }
+
+  /** Adds {@code delay} to each message that {@code sourceHost} sends to another host. */
+  public void delayTraffic(String sourceHost, Duration delay) {
+    delaysByHost.put(sourceHost, delay);
   }
 
   /** Silently drops what {@code sourceHost} sends to {@code destinationHost}. */
@@ -127,10 +133,12 @@ public final class SimulatedNetwork {
     } else if (isReachable(sourceHost, destinationHost) && !drawFault(lossRate)) {
       for (int copyCount = drawFault(duplicateRate) ? 2 : 1; copyCount > 0; copyCount--) {
         simulation.schedule(
-            LATENCY.plusNanos(
-                drawFault(reorderRate)
-                    ? simulation.getRandom().nextLong(maxReorderDelay.toNanos())
-                    : 0),
+            LATENCY
+                .plus(delaysByHost.getOrDefault(sourceHost, Duration.ZERO))
+                .plusNanos(
+                    drawFault(reorderRate)
+                        ? simulation.getRandom().nextLong(maxReorderDelay.toNanos())
+                        : 0),
             delivery);
       }
     }

@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two builds write one key many times within each round trip, and neither starves the other. */
@@ -74,5 +75,29 @@ class CacheSlowNetworkTest extends AccountFixture {
     assertThat(simulation.awaitResult(newCaches.get(0).getAsync("key")).getOrThrow())
         .map(AccountV2::email)
         .contains("email");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30,false", "150,false", "150,true", "400,false"})
+  void nearWritersDoNotStarveDistantOne(int roundTripMillis, boolean deletes) {
+    Cache<AccountV1> distant = startCache("distant", OLD_BUILD);
+    List<Cache<AccountV2>> nearCaches =
+        List.of(startCache("near-1", DUAL_BUILD), startCache("near-2", DUAL_BUILD));
+    Duration roundTrip = Duration.ofMillis(roundTripMillis);
+    simulation.getNetwork().delayTraffic("distant", roundTrip);
+    List<CompletableFuture<WriteResult>> nearWrites = new ArrayList<>();
+
+    for (int writeCount = 0; writeCount < 5; writeCount++) {
+      long deadlineNanos = simulation.getNowNanos() + roundTrip.multipliedBy(25).toNanos();
+      CompletableFuture<WriteResult> write =
+          deletes ? distant.deleteAsync("key") : distant.setAsync("key", new AccountV1(1, "fax"));
+      while (!write.isDone() && simulation.getNowNanos() < deadlineNanos) {
+        nearCaches.forEach(near -> nearWrites.add(near.setAsync("key", new AccountV2(2, "email"))));
+        simulation.runFor(Duration.ofMillis(10));
+      }
+      assertThat(write).isCompletedWithValueMatching(WriteResult.Acknowledged.class::isInstance);
+    }
+
+    nearWrites.forEach(write -> simulation.awaitResult(write).getOrThrow());
   }
 }
