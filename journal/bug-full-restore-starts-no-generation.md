@@ -23,6 +23,6 @@ Found by an independent tester (a model), area procedures. Cases: `full-restore-
 The first version dropped the age offset when the shards began their own generation a second later. The test of two restores found that.
 
 **Cost.** Moving the directories of a whole group starts a generation. A volume snapshot keeps the time, so the runbook has the operator create `raft/restored`.
-A paused process is stale only if the lost history had fewer than four further generations.
+[A process from further in the lost history](bug-unmarked-restore.md) starts another recovery.
 
 **Tests.** `CopyDetectorTest`; `RecoveryTest`: `eachRestoreOfWholeClusterHasHigherEpochsAndUnusedRevisions`, `copiedDirectoryOfOneReplicaKeepsTheGeneration`.

@@ -43,6 +43,14 @@ final class BarrierParticipant {
         .setSessionSecret(registration.getSessionSecret());
   }
 
+  long getReportedEpoch() {
+    return Math.min(state.getEpoch(), directedEpoch);
+  }
+
+  long getClusterId() {
+    return state.getCluster().getId();
+  }
+
   long getKnownEpoch() {
     return state.getEpoch();
   }
@@ -116,7 +124,8 @@ final class BarrierParticipant {
     return progress
         .setSequence(progress.getSequence() + 1)
         .clone()
-        .setKnownEpoch(Math.min(state.getEpoch(), directedEpoch))
+        .setKnownEpoch(getReportedEpoch())
+        .setClusterId(getClusterId())
         .setAdoptedEpoch(Math.min(progress.getAdoptedEpoch(), directedEpoch))
         .build();
   }

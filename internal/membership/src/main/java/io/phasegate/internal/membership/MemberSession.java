@@ -280,7 +280,11 @@ public final class MemberSession {
   private CompletableFuture<Directive> sendRegistration() {
     return link.call(
         SessionMethods.REGISTER,
-        registration.toBuilder().setAdmittedByShard(admittedByShard).build());
+        registration.toBuilder()
+            .setAdmittedByShard(admittedByShard)
+            .setKnownEpoch(barrier.getReportedEpoch())
+            .setClusterId(barrier.getClusterId())
+            .build());
   }
 
   private CompletableFuture<Directive> sendHeartbeat() {

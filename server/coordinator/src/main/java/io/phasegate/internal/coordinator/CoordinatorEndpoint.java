@@ -7,6 +7,7 @@ import io.phasegate.core.store.Stores;
 import io.phasegate.internal.coordinator.backfill.BackfillEndpoint;
 import io.phasegate.internal.coordinator.liveness.ConfiguredNodes;
 import io.phasegate.internal.coordinator.log.LogCommand;
+import io.phasegate.internal.coordinator.recovery.MemberWitness;
 import io.phasegate.internal.coordinator.state.CoordinatorState;
 import io.phasegate.internal.coordinator.state.FleetStepProgress;
 import io.phasegate.internal.coordinator.state.RequestChecks;
@@ -18,6 +19,7 @@ import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.AdminResult;
 import io.phasegate.internal.protocol.DeregisterRequest;
 import io.phasegate.internal.protocol.Directive;
+import io.phasegate.internal.protocol.Heartbeat;
 import io.phasegate.internal.protocol.MemberKind;
 import io.phasegate.internal.protocol.RegisterRequest;
 import io.phasegate.internal.protocol.ReplaceCacheReplica;
@@ -57,14 +59,15 @@ final class CoordinatorEndpoint {
         (peer, heartbeat) -> {
           SessionSecrets.checkSecret(heartbeat.getSessionId(), heartbeat.getSessionSecret());
           return CompletableFuture.supplyAsync(
-              () -> replica.getLeader().handleHeartbeat(peer, heartbeat), heartbeats::executeLater);
+              () -> checkEpoch(heartbeat).handleHeartbeat(peer, heartbeat),
+              heartbeats::executeLater);
         });
     handlers.registerOneWay(
         SessionMethods.REPORT,
         (peer, heartbeat) -> {
           SessionSecrets.checkSecret(heartbeat.getSessionId(), heartbeat.getSessionSecret());
           CompletableFuture.runAsync(
-              () -> replica.getLeader().recordHeartbeat(peer, heartbeat), heartbeats::executeNow);
+              () -> checkEpoch(heartbeat).recordHeartbeat(peer, heartbeat), heartbeats::executeNow);
         });
     handlers.registerOneWay(
         SessionMethods.REPORT_PROBE,
@@ -104,6 +107,13 @@ final class CoordinatorEndpoint {
     BackfillEndpoint.register(handlers, replica.getLoop(), () -> replica.getLeader().getBackfill());
   }
 
+  /** Returns the leader, unless {@code heartbeat} shows that it was restored. */
+  private Leader checkEpoch(Heartbeat heartbeat) {
+    Leader leader = replica.getLeader();
+    MemberWitness.checkEpoch(leader.getTerm(), heartbeat.getClusterId(), heartbeat.getKnownEpoch());
+    return leader;
+  }
+
   private CompletableFuture<Directive> registerMember(Peer peer, RegisterRequest request) {
     RequestChecks.checkRegistration(request);
     SessionSecrets.checkSecret(request.getIdentity().getSessionId(), request.getSessionSecret());
@@ -114,9 +124,21 @@ final class CoordinatorEndpoint {
           ErrorCode.PERMISSION_DENIED,
           "kind=NODE requires a certificate with role NODE or COORDINATOR");
     }
-    return replica
-        .appendCommand(
-            LogCommand.newBuilder().setRegister(request.toBuilder().clearSessionSecret()))
+    LogCommand.Builder command =
+        LogCommand.newBuilder()
+            .setRegister(
+                request.toBuilder().clearSessionSecret().clearKnownEpoch().clearClusterId());
+    CompletableFuture<?> checked =
+        request.getKnownEpoch() == 0
+            ? CompletableFuture.allOf()
+            : replica.callLeader(
+                leader -> {
+                  MemberWitness.checkEpoch(
+                      leader.getTerm(), request.getClusterId(), request.getKnownEpoch());
+                  return request;
+                });
+    return checked
+        .thenCompose(unused -> replica.appendCommand(command))
         .whenComplete(
             (result, error) -> {
               if (error != null && !PhasegateException.from(error).isRetryable()) {

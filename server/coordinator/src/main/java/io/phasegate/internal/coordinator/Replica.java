@@ -22,6 +22,7 @@ import io.phasegate.protocol.ClusterIdentity;
 import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.Failure;
+import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.Optional;
@@ -106,6 +107,15 @@ final class Replica implements CommandLog {
 
   @Override
   public CompletableFuture<AdminResult> appendCommand(LogCommand.Builder command) {
+    if (group.isLeader()
+        && !group.isStartConfirmed()
+        && !command.hasObservedFenceEpoch()
+        && !command.hasRecovery()) {
+      return CompletableFuture.failedFuture(
+          new PhasegateException(
+              ErrorCode.UNAVAILABLE,
+              "all coordinators have restarted, and their leader is reading a shard's fence"));
+    }
     command
         .setEncodingVersion(CoordinatorState.ENCODING_VERSION)
         .setFencesRemovedFormat(command.getAdmin().hasRemoveFormat())
@@ -142,9 +152,15 @@ final class Replica implements CommandLog {
     CoordinatorRecovery.Builder recovery =
         CoordinatorRecovery.newBuilder()
             .setRecoveryId(replicatedState.getLogRecoveryId())
+            .setWitnessedEpoch(replicatedState.getState().getWitnessedEpoch())
             .setSkipsLostEpochs(true);
     FenceSurvey.readHighestFence(stores, replicatedState.getState().getSteps().getCommittedState())
         .thenAccept(recovery::setFence)
+        .thenCompose(
+            unused ->
+                recovery.getWitnessedEpoch() > recovery.getFence().getEpoch()
+                    ? FenceSurvey.suspendShards(stores)
+                    : CompletableFuture.allOf())
         .thenCompose(
             unused ->
                 host.isRestoredWithoutTrust()
@@ -167,6 +183,30 @@ final class Replica implements CommandLog {
             getLoop());
   }
 
+  /**
+   * After a restart of all replicas, which a restore looks like, reads a fence before it commits a
+   * step. That step could otherwise repeat a lost epoch, and so hide the restore.
+   */
+  private void checkFirstFence(long changeCount) {
+    FleetState committed = replicatedState.getState().getSteps().getCommittedState();
+    FenceSurvey.readFirstFenceEpoch(context.environment(), stores, committed)
+        .thenCompose(
+            epoch ->
+                epoch > committed.getEpoch()
+                    ? appendCommand(LogCommand.newBuilder().setObservedFenceEpoch(epoch))
+                    : CompletableFuture.completedFuture(AdminResult.getDefaultInstance()))
+        .whenCompleteAsync(
+            (result, error) -> {
+              if (error == null) {
+                group.confirmStart();
+                beginTerm(changeCount);
+              } else {
+                getLoop().schedule(BEGIN_TERM_RETRY_DELAY, () -> beginTerm(changeCount));
+              }
+            },
+            getLoop());
+  }
+
   /** Appends a command first, which numbers this term's rounds above those of earlier leaders. */
   private void beginTerm(long changeCount) {
     if (changeCount != leadershipChangeCount) {
@@ -177,6 +217,10 @@ final class Replica implements CommandLog {
       return;
     }
     recoveryWaitReason = null;
+    if (!group.isStartConfirmed()) {
+      checkFirstFence(changeCount);
+      return;
+    }
     ClusterIdentity identity =
         ClusterIdentities.createIdentity(
                 context.cluster(), context.environment().nextSecureRandomLong() | 1)

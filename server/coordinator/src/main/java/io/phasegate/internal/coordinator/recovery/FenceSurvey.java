@@ -1,25 +1,107 @@
 package io.phasegate.internal.coordinator.recovery;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.runtime.Environment;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.FencedStore;
 import io.phasegate.core.store.Stores;
 import io.phasegate.internal.config.ClusterIdentities;
 import io.phasegate.internal.runtime.Futures;
+import io.phasegate.protocol.Empty;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.StoreKind;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 
 /** Reads the fences from which a recovered coordinator learns the epochs that it has lost. */
 public final class FenceSurvey {
+  private static final Duration FIRST_FENCE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
   private FenceSurvey() {}
+
+  /**
+   * Returns the fence epoch of the first table or queue shard that answers, which has every
+   * completed step, or 0 if none answers in time.
+   */
+  public static CompletableFuture<Long> readFirstFenceEpoch(
+      Environment environment, Stores stores, FleetState ownState) {
+    if (!ownState.hasCluster()
+        || stores.getAll().keySet().stream().allMatch(StoreKind.CACHE::equals)) {
+      return CompletableFuture.completedFuture(0L);
+    }
+    CompletableFuture<Long> epoch = new CompletableFuture<>();
+    visitShards(
+        stores, (store, shard) -> pollFenceEpoch(environment, store, shard, ownState, epoch));
+    if (!epoch.isDone()) {
+      environment.schedule(FIRST_FENCE_TIMEOUT, () -> epoch.complete(0L));
+    }
+    return epoch;
+  }
+
+  private static void pollFenceEpoch(
+      Environment environment,
+      FencedStore store,
+      int shard,
+      FleetState ownState,
+      CompletableFuture<Long> epoch) {
+    if (epoch.isDone()) {
+      return;
+    }
+    store
+        .getRecoveryState(shard)
+        .thenAccept(
+            state -> {
+              ClusterIdentities.checkStore(state.getFence(), ownState.getCluster().getId());
+              epoch.complete(state.getFence().getEpoch());
+            })
+        .whenComplete(
+            (unused, error) -> {
+              if (error != null) {
+                environment.schedule(
+                    RETRY_DELAY, () -> pollFenceEpoch(environment, store, shard, ownState, epoch));
+              }
+            });
+  }
+
+  /** Suspends each table and queue shard that does not find lost writes by itself. */
+  public static CompletableFuture<Void> suspendShards(Stores stores) {
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    visitShards(
+        stores,
+        (store, shard) ->
+            calls.add(
+                store
+                    .getRecoveryState(shard)
+                    .thenCompose(
+                        state ->
+                            state.hasPosition() && !state.getSuspended()
+                                ? store.suspendShard(shard)
+                                : CompletableFuture.completedFuture(Empty.getDefaultInstance()))));
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static void visitShards(Stores stores, ObjIntConsumer<FencedStore> action) {
+    stores
+        .getAll()
+        .forEach(
+            (kind, store) -> {
+              for (int shard = 0;
+                  kind != StoreKind.CACHE && shard < store.getShardCount();
+                  shard++) {
+                action.accept(store, shard);
+              }
+            });
+  }
 
   /**
    * Returns the highest of {@code ownState} and the shards' fences. Fails unless a quorum of each

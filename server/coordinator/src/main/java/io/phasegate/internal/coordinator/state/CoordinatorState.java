@@ -52,6 +52,7 @@ public final class CoordinatorState {
   private long termCount;
   private int recoveryId;
   private boolean behindStores;
+  private long witnessedEpoch;
 
   /**
    * Not in snapshots: only a leader reads it, and a leader has applied every command of its term.
@@ -68,6 +69,7 @@ public final class CoordinatorState {
     termCount = snapshot.getTermCount();
     recoveryId = snapshot.getRecoveryId();
     behindStores = snapshot.getBehindStores();
+    witnessedEpoch = snapshot.getWitnessedEpoch();
     writePositions.putAll(snapshot.getWritePositionsMap());
     steps = new FleetStepProgress(snapshot.getSteps());
     members = new MemberRegistry(snapshot.getMembers());
@@ -135,6 +137,11 @@ public final class CoordinatorState {
   /** Returns whether a shard has reported an epoch that this state has not committed. */
   public boolean isBehindStores() {
     return behindStores;
+  }
+
+  /** Returns the highest uncommitted epoch that a member has reported, or 0. */
+  public long getWitnessedEpoch() {
+    return witnessedEpoch;
   }
 
   /** Returns the latest logged position of a shard, or the default instance. */
@@ -220,6 +227,10 @@ public final class CoordinatorState {
       }
       case OBSERVED_FENCE_EPOCH -> {
         behindStores |= command.getObservedFenceEpoch() > steps.getCommittedEpoch();
+        if (command.getObservedByMember()
+            && command.getObservedFenceEpoch() > steps.getCommittedEpoch()) {
+          witnessedEpoch = Math.max(witnessedEpoch, command.getObservedFenceEpoch());
+        }
         writePositions.putAll(command.getWritePositionsMap());
       }
       case RECOVERY -> recoverState(command.getRecovery(), timeMillis);
@@ -239,6 +250,7 @@ public final class CoordinatorState {
         .setTermCount(termCount)
         .setRecoveryId(recoveryId)
         .setBehindStores(behindStores)
+        .setWitnessedEpoch(witnessedEpoch)
         .putAllWritePositions(writePositions)
         .setSteps(steps.toSnapshot())
         .setMembers(members.toSnapshot())
@@ -266,6 +278,7 @@ public final class CoordinatorState {
     }
     recoveryId = recovery.getRecoveryId();
     behindStores = false;
+    witnessedEpoch = 0;
   }
 
   private void applyBackfillCommand(BackfillCommand command, long timeMillis) {

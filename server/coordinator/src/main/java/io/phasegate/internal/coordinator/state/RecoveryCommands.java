@@ -99,7 +99,8 @@ record RecoveryCommands(
     // Sessions may have adopted one generation more than any shard has stored.
     long epoch =
         recovery.getSkipsLostEpochs()
-            ? Generations.getRecoveryEpoch(state.getEpoch(), ageMillis)
+            ? Generations.getRecoveryEpoch(
+                Math.max(state.getEpoch(), recovery.getWitnessedEpoch()), ageMillis)
             : Generations.getFirstEpoch(Generations.getGeneration(state.getEpoch()) + 2);
     beginGeneration(state, epoch, "the coordinator", timeMillis);
     // A lost pause or rollback must not be overtaken by a contract.

@@ -3,8 +3,12 @@ package io.phasegate.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.phasegate.client.cache.ReadThroughCache;
 import io.phasegate.client.queue.Message;
+import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.format.Format;
+import io.phasegate.core.format.JsonCodec;
 import io.phasegate.internal.consensus.RaftHost;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.Change;
@@ -361,6 +365,109 @@ class RecoveryTest extends RecoveryFixture {
     awaitRecovery();
 
     assertThat(Generations.getGeneration(getFenceEpoch())).isPositive();
+  }
+
+  @Test
+  void survivingProcessRevealsRestoreOfAllVolumeSnapshots() {
+    Map<String, SimulatedDisk> images = createAllImages("");
+    cluster.startChange(FORMAT, 2);
+    cluster.runUntilPhase(FORMAT, Phase.MIGRATED);
+    checkCachedRows(worker);
+
+    restoreImages(images);
+    awaitRecovery();
+
+    assertThat(Generations.getGeneration(getFenceEpoch())).isPositive();
+    checkCachedRows(worker);
+    checkMessages(worker);
+  }
+
+  @Test
+  void processThatWasPausedThroughLossOfManyGenerationsGetsLaterEpoch() {
+    Map<String, SimulatedDisk> images = createAllImages("");
+    for (int count = 0; count < 2; count++) {
+      Map<String, SimulatedDisk> recent = createAllImages("");
+      markRestored(recent);
+      restoreImages(recent);
+      awaitRecovery();
+    }
+    checkCachedRows(worker);
+    long lostEpoch = getFenceEpoch();
+    worker.process.pause();
+    markRestored(images);
+    restoreImages(images);
+    awaitRecovery();
+    Worker<Payment> laterWorker = new Worker<>(DUAL_BUILD);
+    checkCachedRows(laterWorker);
+    assertThat(getFenceEpoch()).isLessThan(lostEpoch);
+
+    worker.process.resume();
+    simulation.runFor(Duration.ofSeconds(2));
+    awaitRecovery();
+
+    assertThat(getFenceEpoch()).isGreaterThan(lostEpoch);
+    checkCachedRows(worker);
+    checkCachedRows(laterWorker);
+  }
+
+  @Test
+  void restoredCoordinatorReadsFenceBeforeItRepeatsLostEpoch() {
+    worker.stop();
+    Map<String, SimulatedDisk> images = createAllImages("coordinator");
+    cluster
+        .startApplication(
+            "lost", builder -> builder.format(Format.define("lost", 1, JsonCodec.of(Amount.class))))
+        .process()
+        .kill();
+    simulation.runFor(Duration.ofSeconds(20));
+    cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
+    simulation.runFor(Duration.ofSeconds(1));
+    List<SimulatedNode> storeNodes =
+        cluster.getNodes().stream().filter(node -> !images.containsKey(node.getId())).toList();
+    storeNodes.forEach(node -> node.getProcess().pause());
+    images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
+    simulation.schedule(
+        Duration.ofMillis(2_500), () -> storeNodes.forEach(node -> node.getProcess().resume()));
+
+    cluster.startApplication(
+        "later", builder -> builder.format(Format.define("later", 1, JsonCodec.of(Amount.class))));
+    awaitRecovery();
+
+    assertThat(cluster.getStatus().getCommittedState().getFormatsMap())
+        .containsKeys("lost", "later");
+  }
+
+  @Test
+  void cacheReturnsNoLostRowOnceRestoredTableAnswers() {
+    ReadThroughCache<Amount> cache = worker.client.getReadThroughCache(AMOUNT, "");
+    simulation.awaitResult(worker.balances.putAsync("key", new Amount(1))).getOrThrow();
+    Map<String, SimulatedDisk> images = createAllImages("table");
+    simulation.awaitResult(worker.balances.putAsync("key", new Amount(2))).getOrThrow();
+    simulation.awaitResult(cache.getAsync("key"));
+    simulation.runFor(Duration.ofSeconds(15));
+    cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
+    images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
+
+    // Until the table answers, the cached row is the last that any caller has seen.
+    assertThat(simulation.awaitResult(worker.balances.getAsync("key")))
+        .isInstanceOf(ReadResult.Refusal.class);
+    assertThat(simulation.awaitResult(cache.getAsync("key")).getOrThrow()).contains(new Amount(2));
+    cluster.getCoordinatorNodes().forEach(SimulatedNode::restart);
+    waitUntil(
+        () -> simulation.awaitResult(worker.balances.getAsync("key")) instanceof ReadResult.Value);
+
+    assertThat(simulation.awaitResult(cache.getAsync("key")).getOrThrow()).contains(new Amount(1));
+  }
+
+  private void markRestored(Map<String, SimulatedDisk> images) {
+    images.forEach(
+        (nodeId, image) ->
+            RaftHost.markRestored(image, cluster.getConfig().dataDirectory().resolve(nodeId)));
+  }
+
+  private void restoreImages(Map<String, SimulatedDisk> images) {
+    cluster.getNodes().forEach(node -> node.getProcess().kill());
+    images.forEach((nodeId, image) -> cluster.getNode(nodeId).restart(image));
   }
 
   @Test

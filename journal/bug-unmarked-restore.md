@@ -1,0 +1,21 @@
+# A restore without `raft/restored` was missed, and so was a process from far in the lost history
+
+The remainder of [the full restore](bug-full-restore-starts-no-generation.md), from the code. Partly fixed.
+
+| Restore | Witness | Fix |
+|---|---|---|
+| Coordinator snapshots. A step before the first poll repeated a lost epoch, which hid the restore for good | Any shard has every completed step | After a restart of all coordinators, the leader reads one fence before its first command |
+| Snapshots of all nodes, or a marked restore that loses four or more generations | A process with a later epoch | Registrations and heartbeats carry the epoch and the cluster ID. The leader recovers above that epoch, and suspends the shards if they lack it too |
+
+An application could use up the generations with false epochs. So a claim of over 256 further generations, or above generation 16,384, only refuses that process.
+
+**No fix is possible** if every volume is restored and no process with a later epoch survives. Each node then has the same bytes and receives the same messages as after a power failure, so any rule acts alike on both.
+The only safe rule is a generation at every start of the whole cluster. That would pause every change and fence every queued message on every table shard after each power failure, and two such restores could still not be ordered.
+A wall clock shows only that time has passed. `RecoveryTest.restoreOfAllVolumeSnapshotsStartsGenerationWithoutMarkerFile` stays expected to fail.
+
+**Remains.** A surviving process reveals only a restore that lost a step, and only when it reaches the coordinator. If no shard answers within 3 s, the coordinator starts unchecked:
+waiting longer would take `status` away while the only database is down.
+
+**Cost.** A start of all coordinators takes up to 3 s longer if no shard answers. Such a recovery pauses the changes, unless the restore was marked.
+
+**Tests.** `RecoveryTest`: `restoredCoordinatorReadsFenceBeforeItRepeatsLostEpoch`, `survivingProcessRevealsRestoreOfAllVolumeSnapshots`, `processThatWasPausedThroughLossOfManyGenerationsGetsLaterEpoch`.

@@ -1,0 +1,44 @@
+package io.phasegate.internal.coordinator.recovery;
+
+import io.phasegate.core.PhasegateException;
+import io.phasegate.internal.coordinator.log.LogCommand;
+import io.phasegate.internal.coordinator.term.LeaderTerm;
+import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.ErrorCode;
+import io.phasegate.protocol.FleetState;
+
+/** Finds a restore by a member that has outlived it. */
+public final class MemberWitness {
+  /** Keeps a member from using up the generations. */
+  private static final long MAX_LOST_GENERATION_COUNT = 256;
+
+  private static final long MAX_WITNESSED_GENERATION = 16_384;
+
+  private MemberWitness() {}
+
+  /**
+   * Throws if a member of this cluster has an epoch that is not committed, and then starts a
+   * recovery. Call it on the coordinator's loop.
+   */
+  public static void checkEpoch(LeaderTerm term, long clusterId, long knownEpoch) {
+    FleetState committed = term.getState().getSteps().getCommittedState();
+    if (knownEpoch <= committed.getEpoch()
+        || clusterId == 0
+        || clusterId != committed.getCluster().getId()) {
+      return;
+    }
+    String description =
+        "the process has epoch=%d, above the coordinator's epoch=%d"
+            .formatted(knownEpoch, committed.getEpoch());
+    if (Generations.getGeneration(knownEpoch)
+        > Math.min(
+            MAX_WITNESSED_GENERATION,
+            Generations.getGeneration(committed.getEpoch()) + MAX_LOST_GENERATION_COUNT)) {
+      throw new PhasegateException(ErrorCode.NOT_ADMITTED, description + "; restart the process");
+    }
+    term.appendCommand(
+        LogCommand.newBuilder().setObservedFenceEpoch(knownEpoch).setObservedByMember(true));
+    throw new PhasegateException(
+        ErrorCode.UNAVAILABLE, description + ", which may have been restored");
+  }
+}
