@@ -32,7 +32,8 @@ One version recorded a copy of the entry as the writer's last send, which hid th
 ## Unequal distances
 
 An independent tester (a model) then showed that near writers starve a distant one (`near-build-starves-distant-build`): they count their own rounds, and so preempt it before its write arrives.
-A refused write whose shortest round takes 10 ms or more now gets six more levels. Among equally distant processes nothing changes.
+A write that is refused seven times, in rounds of 10 ms or more, now keeps six more levels.
+Deciding that anew in each round failed 114 of 242 seeds of `CacheDeleteContentionTest`, whose delays vary around 10 ms.
 
 Rejected by reasoning: a minimum time before each preemption delays every write behind an unused reservation, and levels by age let a slightly younger write preempt the older one again.
 

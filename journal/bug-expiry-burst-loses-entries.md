@@ -16,6 +16,8 @@ the queue is kept, and at its capacity the replica refuses writes.
 | The silent peer starts empty when it returns | That is a second lost memory beside any restart |
 | Listing after the skip | The third replica can restart in between |
 
+A first listing included expired keys, and its lookups queued their removals, which exhausted the heap again.
+
 **Cost.** While a replica is away, its peers list each other's keys once for every 65,536 removals, and the writes in flight at that moment reserve again. The queue can take a sixth of the heap.
 A replica that is cut off from both peers, or from one while the other copies, refuses writes when the queue is full.
 

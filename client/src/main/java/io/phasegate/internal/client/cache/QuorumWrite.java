@@ -151,7 +151,7 @@ final class QuorumWrite {
   }
 
   private EntryCommand createReservation() {
-    reservation.setPriority(WritePriority.adjustForDistance(progress.priority, minRoundNanos));
+    reservation.setPriority(progress.priority);
     return exclusiveVersion == 0
         ? reservation.build()
         : reservation
@@ -408,7 +408,7 @@ final class QuorumWrite {
       progress.contendedPriority = new WritePriority(environment.getWallClockMillis());
     }
     WritePriority priority = progress.contendedPriority;
-    priority.recordRound(latestReply.getRevision());
+    priority.recordRound(latestReply.getRevision(), minRoundNanos);
     // An exclusive round must preempt this write's own shared reservation.
     progress.priority = priority.getPriority() + (exclusiveVersion == 0 ? 0 : 1);
     if (!selected) {

@@ -17,6 +17,9 @@ final class WritePriority {
   /** Within this round trip, a nearer writer finishes enough rounds to preempt. */
   private static final long MIN_DISTANT_ROUND_NANOS = 10_000_000;
 
+  /** Fewer rounds can all be slow by chance. */
+  private static final int ROUNDS_BEFORE_DISTANT = 7;
+
   /** With its backoff, a near writer takes about a second to gain these levels. */
   private static final int DISTANT_LEVEL_COUNT = 6;
 
@@ -25,15 +28,22 @@ final class WritePriority {
   private int unchangedRoundCount;
   private int roundCount;
 
+  /** Never cleared, because a write must be able to preempt its own earlier reservation. */
+  private boolean distant;
+
   WritePriority(long startMillis) {
     this.startMillis = startMillis;
   }
 
-  /** Counts a round that has found the entry with {@code revision}. */
-  void recordRound(long revision) {
+  /**
+   * Counts a round that has found the entry with {@code revision}. The shortest so far took {@code
+   * minRoundNanos}.
+   */
+  void recordRound(long revision, long minRoundNanos) {
     unchangedRoundCount = revision == lastRevision ? unchangedRoundCount + 1 : 0;
     lastRevision = revision;
     roundCount++;
+    distant |= roundCount >= ROUNDS_BEFORE_DISTANT && minRoundNanos >= MIN_DISTANT_ROUND_NANOS;
   }
 
   /**
@@ -46,19 +56,10 @@ final class WritePriority {
 
   int getPriority() {
     return computePriority(
-        unchangedRoundCount / UNCHANGED_ROUNDS_BEFORE_PREEMPTION + roundCount / ROUNDS_PER_LEVEL,
+        unchangedRoundCount / UNCHANGED_ROUNDS_BEFORE_PREEMPTION
+            + roundCount / ROUNDS_PER_LEVEL
+            + (distant ? DISTANT_LEVEL_COUNT : 0),
         startMillis);
-  }
-
-  /**
-   * Raises the priority of a refused write whose rounds take at least {@code minRoundNanos}. Others
-   * count their own rounds, and would take it for stopped before its write arrives.
-   */
-  static int adjustForDistance(int priority, long minRoundNanos) {
-    int level = priority >> TIME_BITS;
-    return level <= 0 || minRoundNanos < MIN_DISTANT_ROUND_NANOS
-        ? priority
-        : priority + (Math.min(DISTANT_LEVEL_COUNT, MAX_LEVEL - level) << TIME_BITS);
   }
 
   /** Returns a priority above those of each lower {@code level}, and of a first attempt. */

@@ -44,6 +44,7 @@ final class CopySource {
     if (memory.isCopyComplete()) {
       page.setStartOrder(memory.getStartOrder(Long.MAX_VALUE, startNumbers.getOwnNumber()));
     }
+    long nowNanos = memory.getElapsedNanos();
     for (int scannedBytes = 0; position.segmentIndex() < memory.getSegments().size(); ) {
       if (scannedBytes >= MAX_PAGE_BYTES) {
         return page.setNextPosition(position.toBytes()).build();
@@ -62,7 +63,7 @@ final class CopySource {
       for (StoredEntry entry = chunk.findLiveEntry(0);
           entry != null;
           entry = entry.findNextLiveEntry()) {
-        if (!entry.hasFlag(Flag.TABLE_BACKED)) {
+        if (!entry.hasFlag(Flag.TABLE_BACKED) && entry.getField(Field.EXPIRY_NANOS) > nowNanos) {
           CopiedKey.Builder key =
               CopiedKey.newBuilder()
                   .setFormat(formats.get(entry.getFormatId()))

@@ -131,7 +131,8 @@ final class SkipPreparer {
       EntryKey key = EntryKey.of(listedKey);
       Segment segment = memory.getSegment(key);
       synchronized (segment) {
-        StoredEntry entry = segment.findEntry(key, memory.getElapsedNanos());
+        // Removing the expired entries would fill the queue, which is not sent during the scan.
+        StoredEntry entry = segment.findEntry(key, /* nowNanos= */ Long.MIN_VALUE);
         if (entry == null
             || entry.hasFlag(Flag.TABLE_BACKED)
             || WriteOrders.compareOrders(entry.getOrder(), listedKey.getOrder()) < 0) {
