@@ -32,7 +32,7 @@ final class QueueClock {
     // Commands can enter the log in another order than that of their readings.
     long monotonicMillis =
         isSameClock ? Math.max(now.getMillis(), stored.getMonotonicMillis()) : now.getMillis();
-    long elapsedMillis = isSameClock ? monotonicMillis - stored.getMonotonicMillis() : 0;
+    long elapsedMillis = Math.max(0, computeElapsedMillis(stored, now));
     long queueMillis =
         Math.max(stored.getQueueMillis() + elapsedMillis, transaction.getWallClockMillis());
     if (!isSameClock || queueMillis > stored.getQueueMillis()) {
@@ -47,6 +47,13 @@ final class QueueClock {
               .toByteArray());
     }
     return queueMillis;
+  }
+
+  private static long computeElapsedMillis(ClockState stored, MonotonicTime now) {
+    MonotonicTime reading = now.getClockId() == stored.getClockId() ? now : now.getEarlierClock();
+    return reading.getClockId() != 0 && reading.getClockId() == stored.getClockId()
+        ? reading.getMillis() - stored.getMonotonicMillis()
+        : 0;
   }
 
   /** Replays a logged command of release 0.1.0, which has no monotonic time. */

@@ -24,7 +24,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The conformance suite on in-memory storage, and the behaviour specific to the built-in queue. */
 class MemoryQueueTest extends RocksQueueTest {
@@ -132,7 +131,6 @@ class MemoryQueueTest extends RocksQueueTest {
   }
 
   @Test
-  @ExpectedToFail("Only a consumer's poll stores the idle time while the wall clock is behind")
   void leaderChangeLosesNoIdleTimeOfShardWithoutConsumer() {
     raiseFence(1, 1, 1);
     EnqueueRequest.Builder request = createEnqueue(openProducer(), 0, "1").setDelayMillis(40_000);

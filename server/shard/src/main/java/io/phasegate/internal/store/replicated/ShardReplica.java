@@ -7,7 +7,6 @@ import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.consensus.RaftGroup;
 import io.phasegate.internal.rpc.RpcMethod;
 import io.phasegate.internal.store.driver.StoreMethods;
-import io.phasegate.internal.store.replicated.protocol.MonotonicTime;
 import io.phasegate.internal.store.replicated.protocol.PackedConversion;
 import io.phasegate.internal.store.replicated.protocol.ShardCommand;
 import io.phasegate.protocol.Empty;
@@ -15,7 +14,6 @@ import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.RequestHeader;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -24,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /** The local replica of one shard. Thread-safe. */
 record ShardReplica(
     Environment environment,
-    long clockId,
+    LeaderClocks clocks,
     ShardStateMachine stateMachine,
     RaftGroup<CompletableFuture<MessageLite>> group) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
@@ -57,15 +55,12 @@ record ShardReplica(
 
   private <T> T runQuery(Function<ShardTransaction, T> query) {
     ShardTransaction transaction = stateMachine.beginTransaction(environment.getWallClockMillis());
-    transaction.setMonotonicTime(readMonotonicTime());
+    transaction.setMonotonicTime(clocks.readTime());
     return callStorage(() -> query.apply(transaction));
   }
 
-  private MonotonicTime readMonotonicTime() {
-    return MonotonicTime.newBuilder()
-        .setClockId(clockId)
-        .setMillis(TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos()))
-        .build();
+  long clockId() {
+    return clocks.getClockId();
   }
 
   /**
@@ -79,7 +74,7 @@ record ShardReplica(
   CompletableFuture<Empty> confirmStart(long startId) {
     return read(
         transaction -> {
-          if (startId == clockId) {
+          if (startId == clockId()) {
             group.confirmStart();
           }
           return Empty.getDefaultInstance();
@@ -131,9 +126,7 @@ record ShardReplica(
 
   private ByteString encodeCommand(RpcMethod<?, ?> method, ShardCommand.Builder request) {
     return ShardCommands.encodeCommand(
-        method.id(),
-        request.setMonotonicTime(readMonotonicTime()),
-        environment.getWallClockMillis());
+        method.id(), request.setMonotonicTime(clocks.readTime()), environment.getWallClockMillis());
   }
 
   /** Returns true only if the header's epoch is below the fence. This replica's fence may lag. */

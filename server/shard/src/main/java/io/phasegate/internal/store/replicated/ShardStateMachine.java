@@ -7,6 +7,7 @@ import io.phasegate.internal.consensus.AttachmentOwner;
 import io.phasegate.internal.consensus.StateMachine;
 import io.phasegate.internal.consensus.protocol.Attachment;
 import io.phasegate.internal.store.driver.Messages;
+import io.phasegate.internal.store.replicated.protocol.MonotonicTime;
 import io.phasegate.internal.store.replicated.protocol.ShardCommand;
 import io.phasegate.internal.store.replicated.storage.KeyValueStorage;
 import io.phasegate.protocol.ErrorCode;
@@ -34,9 +35,19 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
 
   private final KeyValueStorage storage;
   private final Map<Integer, CommandHandler> handlersByMethodId;
+  private final Consumer<MonotonicTime> readingListener;
   private volatile ShardState state;
 
   ShardStateMachine(KeyValueStorage storage, Map<Integer, CommandHandler> handlersByMethodId) {
+    this(storage, handlersByMethodId, reading -> {});
+  }
+
+  /** {@code readingListener} receives the leader's clock reading of each applied command. */
+  ShardStateMachine(
+      KeyValueStorage storage,
+      Map<Integer, CommandHandler> handlersByMethodId,
+      Consumer<MonotonicTime> readingListener) {
+    this.readingListener = readingListener;
     this.storage = storage;
     this.handlersByMethodId = handlersByMethodId;
     this.state = new ShardState(storage);
@@ -151,6 +162,7 @@ final class ShardStateMachine implements StateMachine<CompletableFuture<MessageL
           "the entry at index=" + index + " has unknown methodId=" + command.getMethodId());
     }
     state.recordWriter(command);
+    readingListener.accept(command.getMonotonicTime());
     ShardTransaction transaction = beginTransaction(command.getWallClockMillis());
     transaction.setMonotonicTime(command.getMonotonicTime());
     transaction.setLayoutVersion(command.getLayoutVersion());

@@ -158,13 +158,19 @@ public final class StoreNode implements NodeService {
                 context.getDataDirectory().resolve("shards").resolve(Integer.toString(shard)),
                 context.environment()::nextSecureRandomLong);
         storages.add(storage);
+        LeaderClocks clocks =
+            new LeaderClocks(context.environment(), context.environment().nextRandomLong() | 1);
+        // Only a queue measures time, so a table's commands need not carry the estimate.
         ShardStateMachine stateMachine =
-            new ShardStateMachine(storage, operations.getCommandHandlers());
+            new ShardStateMachine(
+                storage,
+                operations.getCommandHandlers(),
+                kind == StoreKind.QUEUE ? clocks::recordReading : reading -> {});
         replicas.put(
             shard,
             new ShardReplica(
                 context.environment(),
-                /* clockId= */ context.environment().nextRandomLong() | 1,
+                clocks,
                 stateMachine,
                 raftHost.addGroup(shard, nodes, stateMachine, isLeader -> {})));
       }
