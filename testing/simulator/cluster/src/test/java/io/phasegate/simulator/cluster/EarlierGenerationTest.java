@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a process remembers of a lost state has no effect after the recovery. */
 class EarlierGenerationTest extends RecoveryFixture {
@@ -98,6 +99,31 @@ class EarlierGenerationTest extends RecoveryFixture {
 
     assertThat(balance).isPositive();
     assertThat(worker.getBalance("alice")).isEqualTo(2 * balance);
+  }
+
+  @Test
+  @ExpectedToFail("A restored table cannot tell the settled messages whose steps it has lost")
+  void handlesBacklogOfBackupWhoseTableIsRestoredBeforeItsQueue() {
+    worker.enqueuePayments(List.of(PAYMENT));
+    // Its marker makes the restored table ask for the settled messages.
+    worker.handleNextMessage(
+        worker.payments,
+        OPTIONS.withMaxAttempts(1),
+        message -> applyPayment(message).thenCompose(QueueFixture::failHandler));
+    enqueueToEachShard();
+    SimulatedDisk tableImage = createImage("table");
+    SimulatedDisk queueImage = createImage("queue");
+    QueueConsumer consumer = worker.payments.consumeAsync(OPTIONS, this::applyPayment);
+    waitUntil(() -> countPendingMessages("payments") == 0);
+    simulation.awaitResult(consumer.closeAsync());
+    long balance = worker.getBalance("alice");
+
+    recoverFromImage("table", tableImage);
+    recoverFromImage("queue", queueImage);
+    worker.payments.consumeAsync(OPTIONS, this::applyPayment);
+    waitUntil(() -> countPendingMessages("payments") == 0);
+
+    assertThat(worker.getBalance("alice")).isEqualTo(balance);
   }
 
   @Test
