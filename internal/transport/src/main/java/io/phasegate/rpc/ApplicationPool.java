@@ -2,17 +2,20 @@ package io.phasegate.rpc;
 
 import io.netty.util.internal.ThreadExecutorMap;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -45,21 +48,9 @@ final class ApplicationPool implements Executor {
   private final AtomicReference<@Nullable Worker> newestWorker = new AtomicReference<>();
 
   private final AtomicBoolean monitorRunning = new AtomicBoolean();
-  private final ForkJoinPool pool =
-      new ForkJoinPool(
-          PARALLELISM,
-          ApplicationThread::new,
-          /* handler= */ null,
-          /* asyncMode= */ true,
-          /* corePoolSize= */ 0,
-          MAX_THREAD_COUNT,
-          /* minimumRunnable= */ PARALLELISM,
-          /* saturate= */ unused -> true,
-          IDLE_TIMEOUT_SECONDS,
-          TimeUnit.SECONDS);
 
-  /** Runs the monitor, and each worker that the pool leaves queued although it has idle threads. */
-  private final ExecutorService fallbackPool =
+  /** Hands each task to an idle or a new thread, so none can wait in it. Idle threads end. */
+  private final Executor pool =
       new ThreadPoolExecutor(
           0,
           MAX_THREAD_COUNT,
@@ -68,10 +59,13 @@ final class ApplicationPool implements Executor {
           new SynchronousQueue<>(),
           task -> configureThread(new Thread(task)));
 
+  private final Set<Thread> busyThreads = ConcurrentHashMap.newKeySet();
   private final Executor workerExecutor;
 
   /** Whether a task was submitted in the monitor's current interval. */
   private volatile boolean recentlyUsed;
+
+  private volatile boolean closed;
 
   ApplicationPool() {
     this(UnaryOperator.identity());
@@ -84,7 +78,7 @@ final class ApplicationPool implements Executor {
 
   @Override
   public void execute(Runnable task) {
-    if (pool.isShutdown()) {
+    if (closed) {
       // A call that outlives its session must still complete.
       task.run();
       return;
@@ -99,13 +93,13 @@ final class ApplicationPool implements Executor {
       recentlyUsed = true;
     }
     if (!monitorRunning.get() && monitorRunning.compareAndSet(false, true)) {
-      trySubmit(fallbackPool, this::monitorQueue);
+      trySubmit(pool, this::monitorQueue);
     }
   }
 
   /** Lets the submitted tasks finish, and runs later ones on the submitting thread. */
   void close() {
-    pool.shutdown();
+    closed = true;
   }
 
   private void replaceWorker(@Nullable Worker previous) {
@@ -149,16 +143,32 @@ final class ApplicationPool implements Executor {
     }
   }
 
-  /** No other worker is created until the newest one starts, so a lost wake-up would be final. */
+  /** No other worker is created until the newest one starts, which a stalled I/O loop can delay. */
   private void restartWorkerIfOverdue() {
     Worker worker = newestWorker.get();
     if (worker != null
         && !worker.started
         && !worker.restarted
-        && System.nanoTime() - worker.creationNanos > MAX_START_DELAY_NANOS
-        && pool.getActiveThreadCount() < PARALLELISM) {
-      worker.restarted = trySubmit(fallbackPool, worker::drainQueue);
+        && (worker.deferred || System.nanoTime() - worker.creationNanos > MAX_START_DELAY_NANOS)
+        && hasCapacity()) {
+      worker.restarted = trySubmit(pool, worker::drainQueue);
     }
+  }
+
+  private boolean hasCapacity() {
+    return busyThreads.size() < PARALLELISM
+        || busyThreads.stream().filter(thread -> !isWaitingForResult(thread)).count() < PARALLELISM;
+  }
+
+  /**
+   * A queued task may supply that result. The waiter of a CompletableFuture is a ManagedBlocker.
+   */
+  private static boolean isWaitingForResult(Thread thread) {
+    Object blocker = LockSupport.getBlocker(thread);
+    return blocker instanceof ForkJoinPool.ManagedBlocker
+        || blocker instanceof Future
+        || blocker instanceof Condition
+        || blocker instanceof BlockingQueue;
   }
 
   private static boolean trySubmit(Executor executor, Runnable task) {
@@ -177,10 +187,11 @@ final class ApplicationPool implements Executor {
     private volatile boolean started;
     private volatile boolean restarted;
 
+    /** Whether this worker is left to the monitor, because no thread was available. */
+    private volatile boolean deferred;
+
     void start() {
-      if (!trySubmit(workerExecutor, this::drainQueue)) {
-        drainQueue();
-      }
+      deferred = !hasCapacity() || !trySubmit(workerExecutor, this::drainQueue);
     }
 
     boolean isInSlowTask(long nowNanos) {
@@ -188,6 +199,15 @@ final class ApplicationPool implements Executor {
     }
 
     private void drainQueue() {
+      busyThreads.add(Thread.currentThread());
+      try {
+        runTasks();
+      } finally {
+        busyThreads.remove(Thread.currentThread());
+      }
+    }
+
+    private void runTasks() {
       taskStartNanos = System.nanoTime();
       started = true;
       QueuedTask first = tasks.poll();
@@ -223,12 +243,5 @@ final class ApplicationPool implements Executor {
     thread.setContextClassLoader(classLoader);
     thread.setDaemon(true);
     return thread;
-  }
-
-  private final class ApplicationThread extends ForkJoinWorkerThread {
-    ApplicationThread(ForkJoinPool owner) {
-      super(owner);
-      configureThread(this);
-    }
   }
 }

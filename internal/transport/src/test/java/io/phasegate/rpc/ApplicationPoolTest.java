@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -76,6 +77,41 @@ class ApplicationPoolTest {
     submitBatch(taskCount, barrier::arriveAndAwaitAdvance);
 
     assertThat(barrier.awaitAdvanceInterruptibly(0)).isEqualTo(1);
+  }
+
+  @Test
+  void completesFutureForWhichMoreTasksWaitThanItsParallelism() throws Exception {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    submitBatch(400, result::join);
+    submitBatch(1, () -> result.complete(true));
+
+    assertThat(result.get()).isTrue();
+  }
+
+  @Test
+  void runsTasksBeyondItsParallelismOnceThreadsAreFree() throws Exception {
+    Semaphore startedTasks = new Semaphore(0);
+    Semaphore resumptions = new Semaphore(0);
+    submitBatch(
+        400,
+        () -> {
+          startedTasks.release();
+          resumptions.acquireUninterruptibly();
+        });
+
+    startedTasks.acquire(256);
+    resumptions.release(400);
+
+    assertThat(startedTasks.tryAcquire(144, 100, TimeUnit.SECONDS)).isTrue();
+  }
+
+  /**
+   * In JDK 17.0.15, a ForkJoinPool whose tasks wait for futures miscounts its threads until it
+   * starts none.
+   */
+  @Test
+  void runsTasksOutsideAForkJoinPool() throws Exception {
+    assertThat(CompletableFuture.supplyAsync(ForkJoinTask::inForkJoinPool, pool).get()).isFalse();
   }
 
   @Test
