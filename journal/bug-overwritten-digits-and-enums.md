@@ -12,13 +12,15 @@ with and without the field. If the results are equal, the residual names the pay
 **Failed attempts**, found by an independent tester (a model) of the fix. A total of due and paid dollars seemed to have one source while the other was 0, and a payment
 lost its cents (`moved-number-loses-cents`). That rule named a value of a field that seemed to be the only source. A digest of its siblings would still miss a source in a string or in another object. Taking a renamed object or
 list for a null source lost the hidden fields of one that old code moved and edited (`moved-object-loses-fields`, `moved-map-entry-loses-fields`). That rule was removed.
+A renamed object or list now gets the same trial as a number, which is valid for one payload only.
 
 **Still open**, with tests that are expected to fail in `ErasureTest`: the digits of a number that gets another value than 0, which the sentinel test shows
-to be indistinguishable for a build without the converter; any refinement within a list, or after several edits; renamed objects; and parts of an opaque value, which old code cannot decode.
+to be indistinguishable for a build without the converter; any refinement within a list, or after several edits, as for a renamed object; and parts of an opaque value, which old code cannot decode.
 
 **No fix is possible** for a write of the value that old code already sees. It passes the same bytes as a write of what it has read, which must change nothing.
+Recording the reads would not help: a `put` may follow a `get` in another process, or set the field again after it. A `down` that throws on the new constant refuses its write until the contract.
 
-**Cost.** A write with a refined number runs `up` once for each number beside it, and the merge twice; an enum costs that for each constant. The residual grows by
+**Cost.** A write with a refined number runs `up` once for each number beside it, and the merge twice; an enum costs that for each constant, and a renamed object once. The residual grows by
 about 30 bytes, and an old build's put of it needs a read. A record that would exceed 1 MiB is stored without its sources, because a refused write is worse than kept bytes.
 
 **Test.** `ErasureTest.removesRefinement*`.

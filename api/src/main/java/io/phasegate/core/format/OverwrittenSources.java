@@ -7,17 +7,19 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the edits of one number, enum or boolean of the older version after which the merge uses a
- * residual field no more. A trial runs the merge on the edited payload, and says nothing about any
- * other. So old code removes the field only if it writes exactly that payload.
+ * Finds the edits of one number, enum, boolean or renamed object of the older version after which
+ * the merge uses a residual field no more. A trial runs the merge on the edited payload, and says
+ * nothing about any other. So old code removes the field only if it writes exactly that payload.
  */
 final class OverwrittenSources {
   private static final int MAX_CONSTANT_COUNT = 32;
@@ -70,6 +72,7 @@ final class OverwrittenSources {
     }
     Map<ResidualField, NullableSource.Builder> sources = new LinkedHashMap<>();
     fieldsByParent.forEach((parentPath, fields) -> runTrials(parentPath, fields, sources));
+    runTrialsOfRenamedObjects(sources);
     return sources.values().stream().map(NullableSource.Builder::build).toList();
   }
 
@@ -89,6 +92,63 @@ final class OverwrittenSources {
     }
   }
 
+  /** An object or collection that only one version has at its path may be the other's, renamed. */
+  private void runTrialsOfRenamedObjects(Map<ResidualField, NullableSource.Builder> sources) {
+    Map<List<String>, List<ResidualField>> fieldsByObject = new LinkedHashMap<>();
+    for (ResidualField field : residual.getFieldsList()) {
+      ResidualMerge.listPrefixes(field.getPathList()).stream()
+          .filter(prefix -> older.findNode(prefix) == null)
+          .findFirst()
+          .filter(prefix -> isContainer(newer, prefix))
+          .ifPresent(
+              prefix ->
+                  fieldsByObject.computeIfAbsent(prefix, unused -> new ArrayList<>()).add(field));
+    }
+    fieldsByObject.forEach(
+        (objectPath, fields) -> {
+          List<String> parentPath = objectPath.subList(0, objectPath.size() - 1);
+          if (Objects.requireNonNull(older.findNode(parentPath)).getShape()
+              instanceof StructShape struct) {
+            for (StructShape.Field sibling : struct.getComparedFields()) {
+              List<String> path =
+                  Stream.concat(parentPath.stream(), Stream.of(sibling.name())).toList();
+              if (isContainer(older, path) && newer.findNode(path) == null) {
+                Trial.runOrElse(
+                    () ->
+                        addSourcesOfObject(
+                            older.clearParts(List.of(path)), objectPath, fields, sources),
+                    false);
+              }
+            }
+          }
+        });
+  }
+
+  /**
+   * Returns whether {@code path} names an object or a nonempty collection outside any collection.
+   */
+  private static boolean isContainer(ValueNode root, List<String> path) {
+    return !root.isCleared(path)
+        && !(Objects.requireNonNull(root.findNode(path)).getShape() instanceof Shape.Scalar)
+        && !Objects.requireNonNull(ValuePatterns.findPattern(root, path))
+            .contains(StructuredCodec.ELEMENT_SUFFIX);
+  }
+
+  private boolean addSourcesOfObject(
+      Object payload,
+      List<String> objectPath,
+      List<ResidualField> fields,
+      Map<ResidualField, NullableSource.Builder> sources)
+      throws IOException {
+    return new ValueNode(newer.getShape(), down.reverse().convertForward(payload))
+            .isCleared(objectPath)
+        && addSourcesIfUnused(
+            payload,
+            fields,
+            List.of(ResidualField.newBuilder().addAllPath(objectPath).build()),
+            sources);
+  }
+
   /** Returns whether the merge of {@code payload} has the same result without the edited fields. */
   private boolean addSources(
       Object payload,
@@ -103,9 +163,18 @@ final class OverwrittenSources {
         edited.add(field);
       }
     }
-    if (edited.isEmpty()) {
-      return false;
-    }
+    return !edited.isEmpty() && addSourcesIfUnused(payload, edited, edited, sources);
+  }
+
+  /** The paths of {@code subtrees} cover {@code fields}, and no other field of the residual. */
+  private boolean addSourcesIfUnused(
+      Object payload,
+      List<ResidualField> fields,
+      List<ResidualField> subtrees,
+      Map<ResidualField, NullableSource.Builder> sources)
+      throws IOException {
+    Conversion up = down.reverse();
+    Set<ResidualField> edited = new HashSet<>(fields);
     ResidualData reduced =
         residual.toBuilder()
             .clearFields()
@@ -120,7 +189,7 @@ final class OverwrittenSources {
       return false;
     }
     int digest = computeDigest(older.getShape(), payload);
-    for (ResidualField field : edited) {
+    for (ResidualField field : subtrees) {
       sources
           .computeIfAbsent(
               field, unused -> NullableSource.newBuilder().addAllPath(field.getPathList()))

@@ -176,20 +176,54 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedToFail("old code cannot tell the erasure of a renamed object from its move")
   void removesHiddenFieldOfRenamedObject() {
-    record OldTenant(Address address) {}
-    record Tenant(FullAddress home) {}
+    checkErasureOfRenamedObject("Ann");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "after several edits, old code cannot tell the erasure of a renamed object from its move")
+  void removesHiddenFieldOfRenamedObjectBesideAnotherEdit() {
+    checkErasureOfRenamedObject("deleted");
+  }
+
+  @Test
+  void removesHiddenFieldsOfRenamedList() {
+    record OldAlbum(List<String> urls) {}
+    record Photo(String url, String caption) {}
+    record Album(List<Photo> photos) {}
+    Upgrade<OldAlbum, Album> upgrade =
+        Upgrade.of(
+            JsonCodec.of(OldAlbum.class),
+            JsonCodec.of(Album.class).withListKey("photos", "url"),
+            old -> new Album(Upgrade.mapElements(old.urls(), url -> new Photo(url, ""))),
+            album -> new OldAlbum(Upgrade.mapElements(album.photos(), Photo::url)));
+    Album written = new Album(List.of(new Photo("a.jpg", "passport"), new Photo("b.jpg", "beach")));
+
+    assertThat(upgrade.writeThenEdit(written, new OldAlbum(List.of())).toString())
+        .doesNotContain("passport", "beach");
+    assertThat(upgrade.readAfterEdit(written, new OldAlbum(List.of("b.jpg"))).photos())
+        .containsExactly(new Photo("b.jpg", "beach"));
+  }
+
+  private static void checkErasureOfRenamedObject(String editedName) {
+    record OldTenant(String name, Address address) {}
+    record Tenant(String name, FullAddress home) {}
     Envelope stored =
         Upgrade.of(
                 OldTenant.class,
                 Tenant.class,
                 old ->
                     new Tenant(
+                        old.name(),
                         old.address() == null ? null : new FullAddress(old.address().city(), "")),
                 value ->
-                    new OldTenant(value.home() == null ? null : new Address(value.home().city())))
-            .writeThenEdit(new Tenant(new FullAddress("Oslo", "Kaigata")), new OldTenant(null));
+                    new OldTenant(
+                        value.name(),
+                        value.home() == null ? null : new Address(value.home().city())))
+            .writeThenEdit(
+                new Tenant("Ann", new FullAddress("Oslo", "Kaigata")),
+                new OldTenant(editedName, null));
 
     assertThat(stored.toByteString().toString(StandardCharsets.ISO_8859_1))
         .doesNotContain("Kaigata");
