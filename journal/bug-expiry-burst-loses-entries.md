@@ -17,6 +17,7 @@ the queue is kept, and at its capacity the replica refuses writes.
 | Listing after the skip | The third replica can restart in between |
 
 A first listing included expired keys, and its lookups queued their removals, which exhausted the heap again.
+A burst then still filled the queue during the listing, and stopped writes for 12 s (`expiry-burst-refuses-cache-writes`). So a segment with free space now postpones its expiries behind a backlog.
 
 **Cost.** While a replica is away, its peers list each other's keys once for every 65,536 removals, and the writes in flight at that moment reserve again. The queue can take a sixth of the heap.
 A replica that is cut off from both peers, or from one while the other copies, refuses writes when the queue is full.

@@ -24,7 +24,7 @@ final class RemovalQueues {
   private long lastSequence;
   private WriteOrder highestOrder = WriteOrder.getDefaultInstance();
   private final long capacity;
-  private volatile boolean full;
+  private volatile int maxQueuedCount;
 
   RemovalQueues(int peerCount, long capacity, LongSupplier streamIdSource) {
     this.capacity = capacity;
@@ -40,7 +40,7 @@ final class RemovalQueues {
   synchronized long addRemoval(Removal removal) {
     queues.forEach(queue -> queue.add(removal));
     highestOrder = WriteOrders.getHigherOrder(highestOrder, removal.getOrder());
-    updateFullFlag();
+    updateMaxQueuedCount();
     return ++lastSequence;
   }
 
@@ -55,15 +55,24 @@ final class RemovalQueues {
 
   /** A full queue accepts removals too, so the replica must store no further entries. */
   boolean isFull() {
-    return full;
+    return maxQueuedCount >= capacity;
   }
 
-  private void updateFullFlag() {
+  /** Returns whether removals that can wait should, so that the queues do not become full. */
+  boolean hasBacklog() {
+    return maxQueuedCount > getBacklogCount();
+  }
+
+  long getBacklogCount() {
+    return capacity / 4;
+  }
+
+  private void updateMaxQueuedCount() {
     int maxCount = 0;
     for (Deque<Removal> queue : queues) {
       maxCount = Math.max(maxCount, queue.size());
     }
-    full = maxCount >= capacity;
+    maxQueuedCount = maxCount;
   }
 
   /** Returns the streams by peer index. */
@@ -87,7 +96,7 @@ final class RemovalQueues {
   synchronized List<Removal> takeRemovals(int peerIndex, int removalCount) {
     List<Removal> removals =
         Stream.generate(queues.get(peerIndex)::remove).limit(removalCount).toList();
-    updateFullFlag();
+    updateMaxQueuedCount();
     return removals;
   }
 

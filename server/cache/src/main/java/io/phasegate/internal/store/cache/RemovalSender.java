@@ -60,7 +60,7 @@ final class RemovalSender {
   private void sendNextBatch() {
     int queuedCount = queues.countRemovals(peerIndex);
     // Expiry is lazy, so one write can queue a burst, which a peer that answers soon drains.
-    if (peerAnswers || queuedCount <= Math.min(MAX_QUEUED_COUNT, queues.getCapacity() / 4)) {
+    if (peerAnswers || queuedCount <= Math.min(MAX_QUEUED_COUNT, queues.getBacklogCount())) {
       sendQueuedRemovals();
       return;
     }

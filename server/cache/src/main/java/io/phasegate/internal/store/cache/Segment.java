@@ -33,6 +33,7 @@ final class Segment {
   final RemovalHistory removalHistory;
   final Reservations reservations;
   private final MemoryLayout layout;
+  private final RemovalQueues removalQueues;
   private final LongSupplier elapsedNanos;
   private final EntryLog log;
   private final Map<String, Integer> formatIds = new HashMap<>();
@@ -54,6 +55,7 @@ final class Segment {
       RemovalQueues removalQueues,
       LongSupplier elapsedNanos) {
     this.layout = layout;
+    this.removalQueues = removalQueues;
     this.elapsedNanos = elapsedNanos;
     this.removedOrders = new RemovedOrders(layout.getOrderSlotCount());
     this.removalHistory =
@@ -284,13 +286,15 @@ final class Segment {
    */
   private void compactLog(long protectedKeyHash) {
     long nowNanos = elapsedNanos.getAsLong();
-    log.removeExpiredEntries(
-        nowNanos,
-        entry -> {
-          if (entry.getField(Field.KEY_HASH) != protectedKeyHash) {
-            deleteEntry(entry);
-          }
-        });
+    if (isOverLimit() || !removalQueues.hasBacklog()) {
+      log.removeExpiredEntries(
+          nowNanos,
+          entry -> {
+            if (entry.getField(Field.KEY_HASH) != protectedKeyHash) {
+              deleteEntry(entry);
+            }
+          });
+    }
     for (int chunkCount = 0;
         isOverLimit() || (chunkCount < MAX_COMPACTED_CHUNK_COUNT && log.isFragmented());
         chunkCount++) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.Removal;
 import io.phasegate.protocol.ScanRequest;
 import io.phasegate.protocol.VersionCounts;
 import java.lang.management.BufferPoolMXBean;
@@ -87,6 +88,28 @@ class SegmentTest {
 
     assertThat(IntStream.range(0, 1000))
         .allMatch(index -> segment.findEntry(createKey("live-" + index), nowNanos) != null);
+  }
+
+  @Test
+  void keepsExpiredEntriesWhileRemovalsHaveBacklogAndSpaceRemains() {
+    RemovalQueues queues = new RemovalQueues(/* peerCount= */ 1, /* capacity= */ 4, () -> 1);
+    Segment segment =
+        new Segment(
+            0,
+            new MemoryLayout(1, 8_000_000, Long.MAX_VALUE),
+            new ChunkPool(8_000_000),
+            queues,
+            () -> nowNanos);
+    IntStream.range(0, 100)
+        .forEach(index -> storePayload(segment, "short-" + index, 500).setExpiry(1));
+    IntStream.range(0, 2).forEach(index -> queues.addRemoval(Removal.getDefaultInstance()));
+    nowNanos = 2;
+
+    IntStream.range(0, 20).forEach(index -> storePayload(segment, "first-" + index, 100_000));
+    assertThat(queues.takeRemovals(0, queues.countRemovals(0))).hasSize(2);
+
+    IntStream.range(0, 20).forEach(index -> storePayload(segment, "second-" + index, 100_000));
+    assertThat(queues.countRemovals(0)).isEqualTo(100);
   }
 
   @Test
