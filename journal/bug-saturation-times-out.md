@@ -18,3 +18,6 @@ So do the calls of a process that is itself short of CPU. In `overload` and `cac
 **Cost.** A write that would have been acknowledged after 8 to 15 s is now refused.
 
 **Test.** `SaturationTest`.
+
+**Regression.** An independent tester (a model) found that the limit also refused acknowledgements, so handled messages became dead letters (`slow-shard-refuses-acknowledgements`).
+A settlement now waits for its turn. Test: `SlowQueueShardTest`.

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -36,6 +37,7 @@ final class CommandQueue<R> {
    * A command whose bytes count as pending until it is completed or failed, exactly once.
    *
    * @param arrivalNanos the queue's {@code serviceNanos} at the command's arrival
+   * @param expires whether a long wait refuses the command, if it has the FOREGROUND priority
    */
   record Proposal<R>(
       ByteString command,
@@ -43,14 +45,15 @@ final class CommandQueue<R> {
       Priority priority,
       CompletableFuture<R> result,
       PendingBytes limit,
-      long arrivalNanos) {
+      long arrivalNanos,
+      boolean expires) {
     int countBytes() {
       return command.size() + attachments.stream().mapToInt(Attachment::getLength).sum();
     }
 
     Proposal<R> withoutResult() {
       return new Proposal<>(
-          command, attachments, priority, new CompletableFuture<>(), limit, arrivalNanos);
+          command, attachments, priority, new CompletableFuture<>(), limit, arrivalNanos, expires);
     }
 
     void complete(R value) {
@@ -84,14 +87,16 @@ final class CommandQueue<R> {
 
   /** Queues {@code command}, or throws LIMIT_EXCEEDED or OVERLOADED. */
   CompletableFuture<R> addCommand(
-      ByteString command, List<Attachment> attachments, Priority priority) {
+      ByteString command, List<Attachment> attachments, Priority priority, boolean expires) {
     Limits.checkSize("commandBytes", command.size(), MAX_COMMAND_BYTES);
     boolean deferrable = host.commandOverlap().recordArrival(!host.pendingBytes().isEmpty());
     pendingBytes.reserveBytes(priority, getHeapBytes(command));
     CompletableFuture<R> result = new CompletableFuture<>();
     synchronized (this) {
       Queue<Proposal<R>> queue = queues.computeIfAbsent(priority, key -> new ArrayDeque<>());
-      queue.add(new Proposal<>(command, attachments, priority, result, pendingBytes, serviceNanos));
+      queue.add(
+          new Proposal<>(
+              command, attachments, priority, result, pendingBytes, serviceNanos, expires));
       if (!deferrable || queue.size() > getMaxDeferredCount(priority)) {
         due = true;
       }
@@ -139,10 +144,18 @@ final class CommandQueue<R> {
     lastEntryNanos = nowNanos;
     List<Proposal<R>> overdue = new ArrayList<>();
     Queue<Proposal<R>> queue = queues.get(Priority.FOREGROUND);
-    while (queue != null
-        && !queue.isEmpty()
-        && serviceNanos - queue.element().arrivalNanos() > MAX_FOREGROUND_WAIT.toNanos()) {
-      overdue.add(queue.remove());
+    if (queue == null) {
+      return overdue;
+    }
+    for (Iterator<Proposal<R>> iterator = queue.iterator(); iterator.hasNext(); ) {
+      Proposal<R> proposal = iterator.next();
+      if (serviceNanos - proposal.arrivalNanos() <= MAX_FOREGROUND_WAIT.toNanos()) {
+        break;
+      }
+      if (proposal.expires()) {
+        overdue.add(proposal);
+        iterator.remove();
+      }
     }
     return overdue;
   }

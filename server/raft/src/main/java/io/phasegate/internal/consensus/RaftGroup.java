@@ -20,6 +20,9 @@ public interface RaftGroup<R> {
    */
   CompletableFuture<R> proposeCommand(ByteString command, Priority priority);
 
+  /** Like {@link #proposeCommand}, but a long wait behind other commands does not refuse it. */
+  CompletableFuture<R> proposeWithoutExpiry(ByteString command, Priority priority);
+
   /**
    * Stores {@code data} on the replicas, outside the log and the loop, and then proposes {@code
    * command} with the BACKGROUND priority. The state machine receives the data's location under the

@@ -111,7 +111,12 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
 
   @Override
   public CompletableFuture<R> proposeCommand(ByteString command, Priority priority) {
-    return requests.addCommand(command, List.of(), priority);
+    return requests.addCommand(command, List.of(), priority, /* expires= */ true);
+  }
+
+  @Override
+  public CompletableFuture<R> proposeWithoutExpiry(ByteString command, Priority priority) {
+    return requests.addCommand(command, List.of(), priority, /* expires= */ false);
   }
 
   @Override
@@ -125,7 +130,9 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
         .replicateAttachment(
             attachmentId,
             data,
-            attachment -> requests.addCommand(command, List.of(attachment), Priority.BACKGROUND));
+            attachment ->
+                requests.addCommand(
+                    command, List.of(attachment), Priority.BACKGROUND, /* expires= */ false));
   }
 
   @Override

@@ -32,9 +32,9 @@ final class RequestQueues<R> {
   }
 
   CompletableFuture<R> addCommand(
-      ByteString command, List<Attachment> attachments, Priority priority) {
+      ByteString command, List<Attachment> attachments, Priority priority, boolean expires) {
     return addRequest(
-        () -> commands.addCommand(command, attachments, priority),
+        () -> commands.addCommand(command, attachments, priority, expires),
         () -> {
           if (commands.isDue()) {
             scheduleListener();

@@ -6,6 +6,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.consensus.RaftGroup;
 import io.phasegate.internal.rpc.RpcMethod;
+import io.phasegate.internal.store.driver.QueueMethods;
 import io.phasegate.internal.store.driver.StoreMethods;
 import io.phasegate.internal.store.replicated.protocol.PackedConversion;
 import io.phasegate.internal.store.replicated.protocol.ShardCommand;
@@ -86,8 +87,11 @@ record ShardReplica(
   }
 
   CompletableFuture<MessageLite> write(RpcMethod<?, ?> method, ShardCommand.Builder request) {
-    return group
-        .proposeCommand(encodeCommand(method, request), method.priority())
+    ByteString command = encodeCommand(method, request);
+    // Refusing a settlement saves no work: its message would be handled again.
+    return (method.id() == QueueMethods.SETTLE.id()
+            ? group.proposeWithoutExpiry(command, method.priority())
+            : group.proposeCommand(command, method.priority()))
         .thenCompose(result -> result);
   }
 
