@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Restarts and replacements of cache replicas after one of them has been silent. */
 class CacheCopyTest extends AccountFixture {
   private static final List<String> KEYS =
-      IntStream.range(0, 50).mapToObj(index -> "key-" + index).toList();
+      IntStream.range(0, 200).mapToObj(index -> "key-" + index).toList();
   private static final AccountV1 VALUE = new AccountV1(1, "");
   private static final int SKIPPED_REMOVAL_COUNT = 70_000;
 
@@ -55,6 +55,7 @@ class CacheCopyTest extends AccountFixture {
     }
     simulation.getNetwork().dropTraffic("writer", "cache-3");
     setEntries();
+    oldApplications.get(1).process.kill();
     if (variant.equals("isolated")) {
       simulation.getNetwork().partitionHosts(List.of("cache-3"), List.of("cache-1", "cache-2"));
     } else {
@@ -66,19 +67,6 @@ class CacheCopyTest extends AccountFixture {
       simulation.runFor(Duration.ofSeconds(5));
     }
     endFaults();
-
-    restartReplicas();
-
-    assertEntries(Optional.of(VALUE));
-  }
-
-  @Test
-  void keepsEntriesThatOneReplicaMissedAfterItSkippedRemovals() {
-    cluster.getNode("cache-1").getProcess().pause();
-    removeOtherKeys(/* shard= */ 2);
-    endFaults();
-    simulation.getNetwork().dropTraffic("writer", "cache-3");
-    setEntries();
 
     restartReplicas();
 
@@ -105,15 +93,24 @@ class CacheCopyTest extends AccountFixture {
   @Test
   void replicaKeepsEntriesThroughReplacementsOfAnotherNode() {
     setEntries();
-    cluster.getNode("cache-1").getProcess().pause();
+    simulation
+        .getNetwork()
+        .partitionHosts(
+            List.of("cache-1"),
+            List.of(
+                "coordinator-1",
+                "coordinator-2",
+                "coordinator-3",
+                "first-replacement",
+                "second-replacement"));
     replaceReplica("cache-2", "first-replacement");
     simulation.runFor(Duration.ofSeconds(2));
-    simulation.getNetwork().dropTraffic("coordinator-1", "cache-1");
-    simulation.getNetwork().dropTraffic("coordinator-2", "cache-1");
-    simulation.getNetwork().dropTraffic("coordinator-3", "cache-1");
-    cluster.getNode("cache-1").getProcess().resume();
     replaceReplica("cache-2", "second-replacement");
     simulation.runFor(Duration.ofSeconds(2));
+    simulation.getNetwork().healPartitions();
+    // The replica learns both generations before the replacement can copy from it.
+    simulation.getNetwork().partitionHosts(List.of("cache-1"), List.of("second-replacement"));
+    simulation.runFor(Duration.ofSeconds(15));
 
     endFaults();
 
