@@ -19,8 +19,13 @@ and after each transaction. A second step was needed because no function flushes
 **Rejected.** Waiting until each member has adopted the generation or is evicted. Silence evicts nobody, so one machine
 that fails together with the primary would stop the whole database until an operator acts.
 
+**Failed attempts.** Counting WAL senders counted a standby twice after it reconnected (`reconnected-standby-stops-traffic`);
+now only a sender counts whose position has advanced between two polls. Remembering a departed standby for 10 minutes
+made maintenance on it stop traffic in a later coordinator outage (`stopped-standby-stops-traffic`). With 10 s, a standby
+that left earlier and is then promoted is like a backup.
+
 **Cost.** A failover takes about 3 s longer. Traffic stops during a coordinator outage if a standby is down, lags by 3 s
-in receiving the log, or left in the 10 minutes before. Otherwise an outage delays calls by a probe every 3 s. A pooled
+in receiving the log, or left in the 10 s before. Otherwise an outage delays calls by a probe every 3 s. A pooled
 connection in use makes two more round trips every 3 s. It relies on the old server's clock not standing still.
 
 **No fix is possible for the rest.** A primary can be replaced by a backup, a cascaded standby, or one that attached

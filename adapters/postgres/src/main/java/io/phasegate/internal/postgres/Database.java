@@ -21,7 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.core.BaseConnection;
@@ -81,8 +81,8 @@ final class Database implements AutoCloseable {
   private final Set<Call<?>> pendingCalls = ConcurrentHashMap.newKeySet();
   private final AbandonedCommits abandonedCommits = new AbandonedCommits();
 
-  /** Since when each call has found the server suspended in an older generation, or null. */
-  private final AtomicReference<@Nullable Long> outdatedSuspensionNanos = new AtomicReference<>();
+  /** Since when each call has found the server suspended in an older generation, or 0. */
+  private final AtomicLong outdatedSuspensionNanos = new AtomicLong();
 
   private volatile boolean prepared;
   private volatile boolean schemaCreationForbidden;
@@ -198,10 +198,10 @@ final class Database implements AutoCloseable {
   /** Returns true once for each timeout. The caller of the refused call repeats it. */
   private boolean recordOutdatedSuspension() {
     long nowNanos = environment.getMonotonicNanos();
-    Long startNanos = outdatedSuspensionNanos.compareAndExchange(null, nowNanos);
-    return startNanos != null
+    long startNanos = outdatedSuspensionNanos.compareAndExchange(0, nowNanos);
+    return startNanos != 0
         && nowNanos - startNanos >= OUTDATED_SUSPENSION_TIMEOUT.toNanos()
-        && outdatedSuspensionNanos.compareAndSet(startNanos, null);
+        && outdatedSuspensionNanos.compareAndSet(startNanos, 0);
   }
 
   private static void probeStandbys(Connection connection) {
@@ -288,8 +288,8 @@ final class Database implements AutoCloseable {
         abandonedCommits.removeEnded(Pipeline.createUnchecked(connection));
         isRestricted = !abandonedCommits.isEmpty();
         R value = work.run(connection);
-        if (outdatedSuspensionNanos.get() != null) {
-          outdatedSuspensionNanos.set(null);
+        if (outdatedSuspensionNanos.get() != 0) {
+          outdatedSuspensionNanos.set(0);
         }
         return value;
       } catch (SQLException e) {

@@ -22,9 +22,9 @@ class PrimaryLeaseTest extends TableFixture {
   @BeforeEach
   void startStandby() throws Exception {
     raiseFence(1, 1, 1);
+    waitForStandbyCount(0);
     standby = POSTGRES.database.server.startStandby(directory, List.of());
-    waitForStandbyCount(1);
-    awaitResult(getStore().getRecoveryState(0));
+    pollUntilStandbyIsCounted();
   }
 
   @AfterEach
@@ -49,7 +49,8 @@ class PrimaryLeaseTest extends TableFixture {
       TestDatabase.executeSql(connection, "SELECT pg_promote()");
     }
     waitForStandbyCount(0);
-    // The coordinator can reach this server once more.
+    // The coordinator can reach this server once more, soon after it has found the standby.
+    executeSql("UPDATE phasegate.primary_leases SET standby_time = now() + interval '1 hour'");
     awaitResult(getStore().getRecoveryState(0));
     expireLease();
 
@@ -67,11 +68,42 @@ class PrimaryLeaseTest extends TableFixture {
   void forgetsRemovedStandby() throws Exception {
     standby.kill();
     waitForStandbyCount(0);
-    executeSql("UPDATE phasegate.primary_leases SET standby_time = now() - interval '11 minutes'");
+    executeSql("UPDATE phasegate.primary_leases SET standby_time = now() - interval '11 seconds'");
     awaitResult(getStore().getRecoveryState(0));
     expireLease();
 
     assertThat(getRow(1, "a").hasEnvelope()).isFalse();
+  }
+
+  @Test
+  void countsStandbyOnceWhoseFormerConnectionRemains() throws Exception {
+    String senderId = executeSql("SELECT sender_id FROM phasegate.list_standbys()").get(0);
+    sendSignal("STOP", senderId);
+    try {
+      standby.restart();
+      waitForStandbyCount(2);
+      executeSql("DELETE FROM phasegate.primary_leases");
+      pollUntilStandbyIsCounted();
+      expireLease();
+
+      assertThat(getRow(1, "a").hasEnvelope()).isFalse();
+    } finally {
+      sendSignal("CONT", senderId);
+    }
+  }
+
+  private static void sendSignal(String signal, String processId) throws Exception {
+    assertThat(
+            new ProcessBuilder("bash", "-c", "kill -" + signal + " " + processId).start().waitFor())
+        .isZero();
+  }
+
+  private void pollUntilStandbyIsCounted() throws Exception {
+    TestDatabase.waitUntil(
+        () -> {
+          awaitResult(getStore().getRecoveryState(0));
+          return !executeSql("SELECT standby_count FROM phasegate.primary_leases").contains("0");
+        });
   }
 
   private static void waitForStandbyCount(int expectedCount) throws Exception {

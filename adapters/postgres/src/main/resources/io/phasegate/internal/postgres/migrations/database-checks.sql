@@ -124,6 +124,8 @@ CREATE UNLOGGED TABLE phasegate.primary_leases (
   -- The highest number of standbys that the coordinator has recently found, and when it last did.
   standby_count bigint NOT NULL DEFAULT 0,
   standby_time timestamptz NOT NULL DEFAULT '-infinity',
+  -- The position of each standby's connection at the coordinator's last poll, by process ID.
+  standby_positions jsonb,
   -- A log record that was written at probe_time. A standby that has it was not yet promoted then.
   probe_lsn pg_lsn,
   probe_time timestamptz
@@ -137,24 +139,36 @@ LANGUAGE sql AS $$
     ELSE renewal_time + interval '3 seconds' - clock_timestamp() END
 $$;
 
--- Counts the physical standbys that have received min_lsn. Returns 0 without pg_monitor.
-CREATE FUNCTION phasegate.count_standbys(min_lsn pg_lsn) RETURNS bigint LANGUAGE sql AS $$
-  SELECT count(*) FROM pg_stat_replication
-  WHERE state = 'streaming' AND replay_lsn IS NOT NULL AND write_lsn >= min_lsn
+-- The connections of the physical standbys. Empty without pg_monitor.
+CREATE FUNCTION phasegate.list_standbys(OUT sender_id integer, OUT received_lsn pg_lsn) RETURNS SETOF record
+LANGUAGE sql AS $$
+  SELECT pid, write_lsn FROM pg_stat_replication WHERE state = 'streaming' AND replay_lsn IS NOT NULL
     AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid AND slot_type = 'logical')
 $$;
 
--- For the coordinator. It can still reach this server for a time after a promotion, so a standby that
--- has left counts for 10 more minutes.
+CREATE FUNCTION phasegate.count_standbys(min_lsn pg_lsn) RETURNS bigint LANGUAGE sql AS $$
+  SELECT count(*) FROM phasegate.list_standbys() WHERE received_lsn >= min_lsn
+$$;
+
+-- For the coordinator. A standby's former connection can outlast its next, so only those count that have
+-- advanced since the last poll. A partition need not cut off the standby and the coordinator at the same
+-- moment, so a standby that has left counts for 10 more seconds.
 CREATE FUNCTION phasegate.renew_lease(store_name text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  current_count bigint := phasegate.count_standbys('0/0');
+  earlier_positions jsonb;
+  current_positions jsonb;
+  current_count bigint;
 BEGIN
   INSERT INTO phasegate.primary_leases VALUES (store_name, now())
-  ON CONFLICT (store) DO UPDATE SET renewal_time = now(), probe_lsn = NULL;
+  ON CONFLICT (store) DO UPDATE SET renewal_time = now(), probe_lsn = NULL
+  RETURNING standby_positions INTO earlier_positions;
+  SELECT jsonb_object_agg(sender_id, received_lsn),
+    count(*) FILTER (WHERE received_lsn > (earlier_positions ->> sender_id::text)::pg_lsn)
+  INTO current_positions, current_count FROM phasegate.list_standbys();
+  UPDATE phasegate.primary_leases SET standby_positions = current_positions WHERE store = store_name;
   UPDATE phasegate.primary_leases SET standby_count = current_count, standby_time = now()
   WHERE store = store_name
-    AND (standby_count <= current_count OR standby_time < now() - interval '10 minutes');
+    AND (standby_count <= current_count OR standby_time < now() - interval '10 seconds');
 END $$;
 
 -- Renews each expired lease whose probe has reached every standby, or else writes a probe, which the
