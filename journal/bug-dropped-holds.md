@@ -17,7 +17,8 @@ Found by independent testers (models), areas releases and procedures; the pause 
 `start-holds-only-newest-change`, `start-ignores-renewed-hold`. A named hold is now added again, so a pipeline that repeats `start --hold` after a `promote` can stall the change.
 
 A later tester (a model) found that a `start` of a version above the applied ones held none of them (`start-of-later-version-misses-applied-change`), and that a recovered coordinator
-took a pending change for a rolled-back one (`restore-counts-pending-change-as-rolled-back`). The first now adds its holds to them; the second adds the change again, paused.
+took a pending change for a rolled-back one (`restore-counts-pending-change-as-rolled-back`). The first now adds its holds to them; the second adds the change again, paused,
+unless the fence shows a lost rollback, which its first version missed (`restore-revives-rolled-back-change`).
 
 **Cost.** Log commands have encoding version 2, which release 0.2.0 refuses. Commands of version 1 are replayed by the old rules, because otherwise a
 replica that replays its log would differ from the fences in the stores.

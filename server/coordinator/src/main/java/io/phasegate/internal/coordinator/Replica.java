@@ -145,6 +145,12 @@ final class Replica implements CommandLog {
     }
   }
 
+  private CompletableFuture<Boolean> checkFullRestore() {
+    return host.isRestoredWithoutTrust()
+        ? FenceSurvey.isAnyStoreSuspended(stores)
+        : CompletableFuture.completedFuture(false);
+  }
+
   private void recoverState(long changeCount) {
     if (recoveryWaitReason == null) {
       recoveryWaitReason = RECOVERY_REASON;
@@ -154,18 +160,20 @@ final class Replica implements CommandLog {
             .setRecoveryId(replicatedState.getLogRecoveryId())
             .setWitnessedEpoch(replicatedState.getState().getWitnessedEpoch())
             .setSkipsLostEpochs(true);
-    FenceSurvey.readHighestFence(stores, replicatedState.getState().getSteps().getCommittedState())
+    FleetState ownState = replicatedState.getState().getSteps().getCommittedState();
+    checkFullRestore()
+        .thenCompose(
+            isFullRestore -> {
+              recovery.setUsesFileAddresses(isFullRestore);
+              return FenceSurvey.readHighestFence(stores, ownState, isFullRestore);
+            })
         .thenAccept(recovery::setFence)
         .thenCompose(
             unused ->
                 recovery.getWitnessedEpoch() > recovery.getFence().getEpoch()
                     ? FenceSurvey.suspendShards(stores)
                     : CompletableFuture.allOf())
-        .thenCompose(
-            unused ->
-                host.isRestoredWithoutTrust()
-                    ? FenceSurvey.isAnyStoreSuspended(stores)
-                    : CompletableFuture.completedFuture(false))
+        .thenCompose(unused -> checkFullRestore())
         .thenCompose(
             isFullRestore ->
                 appendCommand(

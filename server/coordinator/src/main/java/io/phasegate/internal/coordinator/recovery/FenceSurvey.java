@@ -106,19 +106,24 @@ public final class FenceSurvey {
   /**
    * Returns the highest of {@code ownState} and the shards' fences. Fails unless a quorum of each
    * store answers, and all fences belong to one cluster.
+   *
+   * @param isFullRestore whether the cache nodes have the addresses of the cluster file
    */
-  public static CompletableFuture<FleetState> readHighestFence(Stores stores, FleetState ownState) {
+  public static CompletableFuture<FleetState> readHighestFence(
+      Stores stores, FleetState ownState, boolean isFullRestore) {
     CompletableFuture<FleetState> highest = CompletableFuture.completedFuture(ownState);
     // The cache is last, because an earlier store's fence has the addresses of its replicas.
     for (StoreKind kind : stores.getAll().keySet()) {
-      highest = highest.thenCompose(known -> readFences(kind, stores.getStore(kind), known));
+      highest =
+          highest.thenCompose(
+              known -> readFences(kind, stores.getStore(kind), known, isFullRestore));
     }
     return highest;
   }
 
   private static CompletableFuture<FleetState> readFences(
-      StoreKind kind, FencedStore store, FleetState knownState) {
-    if (store instanceof CacheStore cache) {
+      StoreKind kind, FencedStore store, FleetState knownState, boolean isFullRestore) {
+    if (store instanceof CacheStore cache && !isFullRestore) {
       cache.adoptReplicaMap(knownState.getCacheReplicaMap());
     }
     List<CompletableFuture<RecoveryState>> calls =

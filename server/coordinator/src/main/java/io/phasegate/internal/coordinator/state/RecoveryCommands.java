@@ -8,6 +8,7 @@ import io.phasegate.internal.protocol.Change;
 import io.phasegate.internal.protocol.Hold;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.spi.Generations;
+import io.phasegate.protocol.CacheReplicaMap;
 import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
@@ -95,6 +96,18 @@ record RecoveryCommands(
           .getCacheReplicaMapBuilder()
           .setSealed(false)
           .setGeneration(state.getCacheReplicaMap().getGeneration() + 1);
+    }
+    if (recovery.getUsesFileAddresses()
+        && (state.getCacheReplicaMap().getReplacedAddressesCount() > 0
+            || state.getCacheReplicaMap().getSealed())) {
+      // A full restore has restarted every cache node from the cluster file, perhaps elsewhere.
+      CacheReplicaMap.Builder replicaMap = state.getCacheReplicaMapBuilder();
+      replicaMap.setGeneration(replicaMap.getGeneration() + 1);
+      for (String nodeId : replicaMap.getReplacedAddressesMap().keySet()) {
+        replicaMap.putAddressGenerations(nodeId, replicaMap.getGeneration());
+      }
+      replicaMap.clearReplacedAddresses().clearSealed();
+      steps.abandonReplacement();
     }
     // Sessions may have adopted one generation more than any shard has stored.
     long epoch =
@@ -202,10 +215,13 @@ record RecoveryCommands(
     if (encoding.isLegacy() || stored.getSqlTable() || !ownState.containsFormats(format)) {
       return List.of();
     }
-    int newestVersion =
-        Math.max(
-            Collections.max(stored.getLiveVersionsList()),
-            Collections.max(ownState.getFormatsOrThrow(format).getLiveVersionsList()));
+    FormatState own = ownState.getFormatsOrThrow(format);
+    int newestVersion = Collections.max(stored.getLiveVersionsList());
+    if (newestVersion < Collections.max(own.getLiveVersionsList())
+        || stored.getWriteVersion() < own.getWriteVersion()) {
+      // A lost rollback has ended the later changes too.
+      return List.of();
+    }
     return changes.listUnfinishedChanges(format).stream()
         .filter(
             change ->

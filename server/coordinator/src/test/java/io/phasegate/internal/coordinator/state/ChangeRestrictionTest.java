@@ -369,6 +369,22 @@ class ChangeRestrictionTest extends StateFixture {
     assertThat(listChanges().get(2).getPauseReason()).isNotEmpty();
   }
 
+  @Test
+  void recoveredCoordinatorEndsPendingChangeAboveLostRollback() {
+    registerVersions(1, 2);
+    FleetState rolledBackFence = steps.getFence().toBuilder().setEpoch(100).build();
+    executeCommand(createStart("cart", 2, Hold.BEFORE_CONTRACT));
+    runReadySteps();
+    applyBuild("web", DAY_MILLIS, 1, 2, 3);
+    runReadySteps();
+
+    applyCommand(
+        LogCommand.newBuilder()
+            .setRecovery(CoordinatorRecovery.newBuilder().setFence(rolledBackFence)));
+
+    assertThat(listPhases("cart")).containsExactly(Phase.SUPERSEDED, Phase.SUPERSEDED);
+  }
+
   private static ServiceBuild createRevisedBuild(String name, int revision) {
     ServiceBuild.Builder build = createBuild("web", "cart", 1, 2).toBuilder().setBuild(name);
     build

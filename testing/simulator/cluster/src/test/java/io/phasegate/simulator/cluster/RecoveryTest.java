@@ -7,6 +7,10 @@ import io.phasegate.client.cache.ReadThroughCache;
 import io.phasegate.client.queue.Message;
 import io.phasegate.client.result.ReadResult;
 import io.phasegate.client.result.WriteResult;
+import io.phasegate.core.config.Address;
+import io.phasegate.core.config.ClusterConfig;
+import io.phasegate.core.config.NodeConfig;
+import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.format.Format;
 import io.phasegate.core.format.JsonCodec;
 import io.phasegate.internal.consensus.RaftHost;
@@ -15,7 +19,9 @@ import io.phasegate.internal.protocol.Change;
 import io.phasegate.internal.protocol.Hold;
 import io.phasegate.internal.protocol.Phase;
 import io.phasegate.internal.protocol.PromoteChange;
+import io.phasegate.internal.protocol.ReplaceCacheReplica;
 import io.phasegate.internal.spi.Generations;
+import io.phasegate.internal.store.cache.CacheNode;
 import io.phasegate.protocol.RecoveryState;
 import io.phasegate.protocol.StoreKind;
 import io.phasegate.simulator.SimulatedDisk;
@@ -312,6 +318,52 @@ class RecoveryTest extends RecoveryFixture {
     return receiver
         .handleNextMessage(receiver.receipts, OPTIONS, QueueFixture::acknowledgeMessage)
         .getId();
+  }
+
+  @Test
+  void fullRestoreUsesTheCacheAddressesOfTheClusterFile() {
+    List<SimulatedNode> replacements =
+        List.of(replaceCacheNode("cache-2"), replaceCacheNode("cache-3"));
+
+    replacements.forEach(node -> node.getProcess().kill());
+    cluster.getNodes().forEach(node -> node.getProcess().kill());
+    for (SimulatedNode node : cluster.getNodes()) {
+      SimulatedDisk disk = node.getDisk().createImage();
+      RaftHost.markRestored(disk, cluster.getConfig().dataDirectory().resolve(node.getId()));
+      node.restart(disk);
+    }
+
+    awaitRecovery();
+    checkCachedRows(worker);
+  }
+
+  private SimulatedNode replaceCacheNode(String nodeId) {
+    ClusterConfig config = cluster.getConfig();
+    StoreConfig cache = config.getStore(StoreKind.CACHE);
+    NodeConfig moved = new NodeConfig(nodeId, new Address("spare-" + nodeId, 7000), 0);
+    List<NodeConfig> nodes =
+        cache.nodes().stream().map(node -> node.id().equals(nodeId) ? moved : node).toList();
+    SimulatedNode replacement =
+        new SimulatedNode(
+            simulation,
+            new ClusterConfig(
+                config.name(),
+                config.dataDirectory(),
+                null,
+                config.coordinator(),
+                Map.of(
+                    StoreKind.CACHE, new StoreConfig(cache.type(), 1, 3, nodes, cache.options()))),
+            moved,
+            (context, disk) -> CacheNode.start(context));
+    simulation.runFor(Duration.ofSeconds(1));
+    cluster.executeCommand(
+        AdminCommand.newBuilder()
+            .setReplaceCacheReplica(
+                ReplaceCacheReplica.newBuilder()
+                    .setNodeId(nodeId)
+                    .setAddress(moved.address().toString())));
+    simulation.runFor(Duration.ofSeconds(10));
+    return replacement;
   }
 
   @Test
