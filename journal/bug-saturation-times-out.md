@@ -12,12 +12,12 @@ From the documents' exception X12, listed by an independent tester (a model) tha
 **Rejected.** A check at admission misses a burst, which is admitted before anything is late. Plain elapsed time would refuse the backlog of a pause,
 which commits at once today. So each entry counts for at most 2 s.
 
+**A regression, repaired.** An independent tester (a model), area core, showed that the rule also refused acknowledgements, so handled messages became dead letters
+(`slow-shard-refuses-acknowledgements`). The byte limit had always been able to. A settlement now passes any backlog of more than one entry, and counts against neither limit.
+
 **What remains.** A node so slow that one entry takes several seconds, or that does not read its sockets, cannot be told from a failed one, and its calls time out.
 So do the calls of a process that is itself short of CPU. In `overload` and `cache-overload`, on 32 cores, healthy processes got no error but `OVERLOADED`.
 
 **Cost.** A write that would have been acknowledged after 8 to 15 s is now refused.
 
-**Test.** `SaturationTest`.
-
-**Regression.** An independent tester (a model) found that the limit also refused acknowledgements, so handled messages became dead letters (`slow-shard-refuses-acknowledgements`).
-A settlement now waits for its turn. Test: `SlowQueueShardTest`.
+**Test.** `SaturationTest`, `QueueSaturationTest` and `SlowQueueShardTest`.

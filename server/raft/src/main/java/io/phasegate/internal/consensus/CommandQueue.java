@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -37,7 +36,6 @@ final class CommandQueue<R> {
    * A command whose bytes count as pending until it is completed or failed, exactly once.
    *
    * @param arrivalNanos the queue's {@code serviceNanos} at the command's arrival
-   * @param expires whether a long wait refuses the command, if it has the FOREGROUND priority
    */
   record Proposal<R>(
       ByteString command,
@@ -45,15 +43,14 @@ final class CommandQueue<R> {
       Priority priority,
       CompletableFuture<R> result,
       PendingBytes limit,
-      long arrivalNanos,
-      boolean expires) {
+      long arrivalNanos) {
     int countBytes() {
       return command.size() + attachments.stream().mapToInt(Attachment::getLength).sum();
     }
 
     Proposal<R> withoutResult() {
       return new Proposal<>(
-          command, attachments, priority, new CompletableFuture<>(), limit, arrivalNanos, expires);
+          command, attachments, priority, new CompletableFuture<>(), limit, arrivalNanos);
     }
 
     void complete(R value) {
@@ -87,16 +84,14 @@ final class CommandQueue<R> {
 
   /** Queues {@code command}, or throws LIMIT_EXCEEDED or OVERLOADED. */
   CompletableFuture<R> addCommand(
-      ByteString command, List<Attachment> attachments, Priority priority, boolean expires) {
+      ByteString command, List<Attachment> attachments, Priority priority) {
     Limits.checkSize("commandBytes", command.size(), MAX_COMMAND_BYTES);
     boolean deferrable = host.commandOverlap().recordArrival(!host.pendingBytes().isEmpty());
     pendingBytes.reserveBytes(priority, getHeapBytes(command));
     CompletableFuture<R> result = new CompletableFuture<>();
     synchronized (this) {
       Queue<Proposal<R>> queue = queues.computeIfAbsent(priority, key -> new ArrayDeque<>());
-      queue.add(
-          new Proposal<>(
-              command, attachments, priority, result, pendingBytes, serviceNanos, expires));
+      queue.add(new Proposal<>(command, attachments, priority, result, pendingBytes, serviceNanos));
       if (!deferrable || queue.size() > getMaxDeferredCount(priority)) {
         due = true;
       }
@@ -107,6 +102,10 @@ final class CommandQueue<R> {
   /** Returns whether any command is queued or awaits its commit. */
   boolean hasPendingCommands() {
     return !pendingBytes.isEmpty();
+  }
+
+  boolean hasBacklog() {
+    return pendingBytes.getByteCount(Priority.FOREGROUND) > TARGET_ENTRY_BYTES;
   }
 
   boolean isCongested() {
@@ -144,18 +143,10 @@ final class CommandQueue<R> {
     lastEntryNanos = nowNanos;
     List<Proposal<R>> overdue = new ArrayList<>();
     Queue<Proposal<R>> queue = queues.get(Priority.FOREGROUND);
-    if (queue == null) {
-      return overdue;
-    }
-    for (Iterator<Proposal<R>> iterator = queue.iterator(); iterator.hasNext(); ) {
-      Proposal<R> proposal = iterator.next();
-      if (serviceNanos - proposal.arrivalNanos() <= MAX_FOREGROUND_WAIT.toNanos()) {
-        break;
-      }
-      if (proposal.expires()) {
-        overdue.add(proposal);
-        iterator.remove();
-      }
+    while (queue != null
+        && !queue.isEmpty()
+        && serviceNanos - queue.element().arrivalNanos() > MAX_FOREGROUND_WAIT.toNanos()) {
+      overdue.add(queue.remove());
     }
     return overdue;
   }

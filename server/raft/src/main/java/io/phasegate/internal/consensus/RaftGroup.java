@@ -20,9 +20,6 @@ public interface RaftGroup<R> {
    */
   CompletableFuture<R> proposeCommand(ByteString command, Priority priority);
 
-  /** Like {@link #proposeCommand}, but a long wait behind other commands does not refuse it. */
-  CompletableFuture<R> proposeWithoutExpiry(ByteString command, Priority priority);
-
   /**
    * Stores {@code data} on the replicas, outside the log and the loop, and then proposes {@code
    * command} with the BACKGROUND priority. The state machine receives the data's location under the
@@ -38,6 +35,9 @@ public interface RaftGroup<R> {
    * exception from {@code query} fails only its future.
    */
   <T> CompletableFuture<T> readLinearizable(Supplier<T> query);
+
+  /** Returns whether the pending FOREGROUND commands need more than one entry. */
+  boolean hasBacklog();
 
   /** Returns whether FOREGROUND commands have used half of their limit of pending bytes. */
   boolean isCongested();

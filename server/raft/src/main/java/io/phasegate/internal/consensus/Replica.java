@@ -111,12 +111,7 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
 
   @Override
   public CompletableFuture<R> proposeCommand(ByteString command, Priority priority) {
-    return requests.addCommand(command, List.of(), priority, /* expires= */ true);
-  }
-
-  @Override
-  public CompletableFuture<R> proposeWithoutExpiry(ByteString command, Priority priority) {
-    return requests.addCommand(command, List.of(), priority, /* expires= */ false);
+    return requests.addCommand(command, List.of(), priority);
   }
 
   @Override
@@ -130,9 +125,12 @@ final class Replica<R> implements RaftGroup<R>, Engine.Listener, SnapshotInstall
         .replicateAttachment(
             attachmentId,
             data,
-            attachment ->
-                requests.addCommand(
-                    command, List.of(attachment), Priority.BACKGROUND, /* expires= */ false));
+            attachment -> requests.addCommand(command, List.of(attachment), Priority.BACKGROUND));
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return requests.hasBacklog();
   }
 
   @Override

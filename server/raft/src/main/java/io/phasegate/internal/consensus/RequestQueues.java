@@ -32,9 +32,9 @@ final class RequestQueues<R> {
   }
 
   CompletableFuture<R> addCommand(
-      ByteString command, List<Attachment> attachments, Priority priority, boolean expires) {
+      ByteString command, List<Attachment> attachments, Priority priority) {
     return addRequest(
-        () -> commands.addCommand(command, attachments, priority, expires),
+        () -> commands.addCommand(command, attachments, priority),
         () -> {
           if (commands.isDue()) {
             scheduleListener();
@@ -71,6 +71,10 @@ final class RequestQueues<R> {
 
   boolean hasPendingCommands() {
     return commands.hasPendingCommands();
+  }
+
+  boolean hasBacklog() {
+    return commands.hasBacklog();
   }
 
   boolean isCongested() {

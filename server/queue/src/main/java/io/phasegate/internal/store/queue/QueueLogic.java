@@ -60,7 +60,7 @@ final class QueueLogic implements ShardLogic {
             consumers.wakeWaiter(request.getPartition());
           }
         });
-    operations.addWrite(
+    operations.addUrgentWrite(
         QueueMethods.SETTLE, request -> request.getPartition().getShard(), queue::settleMessages);
     operations.addRead(
         QueueMethods.LIST_DEAD_LETTERS,

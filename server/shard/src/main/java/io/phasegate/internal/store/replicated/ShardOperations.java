@@ -116,11 +116,7 @@ public final class ShardOperations {
       ToIntFunction<Q> shardOf,
       BiFunction<ShardTransaction, Q, R> operation,
       BiConsumer<Q, R> successListener) {
-    commandHandlers.put(
-        method.id(),
-        (transaction, bytes) ->
-            runFenced(
-                transaction, Messages.parseMessage(method.requestParser(), bytes), operation));
+    addCommand(method, operation);
     handlers.register(
         method,
         (peer, request) ->
@@ -130,6 +126,33 @@ public final class ShardOperations {
                       successListener.accept(request, response);
                       return response;
                     }));
+  }
+
+  /** Serves an idempotent write that ends earlier work, and so passes the backlog of new work. */
+  public <Q extends Message, R extends MessageLite> void addUrgentWrite(
+      RpcMethod<Q, R> method,
+      ToIntFunction<Q> shardOf,
+      BiFunction<ShardTransaction, Q, R> operation) {
+    addCommand(method, operation);
+    handlers.register(
+        method,
+        (peer, request) ->
+            runCommand(
+                method,
+                request,
+                shardOf.applyAsInt(request),
+                findHeader(request),
+                () -> ShardCommands.wrapRequest(request),
+                replica -> replica.writeUrgently(method, ShardCommands.wrapRequest(request))));
+  }
+
+  private <Q extends Message, R extends MessageLite> void addCommand(
+      RpcMethod<Q, R> method, BiFunction<ShardTransaction, Q, R> operation) {
+    commandHandlers.put(
+        method.id(),
+        (transaction, bytes) ->
+            runFenced(
+                transaction, Messages.parseMessage(method.requestParser(), bytes), operation));
   }
 
   /**

@@ -5,8 +5,8 @@ import com.google.protobuf.MessageLite;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.consensus.RaftGroup;
+import io.phasegate.internal.rpc.Priority;
 import io.phasegate.internal.rpc.RpcMethod;
-import io.phasegate.internal.store.driver.QueueMethods;
 import io.phasegate.internal.store.driver.StoreMethods;
 import io.phasegate.internal.store.replicated.protocol.PackedConversion;
 import io.phasegate.internal.store.replicated.protocol.ShardCommand;
@@ -87,11 +87,19 @@ record ShardReplica(
   }
 
   CompletableFuture<MessageLite> write(RpcMethod<?, ?> method, ShardCommand.Builder request) {
-    ByteString command = encodeCommand(method, request);
-    // Refusing a settlement saves no work: its message would be handled again.
-    return (method.id() == QueueMethods.SETTLE.id()
-            ? group.proposeWithoutExpiry(command, method.priority())
-            : group.proposeCommand(command, method.priority()))
+    return write(method, request, method.priority());
+  }
+
+  /** Writes ahead of a backlog, which would delay or refuse the request. */
+  CompletableFuture<MessageLite> writeUrgently(
+      RpcMethod<?, ?> method, ShardCommand.Builder request) {
+    return write(method, request, group.hasBacklog() ? Priority.CONTROL : method.priority());
+  }
+
+  private CompletableFuture<MessageLite> write(
+      RpcMethod<?, ?> method, ShardCommand.Builder request, Priority priority) {
+    return group
+        .proposeCommand(encodeCommand(method, request), priority)
         .thenCompose(result -> result);
   }
 
