@@ -6,6 +6,7 @@
   the row.
 - **Fix.** `start_edit` admits the versions of every format, and the row trigger refuses a changed payload of another version.
   Without a name it expects the baseline's version, and for `phasegate sql` the write version.
-- **Cost.** An edit converts each updated row to JSON twice. A service that edits payloads beyond the baseline's version must name
+- **Cost.** One more lookup for each row that an edit updates. A service that edits payloads beyond the baseline's version must name
   that.
 - **Test.** `TriggerTest.refusesEditOfPayloadInAnotherVersionThanItNames`.
+- **Failed attempt.** Comparing the rows as `jsonb` failed for a `json` column with U+0000 (`edit-fails-on-json-with-nul`).

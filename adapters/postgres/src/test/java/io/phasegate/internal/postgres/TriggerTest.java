@@ -57,7 +57,8 @@ class TriggerTest extends TableFixture {
 
   @Test
   void refusesEditOfPayloadInAnotherVersionThanItNames() throws SQLException {
-    baselineAndEnforceCarts("CREATE TABLE carts (id text PRIMARY KEY, body jsonb, note text)");
+    baselineAndEnforceCarts(
+        "CREATE TABLE carts (id text PRIMARY KEY, body jsonb, note text, raw json DEFAULT '\"\\u0000\"')");
     String edit = "BEGIN; SELECT phasegate.start_edit('%s'); UPDATE carts SET %s; COMMIT";
     awaitResult(sendWrite(1, createPut("a", OLD_RECORD)));
     executeSql(edit.formatted("", "body = '3'"));

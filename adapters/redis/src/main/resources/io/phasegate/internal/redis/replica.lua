@@ -476,13 +476,17 @@ local function list_keys(_, pattern, cursor, count)
   return {redis.call('HGET', CONTROL, 'write_count') or 0, page[1], unpack(page[2])}
 end
 
--- Returns the server's number of evictions, followed by the keys without an entry.
+local function has_value(entry)
+  return entry and entry.version ~= TOMBSTONE_VERSION
+end
+
+-- Returns the server's number of evictions, followed by the keys without a value.
 local function find_absent_keys(control, ...)
   local reply = {string.match(redis.call('INFO', 'stats'), 'evicted_keys:(%d+)')}
   for _, key in ipairs({...}) do
     local ttl_millis = redis.call('PTTL', key)
-    -- A hash that expires soon can be a pinned order.
-    if ttl_millis ~= -1 and ttl_millis <= PINNED_ORDER_TTL_MILLIS and not get_entry(control, key) then
+    -- A hash that expires soon can be a pinned order or a tombstone.
+    if ttl_millis ~= -1 and ttl_millis <= PINNED_ORDER_TTL_MILLIS and not has_value(get_entry(control, key)) then
       table.insert(reply, key)
     end
   end
@@ -491,11 +495,13 @@ end
 
 -- Returns a bound of the writes of an absent key that this server has applied.
 local function pin_absent_key(control, key, slot)
-  if get_entry(control, key) then
+  local entry = get_entry(control, key)
+  if has_value(entry) then
     return {}
+  elseif not entry then
+    pin_key_order(control, key, slot)
   end
-  pin_key_order(control, key, slot)
-  local order = get_key_order(control, key, slot)
+  local order = get_key_order(control, key, slot, entry)
   return {order}
 end
 
@@ -506,10 +512,14 @@ local function revoke_and_fetch_entry(control, key, slot, bound)
   return fetch_entry(control, key, slot, bound:sub(17, 32))
 end
 
-local function store_missed_entry(control, key, slot, incarnation, bound, ...)
-  if incarnation == control.incarnation and not get_entry(control, key)
-      and get_key_order(control, key, slot) == bound then
-    store_peer_entry(control, key, slot, ...)
+local function store_missed_entry(control, key, slot, incarnation, bound, revision, order, ...)
+  local entry = get_entry(control, key)
+  if incarnation == control.incarnation and get_key_order(control, key, slot, entry) == bound
+      and (not entry or not has_value(entry) and is_higher(order, bound)) then
+    store_peer_entry(control, key, slot, revision, order, ...)
+    if entry then
+      redis.call('HSET', key, 'exclusive_count', 0)
+    end
   end
   return {}
 end

@@ -698,14 +698,8 @@ class RedisCacheTest extends CacheConformance {
     assertThat(sendToShard(0, createWrite(2)).getApplied()).isTrue();
     server.sendCommand("DEL phasegate:v1:entry:cart:key");
 
-    for (int attemptCount = 0;
-        attemptCount < 600 && awaitResult(sendRead(2, 1)).getRevision() == 0;
-        attemptCount++) {
-      restoreFence(0, state);
-      advanceTime(Duration.ofMillis(100));
-    }
+    waitForRepair(state, /* expectedRevision= */ 1);
 
-    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isOne();
     assertThat(sendToShard(1, createWrite(2)).getApplied()).isFalse();
     assertThat(sendToShard(1, createWrite(3)).getApplied()).isTrue();
   }
@@ -751,6 +745,42 @@ class RedisCacheTest extends CacheConformance {
         server.sendCommand(
             "EVAL \"return tonumber(redis.call('INFO', 'stats'):match('total_net_output_bytes:(%d+)'))\" 0");
     assertThat(Long.parseLong(sentBytes.substring(1))).isLessThan(2L * entryBytes);
+  }
+
+  @Test
+  void repairsMissedEntryOverOlderTombstone() throws Exception {
+    FleetState state = createState(2, 1, 1);
+    raiseAllFences(state);
+    waitUntilHealthContains(state, "healthy");
+    sendToShard(0, createWrite(1).setKind(EntryCommand.Kind.DELETE).setTtlMillis(30_000));
+    IntStream.range(1, 3).forEach(shard -> sendToShard(shard, createWrite(2)));
+
+    waitForRepair(state, /* expectedRevision= */ 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a server that copies reports a key that it has not yet copied as absent",
+      withExceptions = AssertionError.class)
+  void reportsNoMissForEntryThatItHasYetToCopy() throws Exception {
+    raiseAllFences(createState(2, 1, 1, 2));
+    IntStream.range(0, 3).forEach(shard -> sendToShard(shard, createWrite(1)));
+    FleetState switched = createState(3, 2, 1, 2);
+    raiseAllFences(switched);
+    server.sendCommand("FLUSHALL");
+    waitUntilHealthContains(switched, "waits for the backfill");
+
+    assertFailure(sendRead(3, 1), ErrorCode.UNAVAILABLE);
+  }
+
+  private void waitForRepair(FleetState state, long expectedRevision) {
+    for (int attemptCount = 0;
+        attemptCount < 600 && awaitResult(sendRead(2, 1)).getRevision() != expectedRevision;
+        attemptCount++) {
+      restoreFence(0, state);
+      advanceTime(Duration.ofMillis(100));
+    }
+    assertThat(awaitResult(sendRead(2, 1)).getRevision()).isEqualTo(expectedRevision);
   }
 
   private void raiseAllFences(FleetState state) {
