@@ -14,6 +14,8 @@ kept the session's flag until the handler ended, so no other suspect ran beside 
 The attempt of a suspect, and every last attempt, is now stored by an extension just before the handler. A receive that overlaps the start of a pause returns its messages.
 Releasing the suspect during the wait was rejected: it would starve in a busy session.
 
+**Remains.** The case gives each start of the process a new poison message, which crashes it while the healthy suspect waits. That message stays pending with its last attempt, so the case now ends with 2, neither dead-lettered nor handled.
+
 **Cost.** A suspect pauses the session's other queues too, for up to two visibility timeouts. Each such attempt takes one more write, so with `maxAttempts` of 1 every message does.
 
 **Tests.** `SuspectIsolationTest`, `QueueConsumerTest.suspectUsesNoAttemptWhileMessageOfAnotherQueueTerminatesItsProcess`, `QueueConformance.countsDeferredAttemptOnlyFromItsStart`.
