@@ -3,9 +3,12 @@
 Found by an independent tester (a model), area "clients": `protobuf-extension-edit-lost`.
 
 A read returns an extension as an unknown field. After `setExtension`, the message had both, and Protobuf writes unknown fields last, so every parser got the old value.
-A write of a message with an extension is now refused, since it does not decode to the same value. A converter may still set one, because a change of 0.2.0 can have pinned it;
-`ProtobufCodec` then omits the unknown copy of a scalar. Omitting that of a message lost the fields that a `mergeFrom` keeps (`merged-extension-loses-fields`).
+`ProtobufCodec` now omits the unknown copy of a scalar. A message beside its copy is refused, since `setExtension` and `mergeFrom` give the same value.
 
-**Rejected by reasoning.** Parsing with a registry needs every extension in advance, and the layout, the comparison and the merge know only declared fields.
+**Failed attempts**, found by an independent tester (a model) of the fix. Omitting the copy of a message lost fields (`merged-extension-loses-fields`). Refusing every extension
+broke the programs that parse their reads with a registry (`extension-write-refused`).
 
-**Cost.** A type with an extension range is rebuilt in each encoding. A program that sets extensions must parse the message again before it writes it. **Test.** `ProtobufExtensionTest`.
+**Still open.** Without that parse, `getExtension` returns the default; the test is expected to fail. Extensions are usually declared in files that the message's descriptor does not name,
+so the codec needs a registry from the application, and the comparison and the merge know only declared fields.
+
+**Cost.** A type with an extension range is rebuilt in each encoding. **Test.** `ProtobufExtensionTest`.

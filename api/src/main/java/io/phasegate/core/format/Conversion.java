@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One direction between two adjacent versions.
  *
- * @param converterChecksum a checksum of the converters' identity, or 0 before that is computed
+ * @param forwardChecksum a checksum of the identity of {@code forward}, or 0 before that is
+ *     computed
+ * @param backwardChecksum the same for {@code backward}
  */
 record Conversion(
     Version source,
@@ -24,7 +26,8 @@ record Conversion(
     Converter<Object, Object> backward,
     ConversionSamples samples,
     ConversionSamples reverseSamples,
-    int converterChecksum) {
+    int forwardChecksum,
+    int backwardChecksum) {
   /** The {@code fields} in which {@code roundTripped} differs from {@code sourceValue}. */
   record Loss(
       Object sourceValue, Object targetValue, Object roundTripped, List<ResidualField> fields) {}
@@ -41,22 +44,38 @@ record Conversion(
         backward,
         new ConversionSamples(source, target, forward.function, backward.function),
         new ConversionSamples(target, source, backward.function, forward.function),
-        /* converterChecksum= */ 0);
+        /* forwardChecksum= */ 0,
+        /* backwardChecksum= */ 0);
   }
 
   Conversion reverse() {
     return new Conversion(
-        target, source, backward, forward, reverseSamples, samples, converterChecksum);
+        target,
+        source,
+        backward,
+        forward,
+        reverseSamples,
+        samples,
+        backwardChecksum,
+        forwardChecksum);
   }
 
   Conversion withConverters(
       Converter<Object, Object> newForward, Converter<Object, Object> newBackward) {
     return new Conversion(
-        source, target, newForward, newBackward, samples, reverseSamples, converterChecksum);
+        source,
+        target,
+        newForward,
+        newBackward,
+        samples,
+        reverseSamples,
+        forwardChecksum,
+        backwardChecksum);
   }
 
-  Conversion withConverterChecksum(int checksum) {
-    return new Conversion(source, target, forward, backward, samples, reverseSamples, checksum);
+  Conversion withChecksums(int newForward, int newBackward) {
+    return new Conversion(
+        source, target, forward, backward, samples, reverseSamples, newForward, newBackward);
   }
 
   /**
@@ -130,7 +149,14 @@ record Conversion(
     Version keyedTarget = ResidualKeys.applyKeys(target, residual, converted);
     Conversion keyed =
         new Conversion(
-            source, keyedTarget, forward, backward, samples, reverseSamples, converterChecksum);
+            source,
+            keyedTarget,
+            forward,
+            backward,
+            samples,
+            reverseSamples,
+            forwardChecksum,
+            backwardChecksum);
     ResidualData complete = WrittenDefaults.addFields(keyed, sourceValue, converted, residual);
     if (complete.getFieldsCount() == 0) {
       return converted;
@@ -242,8 +268,8 @@ record Conversion(
           .addAllEnumSources(EnumSources.findSources(this, loss))
           .setConverterChecksum(
               Trial.runOrElse(() -> MaskedFields.isVisibleWithoutEdit(this, loss), true)
-                  ? ~converterChecksum
-                  : converterChecksum);
+                  ? ~forwardChecksum
+                  : forwardChecksum);
     }
     ResidualData data = builder.build();
     List<NullableSource> sources = NullableSources.findSources(this, loss, data);

@@ -2,6 +2,7 @@ package io.phasegate.core.format;
 
 import io.phasegate.protocol.ConverterIdentity;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +37,22 @@ record ConverterPair(
     Conversion checked =
         declared
             .withConverters(checkedUp, checkedDown)
-            .withConverterChecksum(FieldDiff.computeChecksum(identity.build().toByteString()));
+            .withChecksums(
+                computeChecksum(identity, 0, checkedUp),
+                computeChecksum(identity, SampleGenerator.SAMPLE_COUNT, checkedDown));
     return new ConverterPair(checked, checked.reverse(), identity.build());
+  }
+
+  /** Covers the revision of one converter, and its results from sample {@code firstIndex} on. */
+  private static int computeChecksum(
+      ConverterIdentity.Builder identity, int firstIndex, Converter<?, ?> converter) {
+    return Stream.of(identity.getSampleDigestsList(), identity.getSingletonDigestsList())
+            .flatMap(
+                digests -> digests.stream().skip(firstIndex).limit(SampleGenerator.SAMPLE_COUNT))
+            .filter(digest -> digest != 0)
+            .toList()
+            .hashCode()
+        + converter.revision;
   }
 
   private static void addSampleDigests(

@@ -23,31 +23,33 @@ final class ProtobufExtensions {
                             && isExtendable(field.getMessageType(), visitedTypes)));
   }
 
-  /** Throws if {@code message} has an extension, for which a read would return the default. */
-  static void checkNoneIsSet(Message message) throws IOException {
+  /**
+   * Throws if an extension of a message type has an unknown copy, which it may replace or extend.
+   */
+  static void checkNoMessageHasCopy(Message message) throws IOException {
     for (FieldDescriptor field : message.getAllFields().keySet()) {
-      if (field.isExtension()) {
+      if (isSingularExtension(field)
+          && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+          && message.getUnknownFields().hasField(field.getNumber())) {
         throw new IOException(
-            "extension=%s would be read as an unknown field; write the message as it is parsed without an ExtensionRegistry"
+            "extension=%s is also an unknown field; parse the message with an ExtensionRegistry before you edit it"
                 .formatted(field.getFullName()));
       }
       for (Object child : UnknownFields.listChildren(message, field)) {
-        checkNoneIsSet((Message) child);
+        checkNoMessageHasCopy((Message) child);
       }
     }
   }
 
   /**
-   * Removes the unknown copy of each singular scalar extension that a converter has set. It would
-   * be serialized last, and so replace the value that was set.
+   * Removes the unknown copy of each singular scalar extension that is set. It would be serialized
+   * last, and so replace the value that was set.
    */
   static Message removeReplacedCopies(Message message) {
     Message.Builder builder = message.toBuilder();
     UnknownFieldSet.Builder unknownFields = message.getUnknownFields().toBuilder();
     for (FieldDescriptor field : message.getAllFields().keySet()) {
-      if (field.isExtension()
-          && !field.isRepeated()
-          && field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
+      if (isSingularExtension(field) && field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
         unknownFields.clearField(field.getNumber());
       }
       List<?> children = UnknownFields.listChildren(message, field);
@@ -58,5 +60,9 @@ final class ProtobufExtensions {
       }
     }
     return builder.setUnknownFields(unknownFields.build()).buildPartial();
+  }
+
+  private static boolean isSingularExtension(FieldDescriptor field) {
+    return field.isExtension() && !field.isRepeated();
   }
 }

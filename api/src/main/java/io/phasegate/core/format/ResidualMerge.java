@@ -45,6 +45,9 @@ final class ResidualMerge {
 
   private static final int MAX_PASS_COUNT = 3;
 
+  /** Bounds the searches of {@link MaskedFields}, each of which converts the record many times. */
+  private static final int MAX_SEARCH_COUNT = 16;
+
   private final Conversion conversion;
   private final Shape sourceShape;
   private final Shape targetShape;
@@ -66,6 +69,8 @@ final class ResidualMerge {
   /** That of the residual, or 0 if it is unknown. */
   private int converterChecksum;
 
+  private final Map<Set<String>, Boolean> unmaskedByPatterns = new HashMap<>();
+  private int remainingSearchCount = MAX_SEARCH_COUNT;
   private int remainingTrialCount = Integer.MAX_VALUE;
 
   /** The size of {@link #restored} at the first of {@link #conflicts}. */
@@ -461,12 +466,24 @@ final class ResidualMerge {
                 changedPaths));
   }
 
-  /** A corrected converter explains the changes as well as an edit does. */
+  /** In a long list, the later elements share the result of an earlier one. */
   private boolean isUnmaskedByEdit(MaskedFields masked, Set<List<String>> changedPaths) {
-    if (converterChecksum == 0) {
-      return masked.fitsEarlierValue(changedPaths);
+    ValueNode source = new ValueNode(sourceShape, sourceValue);
+    Set<String> patterns = new HashSet<>();
+    changedPaths.forEach(
+        path -> patterns.add(String.valueOf(ValuePatterns.findPattern(source, path))));
+    if (remainingSearchCount-- > 0 || !unmaskedByPatterns.containsKey(patterns)) {
+      unmaskedByPatterns.put(patterns, fitsEarlierRecord(masked, changedPaths));
     }
-    return converterChecksum == conversion.converterChecksum()
+    return unmaskedByPatterns.getOrDefault(patterns, false);
+  }
+
+  /** A corrected converter explains the changes as well as an edit does. */
+  private boolean fitsEarlierRecord(MaskedFields masked, Set<List<String>> changedPaths) {
+    if (converterChecksum == 0) {
+      return conversion.backward().revision == 0 && masked.fitsEarlierValue(changedPaths);
+    }
+    return converterChecksum == conversion.backwardChecksum()
         && (masked.fitsEarlierValue(changedPaths) || masked.fitsAbsentAncestor(changedPaths));
   }
 
@@ -489,11 +506,31 @@ final class ResidualMerge {
     Set<List<String>> paths = findDifferingSourcePaths(sourceForm, mergedSourceForm);
     if (!paths.isEmpty()) {
       // A change towards the stored value is harmless, and so is a field generated on every call.
-      paths.removeIf(findPathsUnlikeStored(sourceForm).negate());
+      Predicate<List<String>> isUnlikeStored = findPathsUnlikeStored(sourceForm);
+      if (paths.stream().anyMatch(isUnlikeStored) || !omitsStoredInput(sourceForm)) {
+        paths.removeIf(isUnlikeStored.negate());
+      }
       paths.removeAll(
           findDifferingSourcePaths(conversion.computeSourceForm(merged), mergedSourceForm));
     }
     return paths;
+  }
+
+  /**
+   * Returns whether {@code sourceForm} converts less like the stored record than the present source
+   * form does. A price can return to its stored value and so lose the rebate that was deducted from
+   * it.
+   */
+  private boolean omitsStoredInput(Object sourceForm) throws IOException {
+    Object expected = conversion.convertForward(sourceValue);
+    Set<List<String>> paths =
+        findDifferingPaths(targetShape, expected, conversion.convertForward(sourceForm));
+    if (paths.isEmpty()) {
+      return false;
+    }
+    Set<List<String>> earlierPaths =
+        findDifferingPaths(targetShape, expected, conversion.convertForward(mergedSourceForm));
+    return !paths.stream().allMatch(path -> isCovered(path, earlierPaths));
   }
 
   private Set<List<String>> findDifferingSourcePaths(Object first, Object second)

@@ -72,7 +72,7 @@ record Version(int number, Codec<Object> codec, Shape shape, JsonComparison comp
       if (value instanceof Message message) {
         ProtobufLosses.checkStrings(message);
         if (!acceptsDefaults) {
-          ProtobufExtensions.checkNoneIsSet(message);
+          ProtobufExtensions.checkNoMessageHasCopy(message);
         }
       }
       checkPreserved(payload, decoded);

@@ -3,14 +3,21 @@ package io.phasegate.core.format;
 import io.phasegate.internal.protocol.ResidualData;
 import io.phasegate.internal.protocol.ResidualField;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
 /**
  * Finds the fields of an older version's residual that a write overrides. Restored in the payload,
  * they would make the written value read as another one.
  */
 final class WriteCheck {
+  private static final int MAX_SPLIT_FIELD_COUNT = 16;
+
   private final Conversion down;
   private final Object written;
   private final ResidualData olderResidual;
@@ -31,25 +38,43 @@ final class WriteCheck {
         && Trial.runOrElse(
             () -> affectsRoundTrip(payload) && !readsBack(down.target().normalizeValue(payload)),
             false)
-        && readsBackWith(List.of());
+        && readsBackWith(Set.of());
   }
 
-  ResidualData removeOverriddenFields() {
-    return createResidual(addCompatibleFields(List.of(), olderResidual.getFieldsList()));
+  /** Each trial merges the whole record, so a field is tried in all elements together. */
+  ResidualData removeOverriddenFields() throws IOException {
+    ValueNode payload = new ValueNode(down.target().shape(), down.convertForward(written));
+    Map<String, List<ResidualField>> fieldsByPattern = new LinkedHashMap<>();
+    for (ResidualField field : olderResidual.getFieldsList()) {
+      String pattern =
+          Objects.requireNonNullElse(ValuePatterns.findPattern(payload, field.getPathList()), "");
+      fieldsByPattern.computeIfAbsent(pattern, unused -> new ArrayList<>()).add(field);
+    }
+    Set<ResidualField> kept = new HashSet<>();
+    addCompatibleGroups(kept, List.copyOf(fieldsByPattern.values()));
+    return createResidual(kept);
   }
 
-  private List<ResidualField> addCompatibleFields(
-      List<ResidualField> kept, List<ResidualField> fields) {
-    List<ResidualField> all = Stream.concat(kept.stream(), fields.stream()).toList();
-    if (readsBackWith(all)) {
-      return all;
+  /** Takes groups of fields that are incompatible together. */
+  private void addCompatibleGroups(Set<ResidualField> kept, List<List<ResidualField>> groups) {
+    if (groups.size() == 1) {
+      List<ResidualField> fields = groups.get(0);
+      if (fields.size() > 1 && fields.size() <= MAX_SPLIT_FIELD_COUNT) {
+        addCompatibleGroups(kept, fields.stream().map(List::of).toList());
+      }
+      return;
     }
-    if (fields.size() == 1) {
-      return kept;
+    int middle = groups.size() / 2;
+    for (List<List<ResidualField>> half :
+        List.of(groups.subList(0, middle), groups.subList(middle, groups.size()))) {
+      Set<ResidualField> trial = new HashSet<>(kept);
+      half.forEach(trial::addAll);
+      if (readsBackWith(trial)) {
+        kept.addAll(trial);
+      } else {
+        addCompatibleGroups(kept, half);
+      }
     }
-    int index = ResidualMerge.findSplitIndex(fields);
-    return addCompatibleFields(
-        addCompatibleFields(kept, fields.subList(0, index)), fields.subList(index, fields.size()));
   }
 
   /** Otherwise the merge of a read starts from the same values with and without those fields. */
@@ -63,7 +88,7 @@ final class WriteCheck {
             .isEmpty();
   }
 
-  private boolean readsBackWith(List<ResidualField> fields) {
+  private boolean readsBackWith(Set<ResidualField> fields) {
     return Trial.runOrElse(
         () ->
             readsBack(
@@ -81,7 +106,10 @@ final class WriteCheck {
     return FieldDiff.findDifferences(down.source().shape(), first, second).isEmpty();
   }
 
-  private ResidualData createResidual(List<ResidualField> fields) {
-    return olderResidual.toBuilder().clearFields().addAllFields(fields).build();
+  private ResidualData createResidual(Set<ResidualField> fields) {
+    return olderResidual.toBuilder()
+        .clearFields()
+        .addAllFields(olderResidual.getFieldsList().stream().filter(fields::contains).toList())
+        .build();
   }
 }

@@ -53,6 +53,70 @@ class MaskedFieldTest {
   }
 
   @Test
+  @ExpectedToFail("a residual of release 0.2.0 is the same after a demotion by old code")
+  void restoresReleasedFlagThatAConverterWithoutRevisionOmitted() {
+    Envelope stored =
+        createUpgrade(Role.USER)
+            .newBuild()
+            .encode(new Account("Ann", false, true), States.ONLY_V1, null);
+
+    assertThat(
+            createUpgrade(Role.EDITOR).newBuild().decode(Upgrade.toReleasedForm(stored)).editor())
+        .isTrue();
+  }
+
+  @Test
+  void restoresReleasedFlagUnderAConverterWithARevision() {
+    Upgrade<OldAccount, Account> faulty = createUpgrade(Role.USER);
+    Envelope stored =
+        faulty.newBuild().encode(new Account("Ann", false, true), States.ONLY_V1, null);
+    Format<Account> corrected =
+        faulty
+            .oldBuild()
+            .addVersion(
+                2,
+                JsonCodec.of(Account.class),
+                Converter.of(MaskedFieldTest::convertUp),
+                Converter.<Account, OldAccount>of(account -> convertDown(account, Role.EDITOR))
+                    .withRevision(1));
+
+    assertThat(corrected.decode(Upgrade.toReleasedForm(stored)).editor()).isTrue();
+  }
+
+  @Test
+  void keepsDemotionUnderACorrectionOfTheOtherConverter() {
+    Upgrade<OldAccount, Account> upgrade = createUpgrade(Role.EDITOR);
+    Envelope stored =
+        upgrade.writeThenEdit(new Account("Ann", true, true), new OldAccount("Ann", Role.USER));
+    Format<Account> hotfix =
+        upgrade
+            .oldBuild()
+            .addVersion(
+                2,
+                JsonCodec.of(Account.class),
+                Converter.of(MaskedFieldTest::convertUp).withRevision(1),
+                Converter.<Account, OldAccount>of(account -> convertDown(account, Role.EDITOR)));
+
+    assertThat(hotfix.decode(stored).editor()).isFalse();
+  }
+
+  @Test
+  void keepsRebateThatTheConverterDeductsFromThePrice() {
+    record OldOrder(long price, long rebate) {}
+    record Order(long net, long tax) {}
+    Upgrade<OldOrder, Order> upgrade =
+        Upgrade.of(
+            OldOrder.class,
+            Order.class,
+            old -> new Order(old.price() - old.rebate(), 0),
+            order -> new OldOrder(order.net() + order.tax(), 0));
+
+    Order read = upgrade.readAfterEdit(new Order(100, 19), new OldOrder(119, 5));
+
+    assertThat(read.net() + read.tax()).isEqualTo(114);
+  }
+
+  @Test
   void writeOverridesOldFieldThatWouldChangeIt() {
     record OldLine(String sku) {}
     record OldCart(String currency, String fax, List<OldLine> lines) {}
@@ -164,10 +228,16 @@ class MaskedFieldTest {
     return Upgrade.of(
         OldAccount.class,
         Account.class,
-        old -> new Account(old.name(), old.role() == Role.ADMIN, old.role() == Role.EDITOR),
-        account ->
-            new OldAccount(
-                account.name(),
-                account.admin() ? Role.ADMIN : account.editor() ? editorRole : Role.USER));
+        MaskedFieldTest::convertUp,
+        account -> convertDown(account, editorRole));
+  }
+
+  private static Account convertUp(OldAccount old) {
+    return new Account(old.name(), old.role() == Role.ADMIN, old.role() == Role.EDITOR);
+  }
+
+  private static OldAccount convertDown(Account account, Role editorRole) {
+    return new OldAccount(
+        account.name(), account.admin() ? Role.ADMIN : account.editor() ? editorRole : Role.USER);
   }
 }
