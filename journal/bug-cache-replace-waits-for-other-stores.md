@@ -8,6 +8,8 @@
   majority answers. Counting evicted replicas as sealed was rejected: a wrong eviction would then allow stale reads.
 - **Remains.** If the coordinator is lost between the seal and the publication, a fraction of a second, the cache stays sealed until
   it returns (`BarrierTest.cacheDoesNotStaySealedDuringCoordinatorOutage`, expected to fail). The seal would have to carry the next
-  map, and clients would have to establish the majority themselves.
+  map, and clients would have to establish the majority themselves. Two designs were considered, and neither was built. A timeout that
+  lifts the seal is unsafe, because a replica cannot know whether the next map was published. Clients that pass to the next map alone would
+  use a replacement that has no fence with itself in the map, and so has not begun to copy.
 - **Tests.** `BarrierTest.publishesReplicaMapWhileTableShardIsUnavailable`,
   `ClusterIdentityTest.refusesCacheReplacementThatNoMajorityCouldSeal`.

@@ -16,7 +16,7 @@ The expand waits until one check that includes the target version has finished i
 **Rejected.** Waiting for every check would stall on the check of a stopped service, which no worker runs. Waiting although no worker has ever run would stop fleets that start their worker after the switch.
 
 **`can-deploy` (K27)** exited with 0 during a check. It now waits while a process with the build's converters runs and a worker runs their check, and exits with 4 at its timeout.
-The first fix also waited without a worker, and for the second scan, which blocked a revert (`can-deploy-blocks-revert`). It no longer waits once the revert window runs.
+The first fix also waited without a worker, and for the second scan, which blocked a revert (`can-deploy-blocks-revert`). It no longer waits once the revert window runs and the converters agree.
 The first canary has no such process, and stays deployable. `apply` only warns: every deployment needs it, and a check of 4 billion rows takes 22 hours.
 
 **A restore** kept a finished check, although the backup had other rows (`restore-keeps-finished-check`, by an independent tester (a model), area operator's tools). Each generation now repeats every check.

@@ -130,14 +130,15 @@ public final class DeploymentCheck {
         .toList();
   }
 
-  /** Once every build has the newest version, a hotfix or a revert exposes no further record. */
+  /** Once every build has the same converters, a hotfix or a revert exposes no further record. */
   private static boolean isRolledOut(CoordinatorState state, FormatCapability capability) {
     int newestVersion = capability.getVersions(capability.getVersionsCount() - 1).getVersion();
     return state.getChanges().listUnfinishedChanges(capability.getFormat()).stream()
         .anyMatch(
             change ->
                 change.getTargetVersion() == newestVersion
-                    && change.getRevertWindow().getRunning());
+                    && change.getRevertWindow().getRunning()
+                    && !change.getRevertWindow().getConvertersDiffer());
   }
 
   /**

@@ -147,6 +147,28 @@ class RecordPassTest extends AccountFixture {
     assertThat(countUnfinishedChecks()).isZero();
   }
 
+  @Test
+  void deploymentWaitsForTheCheckOfAHotfixWithOtherConverters() {
+    writeRows();
+    old.stop();
+    startApplication(
+        "first",
+        OLD_BUILD.addVersion(
+            2,
+            JsonCodec.of(AccountV2.class),
+            Converter.<AccountV1, AccountV2>of(row -> new AccountV2(row.balance(), ""))
+                .withRevision(1),
+            Converter.of(account -> new AccountV1(account.balance(), ""))));
+    applyStrictBuild();
+    List.of("table-1", "table-2", "table-3")
+        .forEach(nodeId -> simulation.getNetwork().dropTraffic("hotfix", nodeId));
+    startApplication("hotfix", STRICT_BUILD);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.getChangeStatus(FORMAT).getChange().getRevertWindow().getRunning()).isTrue();
+    assertThat(countUnfinishedChecks()).isOne();
+  }
+
   private int countUnfinishedChecks() {
     return simulation
         .awaitResult(cluster.getAdmin().checkDeployment(describeBuild(STRICT_BUILD)))
