@@ -10,8 +10,5 @@
   in the bound: one delete in the slot defeats it. Scanning with `list_entries`: it would reset every key's rank for eviction.
 - **Remains.** A restart before the repair still loses such an entry. The two remaining servers then have the same state as after a missed
   delete, so a copy could bring back a deleted value (`RedisCacheTest.copiesEntryThatOnePeerHasJustMissed`, expected to fail).
-  Until the copy reaches such an entry, a read can also take the two servers without it for a miss (`redis-miss-during-copy`;
-  `reportsNoMissForEntryThatItHasYetToCopy`, expected to fail). The repair now replaces an older tombstone, which removes that case's
-  trigger. The remaining fix, not built, is the built-in replica's: refuse absent keys during a copy, unless a peer has lost its memory too.
 - **Cost.** One more `HINCRBY` in each cache-only write. While there are such writes, up to 100 script calls a second for each pair of servers.
 - **Tests.** `RedisCacheTest.completesCopyAfterOnePeerMissedDelete`, `repairsMissedEntryAndRevokesWriteThatOnlyItsServerHadApplied`.

@@ -11,12 +11,18 @@ import io.phasegate.protocol.EntryBatchResponse;
 import io.phasegate.protocol.EntryCommand;
 import io.phasegate.protocol.EntryReply;
 import io.phasegate.protocol.Envelope;
+import io.phasegate.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the commands of one batch on one server. */
 final class EntryCommands {
+  private static final EntryReply NOT_COPIED =
+      createRefusal(
+          new PhasegateException(
+              ErrorCode.UNAVAILABLE, "the cache server is copying the entries of its peers"));
+
   private final FencedReplica replica;
   private final EntryBatch batch;
   private final EntryBatchResponse.Builder response = EntryBatchResponse.newBuilder();
@@ -93,8 +99,8 @@ final class EntryCommands {
 
   private EntryReply parseReply(EntryCommand command, FunctionReply reply) {
     return switch (command.getKind()) {
-      case READ -> parseRead(command, reply);
-      case RESERVE -> parseReservation(command, reply);
+      case READ -> reply.hasRemaining() ? parseRead(command, reply) : NOT_COPIED;
+      case RESERVE -> reply.hasRemaining() ? parseReservation(command, reply) : NOT_COPIED;
       case SET, DELETE -> parseWrite(reply);
       default -> EntryReply.getDefaultInstance();
     };

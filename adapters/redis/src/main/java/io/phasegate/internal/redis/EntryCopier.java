@@ -4,6 +4,7 @@ import io.phasegate.core.PhasegateException;
 import io.phasegate.core.runtime.Environment;
 import io.phasegate.internal.runtime.Futures;
 import io.phasegate.protocol.CopiedEntry;
+import io.phasegate.protocol.ErrorCode;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.FormatState;
 import java.time.Duration;
@@ -71,7 +72,15 @@ final class EntryCopier {
                   .addNumber(cursor)
                   .addNumber(EntryScans.PAGE_SIZE))
           .thenApply(reply -> EntryScans.parsePage(FunctionCall.ENTRY_KEY_PREFIX, reply))
-          .thenCompose(page -> copyEntries(state, page).thenApply(unused -> page.nextCursor()))
+          .thenCompose(
+              page ->
+                  refuseAbsentKeys(state, page)
+                      .thenCompose(unused -> copyEntries(state, page))
+                      .thenApply(unused -> page.nextCursor()))
+          .exceptionallyCompose(
+              error ->
+                  permitAbsentKeys(state, PhasegateException.from(error))
+                      .thenCompose(unused -> CompletableFuture.failedFuture(error)))
           .whenComplete(
               (nextCursor, error) -> {
                 if (error == null) {
@@ -90,6 +99,32 @@ final class EntryCopier {
           .runOperation(new FunctionCall("finish_copy").addIdentifier(incarnation), fence -> {})
           .whenComplete((reply, error) -> stopCopying(""));
     }
+  }
+
+  /**
+   * Keeps the target from forming a majority for a miss. It must answer if a peer has lost its
+   * memory too, because the remaining server is no majority.
+   */
+  private CompletableFuture<?> refuseAbsentKeys(ReplicaState state, EntryScans.Page page) {
+    if (page.entries().stream().allMatch(EntryScans.ListedEntry::tableBacked)) {
+      return CompletableFuture.allOf();
+    }
+    return Futures.collectResults(peers.stream().map(FencedReplica::loadState).toList())
+        .thenCompose(
+            states -> setAwaitsCopies(state, states.stream().noneMatch(ReplicaState::copying)));
+  }
+
+  /** A peer that is only slow still has its entries. */
+  private CompletableFuture<?> permitAbsentKeys(ReplicaState state, PhasegateException failure) {
+    return failure.getCode() == ErrorCode.TIMEOUT
+        ? CompletableFuture.allOf()
+        : setAwaitsCopies(state, false).handle((reply, error) -> true);
+  }
+
+  private CompletableFuture<FunctionReply> setAwaitsCopies(ReplicaState state, boolean flag) {
+    return target.runOperation(
+        new FunctionCall("set_awaits_copies").addIdentifier(state.incarnation()).addFlag(flag),
+        fence -> {});
   }
 
   private synchronized void advanceCursor(ReplicaState state, long nextCursor) {

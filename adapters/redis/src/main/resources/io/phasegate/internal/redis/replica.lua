@@ -53,7 +53,7 @@ end
 -- The control hash of an earlier release can lack the start numbers and cluster_id.
 local function get_control(run_id)
   local fields = redis.call('HMGET', CONTROL, 'run_id', 'incarnation', 'minimum_epoch', 'start_number',
-    'highest_start_number', 'counter', 'cluster_id', 'ready_run_id')
+    'highest_start_number', 'counter', 'cluster_id', 'ready_run_id', 'awaits_copies')
   if fields[1] == run_id then
     if not fields[3] then
       fields[3] = redis.call('HGET', CONTROL, 'epoch')
@@ -62,7 +62,7 @@ local function get_control(run_id)
     return {
       incarnation = fields[2], epoch = tonumber(fields[3]), start_number = fields[4] or ZERO,
       highest_start_number = fields[5] or ZERO, counter = fields[6] or 0, cluster_id = fields[7] or ZERO,
-      run_id = run_id, copying = fields[4] and not fields[8],
+      run_id = run_id, copying = fields[4] and not fields[8], awaits_copies = fields[9] == '1',
     }
   end
 end
@@ -188,8 +188,23 @@ local function describe_key(control, key, slot, entry)
   return order, is_deleted(control, key, slot, entry, order) and 1 or 0
 end
 
+-- A write that this incarnation has applied may not have reached a peer yet.
+local function needs_copy(control, key)
+  local recent = redis.call('HMGET', RECENT_KEYS, '', key)
+  local is_written = recent[2] or not recent[1] and not is_unwritten(key)
+  return {(is_written or get_entry(control, key)) and 0 or 1}
+end
+
+-- Whether the key's absence is no evidence, because a peer may have its entry.
+local function is_copy_pending(control, key)
+  return control.copying and control.awaits_copies and needs_copy(control, key)[1] == 1
+end
+
 -- The current counter serves as the token, because each revocation raises the counter first.
 local function read_entry(control, key, slot, merge_below_version)
+  if is_copy_pending(control, key) then
+    return {}
+  end
   local entry = get_entry(control, key, 'envelope')
   local reply = {control.incarnation, control.counter, describe_key(control, key, slot, entry)}
   if entry then
@@ -254,6 +269,9 @@ local function reserve_order(control, key, slot, order, min_sequence, writer_ver
     store_reservation(slot, reservation, sequence, writer_version,
       priority == 0 and 0 or math.max(reservation.priority, priority),
       math.min(tonumber(revoked_sequence), sequence - 1))
+  end
+  if is_copy_pending(control, key) then
+    return {}
   end
   local entry = get_entry(control, key, 'merged_writes')
   if not entry then
@@ -413,7 +431,7 @@ local function repair_entry(control, key, expected_revision, version, ...)
   return {1}
 end
 
--- The next five functions copy the cache-only entries of its peers to a started server.
+-- The next functions copy the cache-only entries of its peers to a started server.
 
 -- After this, the peer refuses every write that the started server's earlier incarnation has applied.
 local function fetch_entry(control, key, slot, start_number)
@@ -433,13 +451,6 @@ local function list_copy_keys(control, pattern, cursor, count, start_number)
   return list_entries(control, pattern, cursor, count)
 end
 
--- A write that this incarnation has applied may not have reached a peer yet.
-local function needs_copy(control, key)
-  local recent = redis.call('HMGET', RECENT_KEYS, '', key)
-  local is_written = recent[2] or not recent[1] and not is_unwritten(key)
-  return {(is_written or get_entry(control, key)) and 0 or 1}
-end
-
 local function store_peer_entry(control, key, slot, revision, order, writer_version, merged_writes, ...)
   store_entry(control, key, revision, 0, order, writer_version, ...)
   redis.call('HSET', key, 'merged_writes', merged_writes)
@@ -456,6 +467,13 @@ end
 local function store_copy(control, key, slot, incarnation, ...)
   if incarnation == control.incarnation and needs_copy(control, key)[1] == 1 then
     store_peer_entry(control, key, slot, ...)
+  end
+  return {}
+end
+
+local function set_awaits_copies(control, incarnation, flag)
+  if incarnation == control.incarnation then
+    redis.call('HSET', CONTROL, 'awaits_copies', flag)
   end
   return {}
 end
@@ -583,7 +601,7 @@ local OPERATIONS = {
   count_entries = count_entries, repeat_write = write_entry, sweep_entries = sweep_entries,
   list_keys = list_keys, find_absent_keys = find_absent_keys, pin_absent_key = pin_absent_key,
   revoke_and_fetch_entry = revoke_and_fetch_entry, store_missed_entry = store_missed_entry,
-  inspect_entries = inspect_entries,
+  inspect_entries = inspect_entries, set_awaits_copies = set_awaits_copies,
 }
 
 -- The arguments are the name, argument count and arguments of each operation.

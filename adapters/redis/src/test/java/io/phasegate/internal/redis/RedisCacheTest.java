@@ -759,18 +759,21 @@ class RedisCacheTest extends CacheConformance {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a server that copies reports a key that it has not yet copied as absent",
-      withExceptions = AssertionError.class)
   void reportsNoMissForEntryThatItHasYetToCopy() throws Exception {
     raiseAllFences(createState(2, 1, 1, 2));
     IntStream.range(0, 3).forEach(shard -> sendToShard(shard, createWrite(1)));
     FleetState switched = createState(3, 2, 1, 2);
+    for (int shard = 1; shard < 3; shard++) {
+      waitUntilHealthContains(shard, switched, "healthy");
+    }
     raiseAllFences(switched);
     server.sendCommand("FLUSHALL");
     waitUntilHealthContains(switched, "waits for the backfill");
 
     assertFailure(sendRead(3, 1), ErrorCode.UNAVAILABLE);
+    peer.sendCommand("FLUSHALL");
+    waitUntilHealthContains(switched, "which failed");
+    assertThat(awaitResult(sendRead(3, 1)).getRevision()).isZero();
   }
 
   private void waitForRepair(FleetState state, long expectedRevision) {
@@ -805,15 +808,19 @@ class RedisCacheTest extends CacheConformance {
 
   /** Restores the fence of shard 0 periodically, as the coordinator does. */
   private void waitUntilHealthContains(FleetState state, String expectedText) {
+    waitUntilHealthContains(/* shard= */ 0, state, expectedText);
+  }
+
+  private void waitUntilHealthContains(int shard, FleetState state, String expectedText) {
     String health = "";
     for (int attemptCount = 0;
         attemptCount < 600 && !health.contains(expectedText);
         attemptCount++) {
-      restoreFence(0, state);
+      restoreFence(shard, state);
       advanceTime(Duration.ofMillis(100));
       health =
           store
-              .checkHealth(0)
+              .checkHealth(shard)
               .handle((unused, error) -> error == null ? "healthy" : error.toString())
               .join();
     }
