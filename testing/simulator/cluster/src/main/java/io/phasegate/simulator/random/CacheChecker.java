@@ -1,8 +1,8 @@
 package io.phasegate.simulator.random;
 
 import io.phasegate.client.result.ReadResult;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** P5: a cache read returns no value that an acknowledged write had replaced when it began. */
@@ -14,24 +14,28 @@ record CacheChecker(RunContext run, HealthModel health) {
   }
 
   /**
-   * Returns the check of a read of a cache-only entry. Until two replicas lack their memory
-   * together, a miss needs a delete.
+   * Returns the check of a read of a cache-only entry. A miss, or a field at its default, needs a
+   * delete, unless two replicas have lacked their memory together since the field's last write.
    */
   Consumer<ReadResult<Payload>> startEntryRead(String key, WriteHistory history) {
     long startTime = run.generateId();
     return result -> {
-      Optional<Payload> value = result.getOrThrow();
-      if (value.isPresent()) {
-        Map<String, Long> fields = value.get().toFields();
-        if (health.wasCacheMajorityEverLost()) {
-          // A set after the loss of an entry leaves the fields of other builds at their defaults.
-          fields.values().removeIf(writeId -> writeId == 0);
-        }
-        history.checkRead(Property.P5, key, fields, startTime);
-      } else if (!health.wasCacheMajorityEverLost()) {
+      boolean isMiss = result.getOrThrow().isEmpty();
+      Map<String, Long> fields = new LinkedHashMap<>(WriteHistory.getFields(result));
+      health
+          .findLastCacheLossTime()
+          .ifPresent(
+              lossTime ->
+                  fields
+                      .entrySet()
+                      .removeIf(
+                          field ->
+                              field.getValue() == 0
+                                  && !history.isWrittenAfter(field.getKey(), lossTime, startTime)));
+      if (isMiss && !fields.isEmpty()) {
         run.incrementCount("cache.checkedMisses");
-        history.checkRead(Property.P2, key, WriteHistory.getFields(result), startTime);
       }
+      history.checkRead(isMiss ? Property.P2 : Property.P5, key, fields, startTime);
     };
   }
 }

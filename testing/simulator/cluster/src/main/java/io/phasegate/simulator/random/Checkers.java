@@ -28,7 +28,7 @@ final class Checkers {
     this.run = run;
     this.fleet = fleet;
     partitions = new Partitions(run.simulation);
-    health = new HealthModel(run.simulation, cluster, fleet, partitions);
+    health = new HealthModel(run, cluster, fleet, partitions);
     FleetStepParticipants step = fleet.addChecker(new FleetStepParticipants(fleet));
     fleet.addChecker(new DecodabilityChecker(run, fleet));
     durability = fleet.addChecker(new DurabilityChecker(run, fleet));

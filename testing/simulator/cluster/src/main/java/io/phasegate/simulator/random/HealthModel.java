@@ -1,7 +1,6 @@
 package io.phasegate.simulator.random;
 
 import io.phasegate.simulator.SimulatedProcess;
-import io.phasegate.simulator.Simulation;
 import io.phasegate.simulator.cluster.SimulatedCluster;
 import io.phasegate.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * application reaches a node if some unimpaired relay reaches both.
  */
 final class HealthModel {
-  private final Simulation simulation;
+  private final RunContext run;
   private final FleetObserver fleet;
   private final Partitions partitions;
   private final List<List<SimulatedNode>> stores;
@@ -36,11 +36,12 @@ final class HealthModel {
    */
   private final Set<SimulatedProcess> completeCacheReplicas = new HashSet<>();
 
-  private boolean cacheMajorityEverLost;
+  private boolean cacheMajorityLost;
+  private OptionalLong lastCacheLossTime = OptionalLong.empty();
 
   HealthModel(
-      Simulation simulation, SimulatedCluster cluster, FleetObserver fleet, Partitions partitions) {
-    this.simulation = simulation;
+      RunContext run, SimulatedCluster cluster, FleetObserver fleet, Partitions partitions) {
+    this.run = run;
     this.fleet = fleet;
     this.partitions = partitions;
     this.relays = NodeGroups.listRelays(cluster);
@@ -67,22 +68,26 @@ final class HealthModel {
     this.losingMessages = losingMessages;
   }
 
-  /** Returns whether two cache replicas have ever lacked their memory at the same time. */
-  boolean wasCacheMajorityEverLost() {
+  /** Returns the last generated ID at which two cache replicas may have lacked their memory. */
+  OptionalLong findLastCacheLossTime() {
     updateCacheReplicas();
-    return cacheMajorityEverLost;
+    return lastCacheLossTime;
   }
 
   private void updateCacheReplicas() {
     if (cacheNodes.stream().allMatch(SimulatedNode::isReady)) {
       cacheNodes.forEach(node -> completeCacheReplicas.add(node.getProcess()));
     }
-    cacheMajorityEverLost |=
+    boolean wasLost = cacheMajorityLost;
+    cacheMajorityLost =
         cacheNodes.stream()
                 .map(SimulatedNode::getProcess)
                 .filter(process -> process.isKilled() || !completeCacheReplicas.contains(process))
                 .count()
             > 1;
+    if (wasLost || cacheMajorityLost) {
+      lastCacheLossTime = OptionalLong.of(run.getLastId());
+    }
   }
 
   boolean isHealthySince(Participant application, long sinceNanos) {
@@ -99,7 +104,7 @@ final class HealthModel {
         .forEach(
             application -> {
               if (isHealthy(application.process)) {
-                healthySinceNanos.putIfAbsent(application, simulation.getNowNanos());
+                healthySinceNanos.putIfAbsent(application, run.simulation.getNowNanos());
               } else {
                 healthySinceNanos.remove(application);
               }

@@ -33,6 +33,10 @@ final class RunContext {
     return ++lastId;
   }
 
+  long getLastId() {
+    return lastId;
+  }
+
   <T> T drawElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
   }

@@ -87,6 +87,16 @@ final class WriteHistory {
                         .formatted(key, fields, field)));
   }
 
+  /** Returns whether a write of {@code field} began after {@code time}, and preceded the read. */
+  boolean isWrittenAfter(String field, long time, long readStartTime) {
+    return writes.stream()
+        .anyMatch(
+            write ->
+                write.startTime > time
+                    && write.acknowledgementTime < readStartTime
+                    && write.setsField(field));
+  }
+
   private boolean isReplaced(Write write, String field, long time) {
     return writes.stream()
         .anyMatch(
