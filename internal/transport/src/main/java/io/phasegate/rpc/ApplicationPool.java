@@ -8,7 +8,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -92,8 +91,10 @@ final class ApplicationPool implements Executor {
     if (!recentlyUsed) {
       recentlyUsed = true;
     }
-    if (!monitorRunning.get() && monitorRunning.compareAndSet(false, true)) {
-      trySubmit(pool, this::monitorQueue);
+    if (!monitorRunning.get()
+        && monitorRunning.compareAndSet(false, true)
+        && !trySubmit(pool, this::monitorQueue)) {
+      monitorRunning.set(false);
     }
   }
 
@@ -166,16 +167,16 @@ final class ApplicationPool implements Executor {
   private static boolean isWaitingForResult(Thread thread) {
     Object blocker = LockSupport.getBlocker(thread);
     return blocker instanceof ForkJoinPool.ManagedBlocker
-        || blocker instanceof Future
-        || blocker instanceof Condition
-        || blocker instanceof BlockingQueue;
+        || ((blocker instanceof Condition || blocker instanceof BlockingQueue)
+            && thread.getState() == Thread.State.WAITING);
   }
 
   private static boolean trySubmit(Executor executor, Runnable task) {
     try {
       executor.execute(task);
       return true;
-    } catch (RejectedExecutionException closed) {
+    } catch (RejectedExecutionException | OutOfMemoryError noThread) {
+      // Thread.start throws the latter at the system's thread limit.
       return false;
     }
   }

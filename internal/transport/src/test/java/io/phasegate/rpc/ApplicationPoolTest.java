@@ -52,6 +52,19 @@ class ApplicationPoolTest {
   }
 
   @Test
+  void runsTaskAfterAThreadCouldNotBeCreated() throws Exception {
+    ApplicationPool limitedPool =
+        new ApplicationPool(
+            executor ->
+                worker -> {
+                  throw new OutOfMemoryError("unable to create native thread");
+                });
+
+    assertThat(CompletableFuture.supplyAsync(() -> true, limitedPool).get()).isTrue();
+    limitedPool.close();
+  }
+
+  @Test
   void givesEachBlockedTaskOfOneBatchAThread() throws Exception {
     int taskCount = 100;
     CountDownLatch startedTasks = new CountDownLatch(taskCount);
