@@ -2,7 +2,9 @@
 
 - **Found by** an independent tester (a model), area operator's tools. Case: `restore-to-other-addresses`.
 - **Cause.** The recovery waited for a cache quorum at the addresses of earlier `cache replace` commands.
-- **Fix.** A full restore starts every cache node empty, from the cluster file. So its survey uses that file, and its log entry clears the replaced addresses.
+- **Fix.** A full restore starts every cache node empty, from the cluster file. So its survey uses that file, and its log entry publishes each replaced address that the file has changed.
   A restore of only the coordinator keeps them, because the replacements still run.
-- **Cost.** A coordinator whose file still has a former address needs the corrected file for a full restore.
-- **Test.** `RecoveryTest.fullRestoreUsesTheCacheAddressesOfTheClusterFile`.
+- **Failed attempt.** Clearing the replaced addresses sent applications with an earlier file to the former nodes, when only the coordinator and the table were restored
+  (`restore-forgets-cache-addresses`).
+- **Cost.** A coordinator whose file still has a former address needs the corrected file before it is restored together with a store.
+- **Test.** `RecoveryTest.fullRestoreUsesTheCacheAddressesOfTheClusterFile`, `ChangeRestrictionTest.fullRestoreKeepsReplacedAddressesInTheMap`.

@@ -1,6 +1,7 @@
 package io.phasegate.internal.coordinator;
 
 import io.phasegate.core.PhasegateException;
+import io.phasegate.core.config.StoreConfig;
 import io.phasegate.core.runtime.EventLoop;
 import io.phasegate.core.store.CacheStore;
 import io.phasegate.core.store.Stores;
@@ -164,7 +165,13 @@ final class Replica implements CommandLog {
     checkFullRestore()
         .thenCompose(
             isFullRestore -> {
-              recovery.setUsesFileAddresses(isFullRestore);
+              StoreConfig cache = context.cluster().stores().get(StoreKind.CACHE);
+              if (isFullRestore && cache != null) {
+                cache
+                    .nodes()
+                    .forEach(
+                        node -> recovery.putCacheAddresses(node.id(), node.address().toString()));
+              }
               return FenceSurvey.readHighestFence(stores, ownState, isFullRestore);
             })
         .thenAccept(recovery::setFence)

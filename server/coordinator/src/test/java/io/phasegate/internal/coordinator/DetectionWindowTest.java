@@ -10,7 +10,6 @@ import io.phasegate.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -84,7 +83,9 @@ class DetectionWindowTest extends FleetFixture {
   }
 
   @Test
-  @ExpectedToFail("The leader receives the same messages as without the partition")
+  @ExpectedToFail(
+      value = "The leader receives the same messages as without the partition",
+      withExceptions = AssertionError.class)
   void decidesNothingAfterLinkFailsBehindItsLastReport() {
     Runnable endDelay = delayDecision(Decision.FENCE);
     executeCommand(createStart(FORMAT, 2, Hold.BEFORE_SWITCH));
@@ -94,7 +95,10 @@ class DetectionWindowTest extends FleetFixture {
     applications.get(1).process.pause();
     endDelay.run();
     simulation.runFor(Duration.ofMillis(100));
-    Assumptions.assumeTrue(getStageEpochs().equals(expectedEpochs));
+    if (!getStageEpochs().equals(expectedEpochs)) {
+      // An AssertionError would count as the expected failure.
+      throw new IllegalStateException("the fence was decided before the link failed");
+    }
 
     cutLink(applications.get(1234), Peer.LEADER);
     simulation.runFor(DETECTION_WINDOW);

@@ -16,6 +16,7 @@ import io.phasegate.protocol.ReplacedServer;
 import io.phasegate.protocol.VersionLayout;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -97,18 +98,7 @@ record RecoveryCommands(
           .setSealed(false)
           .setGeneration(state.getCacheReplicaMap().getGeneration() + 1);
     }
-    if (recovery.getUsesFileAddresses()
-        && (state.getCacheReplicaMap().getReplacedAddressesCount() > 0
-            || state.getCacheReplicaMap().getSealed())) {
-      // A full restore has restarted every cache node from the cluster file, perhaps elsewhere.
-      CacheReplicaMap.Builder replicaMap = state.getCacheReplicaMapBuilder();
-      replicaMap.setGeneration(replicaMap.getGeneration() + 1);
-      for (String nodeId : replicaMap.getReplacedAddressesMap().keySet()) {
-        replicaMap.putAddressGenerations(nodeId, replicaMap.getGeneration());
-      }
-      replicaMap.clearReplacedAddresses().clearSealed();
-      steps.abandonReplacement();
-    }
+    moveReplacedCacheNodes(state, recovery.getCacheAddressesMap());
     // Sessions may have adopted one generation more than any shard has stored.
     long epoch =
         recovery.getSkipsLostEpochs()
@@ -130,6 +120,28 @@ record RecoveryCommands(
                 .formatted(Hold.BEFORE_CONTRACT, change.getFormat(), change.getTargetVersion()));
       }
     }
+  }
+
+  /**
+   * Publishes the address of each replaced cache node that a full restore has started elsewhere.
+   * The entry stays in the map, because an application's file can still have the original address.
+   */
+  private void moveReplacedCacheNodes(FleetState.Builder state, Map<String, String> addresses) {
+    CacheReplicaMap earlier = state.getCacheReplicaMap();
+    long generation = earlier.getGeneration() + 1;
+    new TreeMap<>(addresses)
+        .forEach(
+            (nodeId, address) -> {
+              if (!earlier.getReplacedAddressesOrDefault(nodeId, address).equals(address)) {
+                state
+                    .getCacheReplicaMapBuilder()
+                    .setGeneration(generation)
+                    .putReplacedAddresses(nodeId, address)
+                    .putAddressGenerations(nodeId, generation)
+                    .clearSealed();
+                steps.abandonReplacement();
+              }
+            });
   }
 
   /** Takes the versions of the formats that lost commands have removed, and ends their changes. */

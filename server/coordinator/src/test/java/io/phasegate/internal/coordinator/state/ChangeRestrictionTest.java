@@ -26,6 +26,7 @@ import io.phasegate.internal.spi.RecordPasses;
 import io.phasegate.protocol.FleetState;
 import io.phasegate.protocol.RecordPass;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -383,6 +384,27 @@ class ChangeRestrictionTest extends StateFixture {
             .setRecovery(CoordinatorRecovery.newBuilder().setFence(rolledBackFence)));
 
     assertThat(listPhases("cart")).containsExactly(Phase.SUPERSEDED, Phase.SUPERSEDED);
+  }
+
+  @Test
+  void fullRestoreKeepsReplacedAddressesInTheMap() {
+    registerVersions(1);
+    FleetState.Builder fence = steps.getFence().toBuilder().setEpoch(100);
+    fence
+        .getCacheReplicaMapBuilder()
+        .putReplacedAddresses("cache-1", "spare:1")
+        .putReplacedAddresses("cache-2", "lost:2");
+
+    applyCommand(
+        LogCommand.newBuilder()
+            .setRecovery(
+                CoordinatorRecovery.newBuilder()
+                    .setFence(fence)
+                    .putAllCacheAddresses(
+                        Map.of("cache-1", "spare:1", "cache-2", "new:2", "cache-3", "new:3"))));
+
+    assertThat(steps.getCommittedState().getCacheReplicaMap().getReplacedAddressesMap())
+        .isEqualTo(Map.of("cache-1", "spare:1", "cache-2", "new:2"));
   }
 
   private static ServiceBuild createRevisedBuild(String name, int revision) {
