@@ -31,6 +31,9 @@ with any `BEFORE UPDATE` row trigger, PostgreSQL chooses the row lock from the `
 - An `INSERT` through a view of another version's columns first fills the writer's columns from them (K19).
 - A value of another version's column is taken for its volatile default if the statement cannot have supplied it (K19).
 - A `PreparedStatement` that was open before a widening is no longer prepared on the server (K19). `SqlTableChangeTest.widensColumnOfStatementThatStaysOpen` tests it.
+- A writer of an existing unique value first waits for a transaction that is removing it, and then locks it (K19, `UniqueValueLockTest`). Always locking the value was rejected, because `DO NOTHING` would wait
+  for other upserts, and `FOR KEY SHARE` because it would wait for `SELECT FOR UPDATE`. A `DELETE` that starts between the trigger and the server's search of the index is still missed.
+  It costs two writes of an unlogged table for each removed value, and a subtransaction for an upsert of a row that has been locked.
 
 The deadlock stays for every other change. The server takes that lock before it evaluates a trigger's `WHEN` or its column list. An `AFTER` trigger cannot set a column before checks, unique indexes and `RETURNING` see it:
 with a copy of `CHECK (starts < ends)`, an `UPDATE` of both columns would fail. A refusal would exclude every referenced table with a second unique key.

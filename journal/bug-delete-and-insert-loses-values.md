@@ -17,6 +17,9 @@ that the writer sees has the same text. The pair then changes nothing for its wr
 
 One setting for each row was rejected, because a session never frees a setting's name.
 
-**Cost.** A trigger for each deleted row, unless the change only renames. For a row with such values, three writes of the unlogged table, one of them at the commit.
+**Cost.** A trigger for each deleted row, unless the change only renames columns without a unique index. For a row with such values, three writes of the unlogged table, one of them at the commit:
+a tester (a model) measured 7.5 s instead of 0.1 s for 50,000 such rows on a busy machine.
+
+**Second attempt.** Each row read the statement's text for its version, so a `DELETE` with 30,000 keys took 26 s (`delete-by-key-list-stalls`). A setting now keeps the comment for the statement, which also helps a long `INSERT`.
 
 **Tests.** `HiddenColumnTest`. `ColumnLimitsTest` has the first two remaining cases as expected failures.

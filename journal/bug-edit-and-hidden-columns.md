@@ -14,3 +14,7 @@ A column of `dropColumnAcceptingLoss` still follows its inputs. Its loss is decl
 **Cost.** Those expressions are evaluated up to once more for each hidden input. A new build must maintain a column that it has written: an old build's edit no longer repairs it.
 
 **Tests.** `HiddenColumnTest`. Two tests of `ColumnTriggerTest` expected the replacement; they now expect the written value, and the replacement of a derived one.
+
+**Second attempt.** A second tester (a model) found two regressions. A trigger or a view that had been rewritten made an old writer's conversion go down, which skipped the added column; the next edit then took
+its outdated value for a written one (`rewritten-trigger-freezes-added-column`, `rewritten-view-freezes-added-column`). It is now derived for an old writer in either direction.
+And the opposite expression could fail for the hidden value (`hidden-input-fails-old-update`), which now counts as a contradiction.

@@ -36,12 +36,15 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
         default_value text;
         has_written_value boolean;
         is_moved boolean := false;
+        is_consistent boolean;
         is_other_view boolean;
+        may_be_removed boolean;
         view_columns text[];
         deleted_values text[];
         ignored text;
       BEGIN
         IF TG_OP = 'DELETE' THEN
+      %10$s
           IF current_setting(move_setting, true) = TG_RELID || OLD.ctid::text THEN
             ignored := set_config(move_setting, 'moving', true);
           ELSE
@@ -122,7 +125,9 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
     return List.of(
         template.formatted(
             FIRST_NAME,
-            partitioned || createDeletedRows().isNeeded() ? events + " OR DELETE" : events,
+            partitioned || createDeletedRows().isNeeded() || !formatDeleteLocks().isEmpty()
+                ? events + " OR DELETE"
+                : events,
             table,
             ApplicationTriggers.GUARD,
             function,
@@ -198,7 +203,15 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
                         streamLossChecks(plan), UniqueValueLocks.listStatements(plan).stream()))
             .collect(Collectors.joining("\n")),
         createDeletedRows().formatStorage(),
-        createDeletedRows().formatRestoration());
+        createDeletedRows().formatRestoration(),
+        formatDeleteLocks());
+  }
+
+  private String formatDeleteLocks() {
+    return changes.stream()
+        .filter(StoredColumnChange::isBackfilled)
+        .flatMap(change -> UniqueValueLocks.listDeleteStatements(change.plan()).stream())
+        .collect(Collectors.joining());
   }
 
   /** The contract scans the rows without blocking writers, so these must not add a loss. */
@@ -330,16 +343,35 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
             %s
             IF NOT has_written_value AND (TG_ARGV[0] = 'first' OR %s < %d) THEN %s END IF;"""
                 .formatted(
-                    formatWrittenValueTest(
-                        "TG_OP = 'UPDATE' AND "
-                            + column.formatDiffersFrom(column.castValue(), "OLD.")),
+                    formatWrittenValueTest(column),
                     formatWriterVersion(),
                     group.version(),
                     assignment);
       }
       code.append(formatIfChanged(column.value().listColumns(), assignment));
     }
-    return code + formatInputResets(group, group.dropped(), group.added()) + "END IF;";
+    code.append(formatInputResets(group, group.dropped(), group.added())).append("ELSE\n");
+    // A trigger, a view or a function that has been rewritten sets new columns for an old writer.
+    for (ColumnPlan.Column column : group.added()) {
+      if (group.hasOwnValue(column)) {
+        code.append(
+            formatIfChanged(
+                column.value().listColumns(),
+                "IF NOT %s AND phasegate.find_writer_version(%s) < %d THEN %s IF NOT has_written_value THEN %s END IF; END IF;"
+                    .formatted(
+                        formatAnyChanged(List.of(column.name())),
+                        SqlNames.quoteLiteral(changes.get(0).format()),
+                        group.version(),
+                        formatWrittenValueTest(column),
+                        column.formatAssignment())));
+      }
+    }
+    return code + "END IF;";
+  }
+
+  private static String formatWrittenValueTest(ColumnPlan.Column column) {
+    return formatWrittenValueTest(
+        "TG_OP = 'UPDATE' AND " + column.formatDiffersFrom(column.castValue(), "OLD."));
   }
 
   /** Sets has_written_value. A value whose conversion fails cannot be the result of one. */
@@ -369,23 +401,30 @@ record ConversionTrigger(TableName table, List<StoredColumnChange> changes, int 
       }
       StringBuilder resets =
           new StringBuilder(
-              "IF NOT (%s) OR %s THEN NULL;\n"
-                  .formatted(
-                      column.formatDiffersFrom(column.castValue(), "NEW."),
-                      formatAreEqual(column.castValue(), roundTrip)));
+              formatConsistencyTest(
+                  "NOT (%s) OR %s"
+                      .formatted(
+                          column.formatDiffersFrom(column.castValue(), "NEW."),
+                          formatAreEqual(column.castValue(), roundTrip))));
       for (ColumnPlan.Column input : inputs) {
+        RowExpression result = ColumnPlan.substituteValues(column.castValue(), List.of(input));
         resets.append(
-            "ELSIF %s THEN %s\n"
+            "IF NOT is_consistent THEN %s IF is_consistent THEN %s END IF; END IF;\n"
                 .formatted(
-                    formatAreEqual(
-                        ColumnPlan.substituteValues(column.castValue(), List.of(input)), roundTrip),
+                    formatConsistencyTest(formatAreEqual(result, roundTrip)),
                     input.formatAssignment()));
       }
-      resets.append("ELSE ");
+      resets.append("IF NOT is_consistent THEN ");
       inputs.forEach(input -> resets.append(input.formatAssignment()));
       code.append(formatIfChanged(sources, resets + " END IF;"));
     }
     return code.toString();
+  }
+
+  /** Sets is_consistent. An expression can fail for a hidden value that is about to be replaced. */
+  private static String formatConsistencyTest(String condition) {
+    return "BEGIN is_consistent := %s; EXCEPTION WHEN OTHERS THEN is_consistent := false; END;\n"
+        .formatted(condition);
   }
 
   private static String formatAreEqual(RowExpression first, RowExpression second) {

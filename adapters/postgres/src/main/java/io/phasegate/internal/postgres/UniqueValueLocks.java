@@ -3,6 +3,7 @@ package io.phasegate.internal.postgres;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Serializes the writers of a new value while a unique index has a copy. ON CONFLICT names one of
@@ -11,16 +12,67 @@ import java.util.stream.Collectors;
 final class UniqueValueLocks {
   private UniqueValueLocks() {}
 
-  /** Returns PL/pgSQL for a BEFORE trigger. */
+  /** Returns PL/pgSQL for a BEFORE trigger of an INSERT or an UPDATE. */
   static List<String> listStatements(ColumnPlan plan) {
+    return streamCopiedIndexes(plan)
+        .map(
+            index ->
+                "IF TG_OP = 'UPDATE' AND (%s <> %s OR %s IS NOT TRUE) THEN %s END IF;\n%s"
+                    .formatted(
+                        formatKey(index, "NEW."),
+                        formatKey(index, "OLD."),
+                        formatPredicate(index, "NEW."),
+                        formatRemoval(index),
+                        formatStatement(index)))
+        .toList();
+  }
+
+  /** Returns PL/pgSQL for a BEFORE trigger of a DELETE. */
+  static List<String> listDeleteStatements(ColumnPlan plan) {
+    return streamCopiedIndexes(plan).map(UniqueValueLocks::formatRemoval).toList();
+  }
+
+  private static Stream<TableObject> streamCopiedIndexes(ColumnPlan plan) {
     return plan.replacedObjects().stream()
         .filter(
             index ->
                 !index.uniqueKeys().isEmpty()
                     && plan.objects().stream()
-                        .anyMatch(copy -> copy.finalName().equals(index.finalName())))
-        .map(UniqueValueLocks::formatStatement)
-        .toList();
+                        .anyMatch(copy -> copy.finalName().equals(index.finalName())));
+  }
+
+  /**
+   * Shows the writers of the old value that it may cease to exist. Only one row has that value, so
+   * this lock adds no wait to those of the row and the index.
+   */
+  private static String formatRemoval(TableObject index) {
+    return """
+        IF %1$s AND num_nulls(%2$s) = 0 THEN
+          IF TG_RELID = to_regclass(%3$s)
+              OR to_regclass(%3$s) IN (SELECT relid FROM pg_partition_ancestors(TG_RELID)) THEN
+            PERFORM phasegate.lock_unique_value(%4$s);
+          END IF;
+        END IF;
+        """
+        .formatted(
+            formatPredicate(index, "OLD."),
+            index.uniqueKeys().stream()
+                .map(key -> key.expression().toSql("OLD."))
+                .collect(Collectors.joining(", ")),
+            SqlNames.quoteLiteral(index.table().toString()),
+            formatRemovedValue(index, "OLD."));
+  }
+
+  private static String formatRemovedValue(TableObject index, String prefix) {
+    return SqlNames.quoteLiteral("removal " + index.table().qualifyName(index.finalName()))
+        + " || "
+        + formatKey(index, prefix);
+  }
+
+  private static String formatPredicate(TableObject index, String prefix) {
+    return index.predicate().text().isEmpty()
+        ? "true"
+        : "(" + index.predicate().toSql(prefix) + ")";
   }
 
   /** A value that exists is not locked, because ON CONFLICT DO NOTHING would wait for nobody. */
@@ -51,9 +103,14 @@ final class UniqueValueLocks {
     conditions.add(
         "to_regclass(" + SqlNames.quoteLiteral(index.table().toString()) + ") IS NOT NULL");
     return """
-        IF %s THEN
-          IF NOT EXISTS (SELECT FROM %s stored WHERE %s) THEN
-            PERFORM phasegate.lock_unique_value(%s || %s);
+        IF %1$s THEN
+          may_be_removed := (SELECT stored.xmax::text <> '0' FROM %2$s stored WHERE %3$s LIMIT 1);
+          IF may_be_removed THEN
+            PERFORM phasegate.wait_for_unique_value(%6$s);
+            may_be_removed := (SELECT false FROM %2$s stored WHERE %3$s LIMIT 1);
+          END IF;
+          IF may_be_removed IS NULL THEN
+            PERFORM phasegate.lock_unique_value(%4$s || %5$s);
           END IF;
         END IF;
         """
@@ -64,7 +121,8 @@ final class UniqueValueLocks {
             SqlNames.quoteLiteral(index.table().qualifyName(index.finalName())),
             index.uniqueKeys().stream()
                 .map(UniqueValueLocks::formatLockedValue)
-                .collect(Collectors.joining(", ", "ROW(", ")::text")));
+                .collect(Collectors.joining(", ", "ROW(", ")::text")),
+            formatRemovedValue(index, "NEW."));
   }
 
   /** The type of an extension, such as citext, or a collation can ignore case. */

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.core.BaseConnection;
 
 /** What a connection learns about its columns while its process has an outdated state. */
@@ -92,6 +93,23 @@ class ColumnReadinessTest extends SqlTableFixture {
       executeSql("UPDATE phasegate.column_changes SET stage = 'BACKFILL'");
       clockOffsetNanos = ColumnReadiness.LEASE_DURATION.toNanos();
       assertThat(isReady(connection, state, 2)).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "an answer holds for its lease", withExceptions = AssertionError.class)
+  void refusesColumnsThatAreRestoredDuringLease() throws Exception {
+    executeSql("CREATE TABLE items (title text)");
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    ColumnReadiness stopped = new ColumnReadiness(() -> 0);
+    try (Connection connection = POSTGRES.database.openConnection()) {
+      FleetState state = loadState(connection);
+      BaseConnection driverConnection = connection.unwrap(BaseConnection.class);
+      stopped.findUnfilledTable(driverConnection, state, Map.of("items", 2));
+
+      executeSql("UPDATE phasegate.column_changes SET stage = 'BACKFILL'");
+      assertThat(stopped.findUnfilledTable(driverConnection, state, Map.of("items", 2)))
+          .contains("items");
     }
   }
 }

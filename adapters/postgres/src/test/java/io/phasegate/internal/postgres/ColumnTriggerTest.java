@@ -262,7 +262,9 @@ class ColumnTriggerTest extends SqlTableFixture {
 
     assertThat(executeAs(2, "UPDATE items SET price = 3, total = 6 RETURNING cents"))
         .containsExactly("300");
-    assertThat(executeAs(1, "UPDATE items SET unit = 5 RETURNING total")).containsExactly("10");
+    assertThat(executeAs(1, "UPDATE items SET unit = 5 RETURNING (total, cents)"))
+        .containsExactly("(10,500)");
+    executeAs(2, "UPDATE items SET cents = 300");
     assertThat(executeAs(2, "UPDATE items SET price = 4, total = 8 RETURNING cents"))
         .containsExactly("300");
   }

@@ -167,6 +167,58 @@ class HiddenColumnTest extends SqlTableFixture {
   }
 
   @Test
+  void derivesColumnForOldWriterOfRewrittenTriggerAndView() throws Exception {
+    executeSql("CREATE TABLE items (email text); INSERT INTO items VALUES ('A')");
+    applyChange(
+        columns ->
+            columns.renameColumn("email", "address").addColumn("key", "text", "lower(email)"));
+    executeSql(
+        """
+        CREATE VIEW accounts AS SELECT address AS email FROM items;
+        CREATE FUNCTION trim_address() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN NEW.address := trim(NEW.address); RETURN NEW; END';
+        CREATE TRIGGER trim_address BEFORE INSERT OR UPDATE ON items FOR EACH ROW EXECUTE FUNCTION trim_address()
+        """);
+
+    assertThat(executeAs(1, "UPDATE items SET email = 'B ' RETURNING key")).containsExactly("b");
+    executeAs(1, "UPDATE accounts SET email = 'C '");
+    assertThat(executeSql("SELECT items FROM items")).containsExactly("(C,C,c)");
+    executeAs(2, "UPDATE items SET key = 'own'");
+    executeAs(1, "UPDATE accounts SET email = 'D '");
+    assertThat(executeSql("SELECT items FROM items")).containsExactly("(D,D,own)");
+    assertThat(executeAs(1, "INSERT INTO items VALUES ('E ') RETURNING key")).containsExactly("e");
+  }
+
+  @Test
+  void resetsHiddenInputForWhichDownFails() throws Exception {
+    executeSql(
+        "CREATE DOMAIN amount AS int CHECK (VALUE >= 0); CREATE TABLE items (price amount); INSERT INTO items VALUES (10)");
+    applyChange(
+        columns ->
+            columns
+                .addColumn("list", "int", "price")
+                .addColumn("discount", "int", "0")
+                .dropColumn("price", "list - discount"));
+    executeAs(2, "UPDATE items SET discount = 3");
+    assertThat(executeAs(1, "UPDATE items SET price = 2 RETURNING items"))
+        .containsExactly("(2,2,0)");
+  }
+
+  @Test
+  void takesVersionFromEachStatementOfTransaction() throws Exception {
+    executeSql("CREATE TABLE items (title text); CREATE VIEW titles AS TABLE items");
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    executeSql(
+        String.join(
+            ";",
+            tagStatement(1, "INSERT INTO items (title) VALUES ('a')"),
+            tagStatement(2, "INSERT INTO items (name) VALUES ('b'), (NULL)"),
+            tagStatement(2, "INSERT INTO titles VALUES ('c')")));
+    assertThat(executeSql("SELECT items FROM items"))
+        .containsExactly("(a,a)", "(b,b)", "(,)", "(c,c)");
+  }
+
+  @Test
   void insertsThroughViewOfOtherVersion() throws Exception {
     executeSql(
         "CREATE TABLE items (id int, title text DEFAULT 'none'); CREATE VIEW titles AS SELECT id, title AS label FROM items; CREATE VIEW \"Outer\" AS TABLE titles");

@@ -7,6 +7,29 @@ BEGIN
   DELETE FROM phasegate.unique_value_locks WHERE ctid = lock_id;
 END $$ SET enable_seqscan = off;
 
+-- Waits like lock_unique_value, but keeps no lock.
+CREATE FUNCTION phasegate.wait_for_unique_value(value text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO phasegate.unique_value_locks VALUES (hashtextextended(value, 0));
+  RAISE raise_exception;
+EXCEPTION WHEN raise_exception THEN
+  RETURN;
+END $$;
+
+-- Returns the entries of the client statement's comment. Each read of a long statement copies it, so
+-- a setting keeps them for its further rows.
+CREATE FUNCTION phasegate.get_comment_entries() RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  prefix text := extract(epoch FROM statement_timestamp()) || ':';
+  cached text := current_setting('phasegate.comment_entries', true);
+BEGIN
+  IF starts_with(cached, prefix) IS NOT TRUE THEN
+    cached := set_config('phasegate.comment_entries',
+      concat(prefix, split_part(split_part(left(current_query(), 65536), '/*phasegate', 2), '*/', 1)), true);
+  END IF;
+  RETURN substr(cached, length(prefix) + 1);
+END $$;
+
 -- Returns the version of a SQL table whose columns the current statement uses, or NULL.
 CREATE FUNCTION phasegate.find_writer_version(format text) RETURNS integer LANGUAGE plpgsql AS $$
 DECLARE
@@ -14,7 +37,7 @@ DECLARE
   entries text := ' ' || coalesce(current_setting('phasegate.versions', true), '');
 BEGIN
   IF strpos(entries, entry_prefix) = 0 THEN
-    entries := split_part(split_part(left(current_query(), 65536), '/*phasegate', 2), '*/', 1);
+    entries := phasegate.get_comment_entries();
   END IF;
   IF coalesce(strpos(entries, entry_prefix), 0) = 0 THEN
     entries := concat(' ', current_setting('phasegate.edit_versions', true),
@@ -156,8 +179,14 @@ END $$ SET standard_conforming_strings = on;
 -- Returns the columns of a table that the view reads into which the client's statement inserts.
 CREATE FUNCTION phasegate.list_view_columns(table_id oid) RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE
-  view_id oid := (phasegate.parse_insert()).target_id;
+  prefix text := extract(epoch FROM statement_timestamp()) || ':' || pg_trigger_depth() || ':';
+  cached text := current_setting('phasegate.insert_target', true);
+  view_id oid;
 BEGIN
+  IF starts_with(cached, prefix) IS NOT TRUE THEN
+    cached := set_config('phasegate.insert_target', concat(prefix, (phasegate.parse_insert()).target_id::oid), true);
+  END IF;
+  view_id := nullif(substr(cached, length(prefix) + 1), '');
   IF view_id IS NULL OR view_id = table_id OR view_id = pg_partition_root(table_id) THEN
     RETURN '{}';
   END IF;

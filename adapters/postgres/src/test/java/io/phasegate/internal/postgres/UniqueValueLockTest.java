@@ -1,0 +1,90 @@
+package io.phasegate.internal.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Upserts of a value that exists, while its unique index has a copy. */
+class UniqueValueLockTest extends SqlTableFixture {
+  @Test
+  void waitsNeitherForRowLockNorForOtherUpsert() throws Exception {
+    executeSql(
+        "CREATE TABLE items (title text UNIQUE); INSERT INTO items VALUES ('a'), (NULL), (NULL)");
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    String upsert =
+        tagStatement(2, "INSERT INTO items (name) VALUES ('a') ON CONFLICT (name) DO NOTHING");
+
+    try (Connection first =
+            POSTGRES.database.beginTransaction(
+                "READ COMMITTED", "SELECT FROM items WHERE title = 'a' FOR UPDATE");
+        Connection second =
+            POSTGRES.database.beginTransaction("READ COMMITTED", "SET LOCAL lock_timeout = '5s'")) {
+      TestDatabase.executeSql(first, upsert);
+      TestDatabase.executeSql(
+          first,
+          "DELETE FROM items WHERE ctid = (SELECT min(ctid) FROM items WHERE title IS NULL)");
+      TestDatabase.executeSql(second, upsert);
+      TestDatabase.executeSql(
+          second,
+          "DELETE FROM items WHERE ctid = (SELECT max(ctid) FROM items WHERE title IS NULL)");
+      assertThat(TestDatabase.executeSql(second, "SELECT count(*) FROM items"))
+          .containsExactly("2");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"DELETE FROM items", "UPDATE items SET name = 'b'", "UPDATE items SET id = 0"})
+  void upsertsValueTwiceWhileItIsRemoved(String removal) throws Exception {
+    // The server fills this index after its search for a conflict, and before the unique ones.
+    executeSql(
+        """
+        CREATE TABLE items (id int, title text);
+        INSERT INTO items VALUES (1, 'a');
+        CREATE FUNCTION wait_for_lock(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+          AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(7); RETURN id; END';
+        CREATE INDEX ON items (wait_for_lock(id));
+        CREATE UNIQUE INDEX ON items (title) WHERE id > 0
+        """);
+    applyChange(columns -> columns.renameColumn("title", "name"));
+    ExecutorService executor = Executors.newFixedThreadPool(2);
+    try (Connection deletion = POSTGRES.database.beginTransaction("READ COMMITTED", removal);
+        Connection gate =
+            POSTGRES.database.beginTransaction(
+                "READ COMMITTED", "SELECT pg_advisory_xact_lock(7)")) {
+      List<Future<List<String>>> upserts = new ArrayList<>();
+      for (int id = 2; id <= 3; id++) {
+        String upsert =
+            "INSERT INTO items (id, name) VALUES ("
+                + id
+                + ", 'a') ON CONFLICT (name) WHERE id > 0 DO NOTHING";
+        upserts.add(executor.submit(() -> executeAs(2, upsert)));
+      }
+      String deletionId = TestDatabase.executeSql(deletion, "SELECT txid_current()").get(0);
+      waitForTwoBlockedSessions("true");
+      TestDatabase.executeSql(deletion, "COMMIT");
+      waitForTwoBlockedSessions("transactionid::text IS DISTINCT FROM '" + deletionId + "'");
+      TestDatabase.executeSql(gate, "COMMIT");
+      for (Future<List<String>> upsert : upserts) {
+        upsert.get();
+      }
+    } finally {
+      executor.shutdown();
+    }
+    assertThat(executeSql("SELECT id FROM items WHERE id > 1")).hasSize(1);
+  }
+
+  private static void waitForTwoBlockedSessions(String condition) throws Exception {
+    TestDatabase.waitUntil(
+        () ->
+            executeSql("SELECT pid FROM pg_locks WHERE NOT granted AND " + condition).size() == 2);
+  }
+}
