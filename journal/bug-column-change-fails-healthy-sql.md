@@ -48,3 +48,8 @@ Two queries before a `COPY` without a column list.
 ## Tests
 
 `ColumnCopyTest`, `ColumnTriggerTest`, `HiddenColumnTest`, `ColumnLimitsTest` (expected failures), `SqlTableChangeTest.runsDeferredTriggerAndCopyWithVersionOfBuild`
+
+## Second attempt
+
+A second tester (a model) found that a direct `INSERT` lost its value if the statement also inserted into a view (`view-name-overwrites-inserted-value`). A statement with two
+inserts now has no known target, and only a default is replaced. That tester also found that a `CALL` failed for a role without access to the schema (`call-fails-after-set-role`); such a call no longer counts as DDL.

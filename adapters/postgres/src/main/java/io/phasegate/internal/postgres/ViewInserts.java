@@ -66,13 +66,19 @@ final class ViewInserts {
     return code + "IF is_other_view THEN " + formatAssignments(remaining) + " END IF; END IF;\n";
   }
 
-  /** The next change counts the assigned columns among those of the view. */
+  /**
+   * Keeps a value that a function of the statement has inserted directly. The next change counts
+   * the columns among those of the view.
+   */
   private static String formatAssignments(List<ColumnPlan.Column> columns) {
     return columns.stream()
             .map(
                 column ->
-                    "IF %s <> ALL(view_columns) THEN %s END IF;\n"
-                        .formatted(SqlNames.quoteLiteral(column.name()), column.formatAssignment()))
+                    "IF %s <> ALL(view_columns) AND %s THEN %s END IF;\n"
+                        .formatted(
+                            SqlNames.quoteLiteral(column.name()),
+                            formatHaveDefaults(List.of(column)),
+                            column.formatAssignment()))
             .collect(Collectors.joining())
         + "view_columns := view_columns || %s;".formatted(ColumnPlan.formatNameArray(columns));
   }

@@ -256,6 +256,23 @@ class HiddenColumnTest extends SqlTableFixture {
         .containsExactly("(1,a,2,1,a,USD)", "(2,b,4,2,b,USD)");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH first AS (INSERT INTO notes VALUES (1)) INSERT INTO items (id, currency) VALUES (2, 'EUR')",
+        "INSERT INTO notes VALUES (add_item())"
+      })
+  void keepsValueOfDirectInsertBesideInsertThroughView(String statement) throws Exception {
+    executeSql("CREATE TABLE items (id int, note text); CREATE VIEW notes AS TABLE items");
+    applyChange(
+        columns -> columns.renameColumn("note", "remark").addColumn("currency", "text", "'USD'"));
+    executeSql(
+        "CREATE FUNCTION add_item() RETURNS int LANGUAGE sql AS $$ INSERT INTO items (id, currency) VALUES (2, 'EUR') RETURNING 1 $$");
+
+    executeAs(2, statement);
+    assertThat(executeSql("SELECT currency FROM items WHERE id = 2")).containsExactly("EUR");
+  }
+
   @Test
   void insertsBesideVolatileDefaultOfOtherVersion() throws Exception {
     executeSql("CREATE TABLE items (id int, title text)");

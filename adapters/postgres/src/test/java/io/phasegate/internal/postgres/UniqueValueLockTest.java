@@ -50,7 +50,7 @@ class UniqueValueLockTest extends SqlTableFixture {
         CREATE TABLE items (id int, title text);
         INSERT INTO items VALUES (1, 'a');
         CREATE FUNCTION wait_for_lock(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql
-          AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(7); RETURN id; END';
+          AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(7) WHERE id > 1; RETURN id; END';
         CREATE INDEX ON items (wait_for_lock(id));
         CREATE UNIQUE INDEX ON items (title) WHERE id > 0
         """);

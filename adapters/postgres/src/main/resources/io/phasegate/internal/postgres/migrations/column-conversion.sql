@@ -161,7 +161,8 @@ BEGIN
       OR attgenerated <> '' AND (SELECT typtype <> 'd' FROM pg_type WHERE oid = atttypid)));
 END $$;
 
--- Parses the first INSERT or COPY of the client's statement. rest follows the target's name and alias.
+-- Parses the INSERT or COPY of the client's statement, if it has only one. rest follows the target's
+-- name and alias.
 CREATE FUNCTION phasegate.parse_insert(OUT target_id regclass, OUT rest text) LANGUAGE plpgsql AS $$
 DECLARE
   name_pattern CONSTANT text := '(?:[[:alpha:]_][\w$]*|(?:"[^"]+")+)';
@@ -169,7 +170,8 @@ DECLARE
   head text := substring(statement FROM
     format('(?i)\m(?:insert\s+into|copy)\s+%1$s(?:\.%1$s)?', name_pattern));
 BEGIN
-  IF head IS NOT NULL AND pg_trigger_depth() = 1 THEN
+  IF head IS NOT NULL AND pg_trigger_depth() = 1
+      AND substr(current_query(), strpos(statement, head) + length(head)) !~* '\m(insert|merge)\s+into\M' THEN
     target_id := to_regclass(regexp_replace(head, '(?i)^(insert\s+into|copy)\s+', ''));
     rest := regexp_replace(substr(statement, strpos(statement, head) + length(head)),
       format('(?i)^\s*(as\s+%s\s*)?', name_pattern), '');
