@@ -23,6 +23,9 @@ Trying each field of each element by itself made a put of 1,000 lines time out (
 `MaskedFieldTest.keepsRemovalOfThePrimaryElementAndItsReference` is expected to fail. A residual of 0.2.0 is the same after a demotion and after a faulty `down` that omitted the flag,
 so a correction without a revision now loses that flag (`upgrade-drops-omitted-flag`); the demotion is plain use, and was preferred.
 
+A demotion is also undone if the same write gives another element exactly the role of its hidden flag (`demotion-undone-beside-other-edit`, with a test that is expected to fail).
+The search should check only the fields that change the merged value; that change has not had the full suite.
+
 **Limits.** After 16 searches in one merge, further elements share the last result. A write that overrides an old field, which more than 16 elements have in the residual, drops it in all of them.
 
 **Cost.** A residual grows by 6 bytes, and computing it takes one or two more conversions. A write that merges an older residual takes four more. **Test.** `MaskedFieldTest`.

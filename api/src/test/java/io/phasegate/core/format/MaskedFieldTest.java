@@ -43,6 +43,28 @@ class MaskedFieldTest {
   }
 
   @Test
+  @ExpectedToFail("the search demands the round-trip value also of a field that needs no restoring")
+  void keepsDemotionBesideAnEditToTheRoleOfAHiddenFlag() {
+    record OldTeam(List<OldAccount> members) {}
+    record Team(List<Account> members) {}
+    Upgrade<OldTeam, Team> upgrade =
+        Upgrade.of(
+            JsonCodec.of(OldTeam.class).withListKey("members", "name"),
+            JsonCodec.of(Team.class).withListKey("members", "name"),
+            old -> new Team(mapElements(old.members(), MaskedFieldTest::convertUp)),
+            team ->
+                new OldTeam(
+                    mapElements(team.members(), account -> convertDown(account, Role.EDITOR))));
+    Team written =
+        new Team(List.of(new Account("Ann", true, true), new Account("Bob", true, true)));
+    OldTeam edited =
+        new OldTeam(List.of(new OldAccount("Ann", Role.USER), new OldAccount("Bob", Role.EDITOR)));
+
+    assertThat(upgrade.readAfterEdit(written, edited).members())
+        .containsExactly(new Account("Ann", false, false), new Account("Bob", false, true));
+  }
+
+  @Test
   void restoresFlagThatAFaultyConverterOmitted() {
     Envelope stored =
         createUpgrade(Role.USER)
