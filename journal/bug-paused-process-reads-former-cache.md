@@ -8,6 +8,8 @@
 - **Second fix.** That wait ends after 3 s, so a process that could not reach the coordinator still read the server. Each coordinator
   now stores the servers' addresses in `cache-servers`, and at its start retires those that the file lacks: their control hash becomes
   invalid. A leader that still uses such a server, perhaps under another name, revalidates it with its entries.
+- **Failed attempt.** A backup that started as a second cluster retired the servers of the first (`restored-copy-retires-live-cache`), so a
+  restored directory retires none. `ClusterIdentityTest.leavesCacheOfOriginalClusterToItWhenCopyStarts` tests it.
 - **Rejected.** The layout as the source of the addresses: it holds a digest of long lists, and unresolved secret references. A lease
   from the coordinator or the table: it would stop the cache in an outage of both.
 - **No fix is possible for the rest.** If no coordinator can log in to the former server, it and the process receive the same messages as

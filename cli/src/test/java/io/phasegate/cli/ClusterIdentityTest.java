@@ -261,6 +261,26 @@ class ClusterIdentityTest {
     checkFormerCacheIsNotRead("former", "current");
   }
 
+  @Test
+  void leavesCacheOfOriginalClusterToItWhenCopyStarts() throws Exception {
+    ServerAssumptions.assumeServersInstalled();
+    try (RedisServer original = new RedisServer(directory.resolve("original"));
+        RedisServer other = new RedisServer(directory.resolve("other"));
+        TestCluster cluster = new TestCluster(writeRedisClusterFile(original, "")).startAllNodes();
+        Phasegate client = createBuilder().cluster(cluster.config).connect()) {
+      client.getCache(NOTE).set("key", new Note("cached")).getOrThrow();
+      cluster.stopNodes();
+      Files.createFile(directory.resolve("data/coordinator-1/raft/restored"));
+
+      try (TestCluster copy = new TestCluster(writeRedisClusterFile(other, ""))) {
+        copy.runSuccessfully("cluster reconfigure");
+        copy.startNode("coordinator-1");
+
+        assertThat(client.getCache(NOTE).get("key").getOrThrow()).contains(new Note("cached"));
+      }
+    }
+  }
+
   private void checkFormerCacheIsNotRead(String formerPassword, String currentPassword)
       throws Exception {
     ServerAssumptions.assumeServersInstalled();

@@ -3,6 +3,7 @@ package io.phasegate.internal.node;
 import com.google.protobuf.ByteString;
 import io.phasegate.core.PhasegateException;
 import io.phasegate.core.config.StoreConfig;
+import io.phasegate.internal.consensus.RaftHost;
 import io.phasegate.internal.consensus.SystemDisk;
 import io.phasegate.internal.rpc.NodeContext;
 import io.phasegate.internal.runtime.Disk;
@@ -44,7 +45,8 @@ final class CacheServersFile {
     }
     List<String> formerServers =
         storedLines.stream().skip(1).filter(server -> !currentLines.contains(server)).toList();
-    if (!formerServers.isEmpty()) {
+    // The original of a copied directory can still use the servers.
+    if (!formerServers.isEmpty() && !RaftHost.isMarkedRestored(disk, context.getDataDirectory())) {
       retireServers(context, clusterId, storedLines.get(0), formerServers, cache);
     }
     disk.replaceFile(file, ByteString.copyFromUtf8(String.join("\n", currentLines)));

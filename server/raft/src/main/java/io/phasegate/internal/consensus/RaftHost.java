@@ -30,6 +30,10 @@ public interface RaftHost extends AutoCloseable {
     disk.openFile(HostResources.getRestoreMarkerFile(dataDirectory)).close();
   }
 
+  static boolean isMarkedRestored(Disk disk, Path dataDirectory) {
+    return disk.exists(HostResources.getRestoreMarkerFile(dataDirectory));
+  }
+
   /** Reads the node's log and registers the replication methods in {@code context.handlers()}. */
   static RaftHost open(NodeContext context, Disk disk) {
     return open(context, disk, RaftOptions.DEFAULT);
