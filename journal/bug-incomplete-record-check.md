@@ -17,6 +17,7 @@ The expand waits until one check that includes the target version has finished i
 
 **`can-deploy` (K27)** exited with 0 during a check. It now waits while a process with the build's converters runs and a worker runs their check, and exits with 4 at its timeout.
 The first fix also waited without a worker, and for the second scan, which blocked a revert (`can-deploy-blocks-revert`). It no longer waits once the revert window runs and the converters agree.
+CI then saw it pass a failing build. The wait ended with the scan, before the failed records were in the log, or after 10 s without a lease. It now ends with the logged result, and lasts while the worker is connected.
 The first canary has no such process, and stays deployable. `apply` only warns: every deployment needs it, and a check of 4 billion rows takes 22 hours.
 
 **A restore** kept a finished check, although the backup had other rows (`restore-keeps-finished-check`, by an independent tester (a model), area operator's tools). Each generation now repeats every check.

@@ -6,6 +6,7 @@ import io.phasegate.internal.protocol.BackfillProgress;
 import io.phasegate.internal.protocol.FormatBackfill;
 import io.phasegate.internal.protocol.QuarantinedRecord;
 import io.phasegate.internal.protocol.ShardCheckpoint;
+import io.phasegate.internal.rpc.Peer;
 import io.phasegate.internal.spi.Generations;
 import io.phasegate.internal.spi.RecordPasses;
 import io.phasegate.protocol.FormatState;
@@ -52,6 +53,9 @@ final class FormatJob {
 
   /** The time of the latest grant or renewal of a lease, or else of the start. */
   long lastLeaseNanos;
+
+  /** The worker of that lease. */
+  @Nullable Peer lastWorker;
 
   final Quarantine quarantine;
   final FormatStaging staging;

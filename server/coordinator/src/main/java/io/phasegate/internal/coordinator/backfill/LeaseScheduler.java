@@ -163,6 +163,10 @@ final class LeaseScheduler {
         .orElse("");
   }
 
+  boolean isLastWorkerConnected(FormatJob job) {
+    return job.lastWorker != null && connectedWorkers.contains(job.lastWorker);
+  }
+
   boolean lacksWorker(FormatJob job) {
     return job.isRunnable()
         && !budget.isStopped()
@@ -262,6 +266,7 @@ final class LeaseScheduler {
   private LeaseTerms renewLease(Lease lease) {
     ShardJob shard = lease.shard;
     shard.job.lastLeaseNanos = context.getNowNanos();
+    shard.job.lastWorker = lease.worker;
     budget.recordLease(shard.id.store(), shard.job.getPolicy().maxRecordsPerSecond() > 0);
     LeaseTerms.Builder terms =
         LeaseSizing.createTerms(

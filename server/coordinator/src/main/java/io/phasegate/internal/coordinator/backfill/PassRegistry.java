@@ -1,6 +1,7 @@
 package io.phasegate.internal.coordinator.backfill;
 
 import io.phasegate.internal.protocol.BackfillCommand;
+import io.phasegate.internal.protocol.FormatBackfill;
 import io.phasegate.internal.protocol.PassStatus;
 import io.phasegate.internal.spi.RecordPasses;
 import io.phasegate.protocol.Empty;
@@ -120,14 +121,17 @@ final class PassRegistry {
    */
   boolean isCheckInProgress(RecordPass check) {
     FormatJob job = jobs.get(RecordPasses.formatKey(check));
-    return job != null
-        && job.isRunnable()
-        && !job.isFinished()
-        && !context.hasElapsed(
-            job.lastLeaseNanos,
-            context.state().getStoredBackfill(job.key).getHadWorker()
-                ? NEXT_LEASE_TIMEOUT
-                : FIRST_LEASE_TIMEOUT);
+    if (job == null || !job.isRunnable()) {
+      return false;
+    }
+    FormatBackfill stored = context.state().getStoredBackfill(job.key);
+    if (job.isFinished()) {
+      // The failed records count only once they are in the log, where they precede the scan's end.
+      return !stored.getScanFinished();
+    }
+    return scheduler.isLastWorkerConnected(job)
+        || !context.hasElapsed(
+            job.lastLeaseNanos, stored.getHadWorker() ? NEXT_LEASE_TIMEOUT : FIRST_LEASE_TIMEOUT);
   }
 
   /** Marks the checks of {@code format} for another scan, after a client's failed conversion. */

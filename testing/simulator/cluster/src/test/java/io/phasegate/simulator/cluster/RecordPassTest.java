@@ -10,6 +10,7 @@ import io.phasegate.core.format.JsonCodec;
 import io.phasegate.internal.membership.backfill.BackfillMethods;
 import io.phasegate.internal.protocol.AdminCommand;
 import io.phasegate.internal.protocol.ApplyBuild;
+import io.phasegate.internal.protocol.CanDeployResponse;
 import io.phasegate.internal.protocol.HaltCause;
 import io.phasegate.internal.protocol.ListQuarantineRequest;
 import io.phasegate.internal.protocol.PassStatus;
@@ -20,7 +21,9 @@ import io.phasegate.internal.protocol.QuarantinedRecord;
 import io.phasegate.protocol.RecordPass;
 import io.phasegate.simulator.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -167,6 +170,31 @@ class RecordPassTest extends AccountFixture {
 
     assertThat(cluster.getChangeStatus(FORMAT).getChange().getRevertWindow().getRunning()).isTrue();
     assertThat(countUnfinishedChecks()).isOne();
+  }
+
+  @Test
+  void failingBuildIsNeverDeployableBetweenTheScanAndItsResult() {
+    old.put("broken", new AccountV1(Long.MAX_VALUE, "")).getOrThrow();
+    List.of("table-1", "table-2", "table-3")
+        .forEach(nodeId -> simulation.getNetwork().dropTraffic("canary", nodeId));
+    startApplication("canary", STRICT_BUILD);
+    for (int second = 0; second < 40; second++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      assertThat(countUnfinishedChecks()).isOne();
+    }
+    simulation.getNetwork().healPartitions();
+
+    // Overlapping requests also arrive while the log entry of the failed record is replicated.
+    List<CompletableFuture<CanDeployResponse>> responses = new ArrayList<>();
+    for (int index = 0; index < 40_000; index++) {
+      responses.add(cluster.getAdmin().checkDeployment(describeBuild(STRICT_BUILD)));
+      simulation.runFor(Duration.ofNanos(250_000));
+    }
+
+    assertThat(responses.stream().map(simulation::awaitResult))
+        .noneMatch(
+            response -> response.getDeployable() && response.getUnfinishedChecksCount() == 0);
+    assertThat(isDeployable(STRICT_BUILD)).isFalse();
   }
 
   private int countUnfinishedChecks() {
