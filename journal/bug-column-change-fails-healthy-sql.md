@@ -54,8 +54,11 @@ Two queries before a `COPY` without a column list.
 A second tester (a model) found that a direct `INSERT` lost its value if the statement also inserted into a view (`view-name-overwrites-inserted-value`). A statement with two
 inserts now has no known target, and only a default is replaced. That tester also found that a `CALL` failed for a role without access to the schema (`call-fails-after-set-role`); such a call no longer counts as DDL.
 
+A third tester (a model) found that an insert into another table, or those words in a literal, also hid the target (`view-insert-fails-beside-second-insert`); only views and the table itself count now.
+It also found that a quoted procedure was missed (`call-of-quoted-procedure-fails`), and that the lock evaluated a partial index's key for rows outside its predicate (`partial-unique-expression-fails-writes`).
+
 ## Load with faults
 
 Six clients of up to three builds checked each read against a model: updates, upserts, inserts through a view, deletions with and without a new insert, and a hot counter. Each run covered a change, its rollback,
-a second attempt, a further version and both contracts, while coordinators were killed or paused and PostgreSQL crashed. One plain and one partitioned table had 115,000 operations and 22 faults,
-3 of them crashes. No value differed, and the only errors were lost connections within 25 s of a crash. An earlier run had shown that an insert through an old view left an independent new column empty.
+a second attempt, a further version and both contracts, while coordinators were killed or paused and PostgreSQL crashed. Three runs, one on a partitioned table, had 173,000 operations and 30 faults,
+7 of them crashes. No value differed, and the only errors were lost connections within 25 s of a crash. An earlier run had shown that an insert through an old view left an independent new column empty.

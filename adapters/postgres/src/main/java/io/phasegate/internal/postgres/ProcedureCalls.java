@@ -13,7 +13,8 @@ import org.postgresql.core.TransactionState;
 
 /** Classifies a CALL by its procedure's body, because the statement does not show DDL. */
 final class ProcedureCalls {
-  private static final Pattern PROCEDURE_NAME = Pattern.compile("(?U)\\b(\\w++)\"?\\s*+\\(");
+  private static final Pattern PROCEDURE_NAME =
+      Pattern.compile("(?U)((?<=\")[^\".]++(?=\")|\\b\\w++)\"?\\s*+\\(");
 
   private ProcedureCalls() {}
 

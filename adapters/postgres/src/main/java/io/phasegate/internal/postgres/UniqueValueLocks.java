@@ -17,12 +17,11 @@ final class UniqueValueLocks {
     return streamCopiedIndexes(plan)
         .map(
             index ->
-                "IF TG_OP = 'UPDATE' AND (%s <> %s OR %s IS NOT TRUE) THEN %s END IF;\n%s"
+                "IF TG_OP = 'UPDATE' AND %s THEN %s END IF;\nIF %s THEN %s END IF;"
                     .formatted(
-                        formatKey(index, "NEW."),
-                        formatKey(index, "OLD."),
-                        formatPredicate(index, "NEW."),
+                        formatIsKeyChanged(index),
                         formatRemoval(index),
+                        formatPredicate(index, "NEW."),
                         formatStatement(index)))
         .toList();
   }
@@ -47,7 +46,7 @@ final class UniqueValueLocks {
    */
   private static String formatRemoval(TableObject index) {
     return """
-        IF %1$s AND num_nulls(%2$s) = 0 THEN
+        IF (CASE WHEN %1$s THEN num_nulls(%2$s) = 0 END) THEN
           IF TG_RELID = to_regclass(%3$s)
               OR to_regclass(%3$s) IN (SELECT relid FROM pg_partition_ancestors(TG_RELID)) THEN
             PERFORM phasegate.lock_unique_value(%4$s);
@@ -61,6 +60,16 @@ final class UniqueValueLocks {
                 .collect(Collectors.joining(", ")),
             SqlNames.quoteLiteral(index.table().toString()),
             formatRemovedValue(index, "OLD."));
+  }
+
+  /** A key's expression can fail for a row outside the predicate. */
+  private static String formatIsKeyChanged(TableObject index) {
+    return "(CASE WHEN %s THEN %s END) IS DISTINCT FROM (CASE WHEN %s THEN %s END)"
+        .formatted(
+            formatPredicate(index, "NEW."),
+            formatKey(index, "NEW."),
+            formatPredicate(index, "OLD."),
+            formatKey(index, "OLD."));
   }
 
   private static String formatRemovedValue(TableObject index, String prefix) {
@@ -79,10 +88,7 @@ final class UniqueValueLocks {
   private static String formatStatement(TableObject index) {
     boolean areNullsEqual = index.definition().text().contains(" NULLS NOT DISTINCT");
     List<String> conditions =
-        new ArrayList<>(
-            List.of(
-                "(TG_OP = 'INSERT' OR %s <> %s)"
-                    .formatted(formatKey(index, "NEW."), formatKey(index, "OLD."))));
+        new ArrayList<>(List.of("(TG_OP = 'INSERT' OR " + formatIsKeyChanged(index) + ")"));
     List<String> matches = new ArrayList<>();
     for (TableObject.UniqueKey key : index.uniqueKeys()) {
       String stored = "(" + key.expression().toSql("stored.") + ")";
@@ -96,8 +102,7 @@ final class UniqueValueLocks {
       }
     }
     if (!index.predicate().text().isEmpty()) {
-      conditions.add("(" + index.predicate().toSql("NEW.") + ")");
-      matches.add("(" + index.predicate().toSql("stored.") + ")");
+      matches.add(0, "(" + index.predicate().toSql("stored.") + ")");
     }
     // The index can belong to one partition, which can be dropped.
     conditions.add(

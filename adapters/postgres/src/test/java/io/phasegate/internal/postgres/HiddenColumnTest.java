@@ -274,6 +274,17 @@ class HiddenColumnTest extends SqlTableFixture {
   }
 
   @Test
+  void insertsThroughViewBesideInsertIntoOtherTable() throws Exception {
+    executeSql(
+        "CREATE TABLE items (note text); CREATE VIEW notes AS TABLE items; CREATE TABLE log (entry text)");
+    applyChange(columns -> columns.renameColumn("note", "remark"));
+    executeAs(
+        2,
+        "WITH added AS (INSERT INTO notes VALUES ('insert into box') RETURNING note) INSERT INTO log TABLE added");
+    assertThat(executeSql("SELECT remark FROM items")).containsExactly("insert into box");
+  }
+
+  @Test
   void insertsBesideVolatileDefaultOfOtherVersion() throws Exception {
     executeSql("CREATE TABLE items (id int, title text)");
     applyChange(columns -> columns.renameColumn("title", "name"));

@@ -25,10 +25,12 @@ class ProcedureCallsTest extends SqlTableFixture {
     executeSql(
         """
         CREATE PROCEDURE migrate() LANGUAGE plpgsql AS 'BEGIN CREATE UNIQUE INDEX ON items (id); END';
+        CREATE PROCEDURE "Migrate-all"() LANGUAGE plpgsql AS 'BEGIN CALL migrate(); END';
         CREATE PROCEDURE visit() LANGUAGE plpgsql AS 'BEGIN /* The index page. */ END'
         """);
     try (Connection connection = POSTGRES.database.openConnection()) {
       assertThat(mayChangeSchema(connection, "CALL public.MIGRATE ()")).isTrue();
+      assertThat(mayChangeSchema(connection, "CALL \"public\".\"Migrate-all\"()")).isTrue();
       assertThat(mayChangeSchema(connection, "CALL visit()")).isFalse();
       TestDatabase.executeSql(connection, "SET ROLE pg_monitor");
       assertThat(mayChangeSchema(connection, "CALL migrate()")).isFalse();

@@ -40,6 +40,23 @@ class UniqueValueLockTest extends SqlTableFixture {
     }
   }
 
+  @Test
+  void evaluatesKeyOnlyForRowsInPredicate() throws Exception {
+    executeSql(
+        """
+        CREATE TABLE items (kind text, code text);
+        CREATE UNIQUE INDEX ON items ((code::bigint)) WHERE kind = 'number';
+        INSERT INTO items VALUES ('word', 'a'), ('number', '1')
+        """);
+    applyChange(columns -> columns.renameColumn("code", "label"));
+
+    executeAs(1, "INSERT INTO items VALUES ('word', 'b'), ('number', '2')");
+    executeAs(1, "UPDATE items SET kind = 'number', code = '3' WHERE code = 'a'");
+    executeAs(1, "UPDATE items SET kind = 'word', code = 'c' WHERE code = '1'");
+    executeAs(1, "DELETE FROM items WHERE code = 'b'");
+    assertThat(executeSql("SELECT label FROM items ORDER BY 1")).containsExactly("2", "3", "c");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"DELETE FROM items", "UPDATE items SET name = 'b'", "UPDATE items SET id = 0"})

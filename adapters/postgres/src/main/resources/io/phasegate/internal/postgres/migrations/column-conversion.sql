@@ -161,17 +161,21 @@ BEGIN
       OR attgenerated <> '' AND (SELECT typtype <> 'd' FROM pg_type WHERE oid = atttypid)));
 END $$;
 
--- Parses the INSERT or COPY of the client's statement, if it has only one. rest follows the target's
--- name and alias.
-CREATE FUNCTION phasegate.parse_insert(OUT target_id regclass, OUT rest text) LANGUAGE plpgsql AS $$
+-- Parses the INSERT or COPY of the client's statement, if only one can reach the table. rest follows
+-- the target's name and alias.
+CREATE FUNCTION phasegate.parse_insert(table_id oid, OUT target_id regclass, OUT rest text)
+LANGUAGE plpgsql AS $$
 DECLARE
   name_pattern CONSTANT text := '(?:[[:alpha:]_][\w$]*|(?:"[^"]+")+)';
   statement text := left(current_query(), 8192);
-  head text := substring(statement FROM
-    format('(?i)\m(?:insert\s+into|copy)\s+%1$s(?:\.%1$s)?', name_pattern));
+  heads text[] := ARRAY(SELECT parts[1]
+    FROM regexp_matches(current_query(),
+        format('\m((?:insert\s+into|merge\s+into|copy)\s+(%1$s(?:\.%1$s)?))', name_pattern), 'gi') parts
+      JOIN pg_class c ON c.oid = to_regclass(parts[2])
+    WHERE relkind = 'v' OR c.oid = table_id OR c.oid IN (SELECT relid FROM pg_partition_ancestors(table_id)));
+  head text := heads[1];
 BEGIN
-  IF head IS NOT NULL AND pg_trigger_depth() = 1
-      AND substr(current_query(), strpos(statement, head) + length(head)) !~* '\m(insert|merge)\s+into\M' THEN
+  IF cardinality(heads) = 1 AND head !~* '^merge' AND strpos(statement, head) > 0 AND pg_trigger_depth() = 1 THEN
     target_id := to_regclass(regexp_replace(head, '(?i)^(insert\s+into|copy)\s+', ''));
     rest := regexp_replace(substr(statement, strpos(statement, head) + length(head)),
       format('(?i)^\s*(as\s+%s\s*)?', name_pattern), '');
@@ -181,12 +185,13 @@ END $$ SET standard_conforming_strings = on;
 -- Returns the columns of a table that the view reads into which the client's statement inserts.
 CREATE FUNCTION phasegate.list_view_columns(table_id oid) RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE
-  prefix text := extract(epoch FROM statement_timestamp()) || ':' || pg_trigger_depth() || ':';
+  prefix text := extract(epoch FROM statement_timestamp()) || ':' || pg_trigger_depth() || ':'
+    || coalesce(pg_partition_root(table_id)::oid, table_id) || ':';
   cached text := current_setting('phasegate.insert_target', true);
   view_id oid;
 BEGIN
   IF starts_with(cached, prefix) IS NOT TRUE THEN
-    cached := set_config('phasegate.insert_target', concat(prefix, (phasegate.parse_insert()).target_id::oid), true);
+    cached := set_config('phasegate.insert_target', concat(prefix, (phasegate.parse_insert(table_id)).target_id::oid), true);
   END IF;
   view_id := nullif(substr(cached, length(prefix) + 1), '');
   IF view_id IS NULL OR view_id = table_id OR view_id = pg_partition_root(table_id) THEN
@@ -207,7 +212,7 @@ END $$;
 CREATE FUNCTION phasegate.has_volatile_default_value(table_id oid, column_name name) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
-  parsed record := phasegate.parse_insert();
+  parsed record := phasegate.parse_insert(table_id);
   column_list text := substring(parsed.rest FROM '(?i)^[(]([^()]*)[)]\s*(?:values|select|with|overriding|from)');
 BEGIN
   IF (parsed.target_id = table_id
