@@ -8,5 +8,7 @@
 - **Fix.** Once the copier has found a cache-only entry, the server refuses reads and reservations of absent keys, unless a peer
   has failed or copies too. The repair replaces an older tombstone. Until the scan finds that first entry, the miss remains
   possible.
-- **Cost.** Three more calls for each page of a copy. A paused peer during a copy makes absent keys unavailable.
+- **Cost.** Three more calls for each page of a copy. A paused peer during a copy delays calls for absent keys by up to 10 s.
 - **Test.** `RedisCacheTest.reportsNoMissForEntryThatItHasYetToCopy`, `repairsMissedEntryOverOlderTombstone`.
+- **Failed attempt.** The refusal outlasted the coordinator, so one more failed server stopped the cache
+  (`redis-copy-refuses-without-coordinator`). It now ends 10 s after the last page with a cache-only entry.

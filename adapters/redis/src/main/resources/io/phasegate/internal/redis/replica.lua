@@ -22,6 +22,11 @@ local FILTER_BIT_COUNT = 2 ^ 25
 local RECENT_KEYS = 'phasegate:v1:recent'
 local MAX_RECENT_KEY_COUNT = 2 ^ 20
 
+-- Whether an incarnation refuses the keys that it has yet to copy. Only the coordinator ends that when a
+-- peer fails, so it expires within the time for which a client retries.
+local AWAITED_COPIES = 'phasegate:v1:awaited'
+local AWAITED_COPIES_TTL_MILLIS = 10000
+
 local ZERO = '0000000000000000'
 local NO_ORDER = ZERO .. ZERO .. ZERO
 local TOMBSTONE_VERSION = 0
@@ -53,7 +58,7 @@ end
 -- The control hash of an earlier release can lack the start numbers and cluster_id.
 local function get_control(run_id)
   local fields = redis.call('HMGET', CONTROL, 'run_id', 'incarnation', 'minimum_epoch', 'start_number',
-    'highest_start_number', 'counter', 'cluster_id', 'ready_run_id', 'awaits_copies')
+    'highest_start_number', 'counter', 'cluster_id', 'ready_run_id')
   if fields[1] == run_id then
     if not fields[3] then
       fields[3] = redis.call('HGET', CONTROL, 'epoch')
@@ -62,7 +67,7 @@ local function get_control(run_id)
     return {
       incarnation = fields[2], epoch = tonumber(fields[3]), start_number = fields[4] or ZERO,
       highest_start_number = fields[5] or ZERO, counter = fields[6] or 0, cluster_id = fields[7] or ZERO,
-      run_id = run_id, copying = fields[4] and not fields[8], awaits_copies = fields[9] == '1',
+      run_id = run_id, copying = fields[4] and not fields[8],
     }
   end
 end
@@ -197,7 +202,8 @@ end
 
 -- Whether the key's absence is no evidence, because a peer may have its entry.
 local function is_copy_pending(control, key)
-  return control.copying and control.awaits_copies and needs_copy(control, key)[1] == 1
+  return control.copying and redis.call('HGET', AWAITED_COPIES, control.incarnation) == '1'
+    and needs_copy(control, key)[1] == 1
 end
 
 -- The current counter serves as the token, because each revocation raises the counter first.
@@ -473,7 +479,8 @@ end
 
 local function set_awaits_copies(control, incarnation, flag)
   if incarnation == control.incarnation then
-    redis.call('HSET', CONTROL, 'awaits_copies', flag)
+    redis.call('HSET', AWAITED_COPIES, incarnation, flag)
+    redis.call('PEXPIRE', AWAITED_COPIES, AWAITED_COPIES_TTL_MILLIS)
   end
   return {}
 end

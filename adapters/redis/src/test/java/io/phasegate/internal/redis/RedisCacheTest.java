@@ -771,6 +771,9 @@ class RedisCacheTest extends CacheConformance {
     waitUntilHealthContains(switched, "waits for the backfill");
 
     assertFailure(sendRead(3, 1), ErrorCode.UNAVAILABLE);
+    assertThat(Long.parseLong(server.sendCommand("PTTL phasegate:v1:awaited").substring(1)))
+        .as("the time until it answers without the coordinator")
+        .isBetween(1L, 10_000L);
     peer.sendCommand("FLUSHALL");
     waitUntilHealthContains(switched, "which failed");
     assertThat(awaitResult(sendRead(3, 1)).getRevision()).isZero();
