@@ -8,7 +8,7 @@ Found by an independent tester (a model), area "clients": `masked-field-undoes-e
 
 **Fix.**
 
-- `MaskedFields` looks for an earlier record that explains the residual with the present converters: another value at a changed path, or an absent object or element around it. If there is one, the edit wins.
+- `MaskedFields` looks for an earlier record that explains the residual with the present converters: another value at a changed path, or an absent object or element around it. If there is one, the edit wins. It checks only the fields that change the merged value (`demotion-undone-beside-other-edit`).
 - The residual has a checksum of the converter that lost its fields, and a build with another one skips that search. A residual of 0.2.0 has none: it gets the search for another value, unless that converter declares a revision.
 - A source field that returns to its stored value is a conflict if the source form then converts less like the stored record. It had undone a rebate that `up` deducts from the price.
 - `WriteCheck` reads a write back if fields of the older version were restored in it, and drops those that change the value.
@@ -22,9 +22,6 @@ Trying each field of each element by itself made a put of 1,000 lines time out (
 **Still open.** The search changes one part of the record, so it misses an edit that only two changes explain, such as the removal of the primary element together with the reference to it.
 `MaskedFieldTest.keepsRemovalOfThePrimaryElementAndItsReference` is expected to fail. A residual of 0.2.0 is the same after a demotion and after a faulty `down` that omitted the flag,
 so a correction without a revision now loses that flag (`upgrade-drops-omitted-flag`); the demotion is plain use, and was preferred.
-
-A demotion is also undone if the same write gives another element exactly the role of its hidden flag (`demotion-undone-beside-other-edit`, with a test that is expected to fail).
-The search should check only the fields that change the merged value; that change has not had the full suite.
 
 **Limits.** After 16 searches in one merge, further elements share the last result. A write that overrides an old field, which more than 16 elements have in the residual, drops it in all of them.
 

@@ -462,7 +462,12 @@ final class ResidualMerge {
             .allMatch(pattern -> pattern != null && uneditedPatterns.contains(pattern))
         || (!isInvisibleToConverter(sourceForm)
             && !isUnmaskedByEdit(
-                new MaskedFields(conversion, sourceValue, sourceForm, fields, List.copyOf(patch)),
+                new MaskedFields(
+                    conversion,
+                    sourceValue,
+                    sourceForm,
+                    FieldDiff.findDifferences(targetShape, candidate, merged),
+                    List.copyOf(patch)),
                 changedPaths));
   }
 

@@ -43,7 +43,6 @@ class MaskedFieldTest {
   }
 
   @Test
-  @ExpectedToFail("the search demands the round-trip value also of a field that needs no restoring")
   void keepsDemotionBesideAnEditToTheRoleOfAHiddenFlag() {
     record OldTeam(List<OldAccount> members) {}
     record Team(List<Account> members) {}
