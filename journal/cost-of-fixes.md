@@ -12,4 +12,4 @@ Each `bug-*.md` names its own cost. Only the SQL wrapper was measured.
 
 With a round trip of 0.5 ms, the ratios of both commits overlap. That two runs of 40cfb2e9 did not end within the limit, and none of 4c93bd3d was cut off that early, is unexplained.
 
-Not measured: the merge and the comparison of writes, cache misses with removal evidence, exclusive cache writes, snapshot verification, and the other PostgreSQL statements.
+Not measured: the link check that ends a slow stage, the lease of a PostgreSQL primary, the repair of Redis servers, the merge and the comparison of writes, cache misses with removal evidence, exclusive cache writes, snapshot verification, and the other PostgreSQL statements.
