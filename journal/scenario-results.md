@@ -54,6 +54,22 @@ fewer, with none accepted and no violation.
 Two `random-faults` runs of seed 12, on 9795149 and 01ad3bd, were started on the same cores and history directory by mistake,
 and were stopped with no result.
 
+## Runs of 3131b6db
+
+One run each, unchanged, with seed 1. None had a quiet machine. The first four had all 32 cores, at load averages from 1 to 105. The others had 10 cores of their own.
+
+| Scenario | Result |
+|---|---|
+| `overload` | No violation or error. **Fails:** the contract took 5,017 ms, against 5,000 |
+| `cache-overload` | No violation or error. **Fails:** the contracts took over 10 s, and a switch 15 s |
+| `stale-sender` | No violation or error. **Fails:** the p99 ratio is 3.3, against 1.2 |
+| `barrier-latency-19700` | Stopped before its first change. The leader had run out of its 20,000 file descriptors, of which probes of slow members can take 264 |
+| `paused-process`, `rollback`, `chained-changes`, `partitions`, `random-faults` | Passed |
+| `membership-churn` | **Fails** with 118,100 errors. Its 10 cores were saturated from the first deployment on |
+| `postgres-redis` | No violation or error. **Fails:** 19,664 stale writes, against at least 50,000 |
+| `redis-groups` | **Fails** with 8 timeouts, which led to [a fix](bug-cache-backlog-after-step.md), and too few stale writes |
+| `release-week` | No violation or error. **Fails:** a revert took 2.4 s, against 1 |
+
 ## Earlier runs
 
 These were on commits from aa99e2c to a50802e, at load averages of 45 to 200.
