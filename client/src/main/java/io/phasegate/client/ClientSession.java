@@ -84,7 +84,10 @@ final class ClientSession {
           () ->
               addCloseListener(
                   StoreMaintenance.startInvalidationReplay(
-                          runner, resources.stores, member::isCoordinatorUnavailable)
+                          runner,
+                          resources.stores,
+                          member::isCoordinatorUnavailable,
+                          member::getMemberCount)
                       ::close));
     }
   }

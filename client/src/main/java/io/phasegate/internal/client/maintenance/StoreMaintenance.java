@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -25,7 +26,7 @@ public final class StoreMaintenance implements AutoCloseable {
   /** Limits the polls of a large table to 500 a second. */
   private static final long MIN_POLL_SPACING_MILLIS = 2;
 
-  /** Every application that reads through the cache polls during an outage. */
+  /** Many applications poll at once during an outage. */
   private static final long APPLICATION_POLL_SPACING_MILLIS = 100;
 
   /** Bounds the heap that a backlog of invalidations takes, however many shards have one. */
@@ -55,18 +56,28 @@ public final class StoreMaintenance implements AutoCloseable {
 
   /**
    * Starts to replay invalidations, and nothing else, in an application whenever {@code
-   * isLeaderAbsent}.
+   * isLeaderAbsent} and a {@link ReplaySample} of {@code memberCount} members includes it.
    */
   public static StoreMaintenance startInvalidationReplay(
-      OperationRunner runner, Stores stores, BooleanSupplier isLeaderAbsent) {
+      OperationRunner runner,
+      Stores stores,
+      BooleanSupplier isLeaderAbsent,
+      IntSupplier memberCount) {
     StoreMaintenance maintenance = new StoreMaintenance(runner, stores);
     if (stores.getAll().keySet().containsAll(List.of(StoreKind.TABLE, StoreKind.CACHE))) {
+      Environment environment = runner.getEnvironment();
+      ReplaySample sample =
+          new ReplaySample(
+              environment::nextRandomLong,
+              getPollInterval(stores, APPLICATION_POLL_SPACING_MILLIS));
       maintenance.scheduleShards(
           runner,
           stores,
           APPLICATION_POLL_SPACING_MILLIS,
           shard -> {
-            if (isLeaderAbsent.getAsBoolean()) {
+            if (isLeaderAbsent.getAsBoolean()
+                && sample.includesProcess(
+                    memberCount.getAsInt(), environment.getMonotonicNanos())) {
               shard.pollInvalidations();
             }
           });
@@ -103,8 +114,7 @@ public final class StoreMaintenance implements AutoCloseable {
       Consumer<ShardMaintenance> poller) {
 
     int shardCount = stores.getTable().getShardCount();
-    Duration interval =
-        Duration.ofMillis(Math.max(MIN_POLL_INTERVAL_MILLIS, shardCount * spacingMillis));
+    Duration interval = getPollInterval(stores, spacingMillis);
     CacheQuorum cache =
         stores.getAll().containsKey(StoreKind.CACHE)
             ? new CacheQuorum(environment, stores.getCache())
@@ -121,6 +131,11 @@ public final class StoreMaintenance implements AutoCloseable {
           interval.multipliedBy(shard).dividedBy(shardCount),
           interval);
     }
+  }
+
+  private static Duration getPollInterval(Stores stores, long spacingMillis) {
+    return Duration.ofMillis(
+        Math.max(MIN_POLL_INTERVAL_MILLIS, stores.getTable().getShardCount() * spacingMillis));
   }
 
   private void schedulePoll(Runnable poll, Duration delay, Duration interval) {

@@ -58,6 +58,7 @@ public final class MemberSession {
 
   private volatile boolean admittedByShard;
   private volatile boolean coordinatorUnavailable;
+  private volatile int memberCount;
   private boolean registered;
   private boolean refused;
 
@@ -153,6 +154,11 @@ public final class MemberSession {
   /** Returns whether the latest attempts found no leader on any coordinator replica. */
   public boolean isCoordinatorUnavailable() {
     return coordinatorUnavailable;
+  }
+
+  /** Returns the number of members in the leader's latest response, or 0 before the first. */
+  public int getMemberCount() {
+    return memberCount;
   }
 
   /**
@@ -304,6 +310,7 @@ public final class MemberSession {
   private void handleResponse(Directive response) {
     recordLeaderAnswer();
     link.setMaxReconnectDelay(Duration.ofMillis(response.getMaxReconnectDelayMillis()));
+    memberCount = response.getMemberCount();
     registered = true;
     refused = false;
     applyDirective(response);

@@ -126,6 +126,7 @@ public final class Directives {
         Directive.newBuilder()
             .setHeartbeatIntervalMillis((int) heartbeatInterval.toMillis())
             .setMaxReconnectDelayMillis((int) timing.getMaxReconnectDelay(memberCount).toMillis())
+            .setMemberCount(memberCount)
             .setCompletedEpoch(steps.getCompletedState().getEpoch());
     if (isNode) {
       directive.setFence(steps.getFence()).setStartNumber(state.getStartNumber());

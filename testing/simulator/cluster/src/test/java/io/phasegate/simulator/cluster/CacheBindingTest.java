@@ -15,11 +15,13 @@ import io.phasegate.internal.protocol.ReplaceCacheReplica;
 import io.phasegate.protocol.CacheKey;
 import io.phasegate.protocol.EntryBatch;
 import io.phasegate.protocol.EntryCommand;
+import io.phasegate.protocol.ListPendingWorkRequest;
 import io.phasegate.protocol.StoreKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -171,6 +173,31 @@ class CacheBindingTest extends AccountFixture {
     simulation.runFor(Duration.ofSeconds(10));
 
     assertLookup(cache, new AccountV1(2, ""), /* expectsHit= */ false);
+  }
+
+  @Test
+  void boundsPollsOfLargeFleetWithoutCoordinator() {
+    int readerCount = 512;
+    for (int index = 0; index < readerCount; index++) {
+      startCachingApplication("reader-" + index, OLD_BUILD);
+    }
+    // Each session learns the size of the fleet from its next heartbeat.
+    simulation.runFor(Duration.ofSeconds(3));
+    cluster.getCoordinatorNodes().forEach(node -> node.getProcess().kill());
+    simulation.runFor(Duration.ofSeconds(5));
+    AtomicInteger pollCount = new AtomicInteger();
+    simulation
+        .getNetwork()
+        .addCallObserver(
+            call -> {
+              if (call.request() instanceof ListPendingWorkRequest poll && poll.getShard() == 0) {
+                pollCount.incrementAndGet();
+              }
+            });
+
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(pollCount.get() / 10).isBetween(64, 192);
   }
 
   @Test
